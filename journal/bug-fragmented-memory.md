@@ -7,6 +7,6 @@ A rejoin also needs room for two copies, as it must, since the old one may be th
 
 **Cause.** The limits count messages, and nothing moves a payload, so one survivor keeps its whole slab.
 
-**A fix** needs payloads that can be moved, or limits that count resident memory. Neither was tried.
+**A fix** needs payloads that can be moved, or limits that count resident memory. Neither was tried. Slabs of one page, the smallest there are, were tried, and still fail the test.
 
 **Test,** expected to fail: `Allocator.KnownBugAFewPayloadsThatStayDoNotPinTheMemoryOfAllTheirSize`.

@@ -12,5 +12,8 @@ Review: B23. Status: partly mended.
 
 **Cost.** None was measured. In that run another peer's echo still took 132 ms at worst, on a crowded host.
 
-**Still open.** One peer can fill an application that is slower than it, and the others' messages wait behind its own. An application's deliveries are one queue, so the cure is a rate for each peer, or a fair order. Neither was tried.
+**Still open.** One peer can fill an application that is slower than it, and the others' messages wait behind its own. An application's deliveries are one queue, so the cure is a rate for each peer, or a fair order. `peer_receive_memory` bounds the wait.
 `ReassemblyMemory.KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent` shows it.
+
+**Tried.** The window closed on a peer with 900 unread messages, unless it was the only one. That passes the test, but stops every honest peer of the rated load within two seconds of the application's absence (`ReassemblyMemory.BusyPeerIsNotHeldUpWhileTheApplicationIsAway`).
+A fair order was not tried: deliveries are numbered as they arrive, and both the commit and the library rest on that order.

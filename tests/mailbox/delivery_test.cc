@@ -160,6 +160,19 @@ TEST_F(Sends, NamedPeersAddressesShareItsLimit) {
   EXPECT_EQ(application.Send(other, "1"), Status::kOk);
 }
 
+// To the gateway this is a library that ignores the peer's limit.
+TEST_F(Sends, TakenBeforeAPeersLimitFellAreAllQueued) {
+  const AssociationId id = a().replica->Open("app", 1024 * kMiB);
+  Application& application = StartOwner();
+  application.Receive();
+  b().config.peer_send_memory = 64 * kKiB;
+  for (int count = 0; count < 8; ++count) ASSERT_EQ(application.Send(id, std::string(kMiB, 'x')), Status::kOk);
+  TakeOver();
+  Run(1s);
+  ASSERT_TRUE(b().replica->associations.SendingOf(id));
+  EXPECT_EQ(b().replica->associations.outbound_bytes(), 8 * sctp::Charge(kMiB));
+}
+
 TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();

@@ -89,12 +89,14 @@ def test_bfd_counts_on_each_of_two_networks_one_of_which_is_ipv6(make_site):
         gateway.host.shell(f"ip address add fd00::{number}/64 dev eth0 nodad")
         start_bird(gateway.host, gateway.config.parent)
         router += f"protocol bgp {{ local as 65000; neighbor fd00::{number} as 65010; bfd; ipv6 {{ import all; export none; }}; }}\n"
-    (site.folder / "bird.conf").write_text(router)
+    (site.folder / "bird.conf").write_text(router.replace("fd00::2 as 65010; bfd;", "fd00::2 as 65010;"))
     start_bird(site.office, site.folder)
-    site.start()
-    site.office.shell("ip route add blackhole fd00::2")
-    eventually(lambda: site.a.status()["flaws"] == ["standby-bfd"])
-    site.office.shell("ip route delete blackhole fd00::2")
+    site.start_arbiter()
+    site.a.start()
+    site.b.start()
+    eventually(lambda: site.a.status().get("flaws") == ["standby-bfd"])
+    (site.folder / "bird.conf").write_text(router)
+    site.office.shell("birdc -s bird.ctl configure")
     await_protection(site.a, site.b)
 
 

@@ -17,4 +17,4 @@ That costs up to 16 small packets for each retransmission, and shows a peer the 
 
 **What remains.** No tombstone is left of an association that a WAL has forgotten, or 4,096 ends later. That peer is dialled when the standby or the arbiter is back.
 
-Attacked: held. In 600 random histories of resets, cuts, pauses and crashes on two nodes in lockstep, no association lived on after an ABORT. That a later lineage has another tag was only read.
+Attacked: held. In 600 random histories of faults no association lived on after an ABORT. Real usrsctp heeds the unasked ABORT only with the tag that was ours in that association: `RealUsrsctp.UnaskedAbort*`. That a later lineage has another tag was only read.

@@ -13,3 +13,5 @@ And without the kernel's fence, a former primary's backlog was thrown away only 
 **Tests.** `Fence.ClosesOnBothMachinesBeforeANewEpochSpeaks` and `*PacketsQueuedBeforeTheFenceClosedStayInWhenItReopens*`.
 
 **Cost.** What the standby had yet to forward at a switchover is lost, and sent again, as the old primary's own backlog always was. Without the kernel's fence, a thread that is held up between its last look and its system call still sends that one batch.
+
+Attacked: held. The drill `switchover` stalled for at most 6 ms. That a peer's next packet brings a dropped ABORT or SHUTDOWN COMPLETE again was only read.

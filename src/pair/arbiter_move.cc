@@ -27,6 +27,7 @@ void ArbiterMove::Step() {
   const Duration passed = context_.watch.AwakeSince(std::exchange(stepped_at_, context_.watch.awake()));
   const Arbiter& arbiter = context_.arbiter;
   if (!arbiter.record() || arbiter.confirmed_at() > moved_at_) moved_to_.reset();
+  if (arbiter.record()) lacks_past_ = false;
   const bool mate_is_here =
       context_.mate.alive() && context_.mate.node_status().reading.arbiter == arbiter.reading().arbiter;
   if (HasShownRecord() && mate_is_here) former_.reset();
@@ -51,7 +52,7 @@ bool ArbiterMove::HasShownRecord() const {
 bool ArbiterMove::must_hear_mate() const {
   const Arbiter& arbiter = context_.arbiter;
   const bool has_told = arbiter.record() || context_.mate.node_status().reading.arbiter == arbiter.reading().arbiter;
-  return former_ && !(context_.mate.alive() && has_told);
+  return (former_ || lacks_past_) && !(context_.mate.alive() && has_told);
 }
 
 bool ArbiterMove::settled() const { return HasShownRecord() && !offered_ && !moved_to_ && !former_; }

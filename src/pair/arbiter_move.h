@@ -18,6 +18,8 @@ class ArbiterMove {
   bool PollSwitch();
   // The last process on this machine found the record in `store`: `elsewhere`, if at other endpoints than ours.
   void Recall(uint64_t store, bool elsewhere);
+  // No process on this machine is known to have found the record anywhere, so a store that lacks it shows nothing.
+  void RecallNothing() { lacks_past_ = true; }
   void Step();
 
   // For the heartbeat: the store that this node asks or is ready to, unless that is where the record is. Else zero.
@@ -25,7 +27,7 @@ class ArbiterMove {
   bool awaits_mate() const { return offered_.has_value(); }
   // Both nodes ask one store, for all that this one knows, and it has the record.
   bool settled() const;
-  // This node has been given another store, and its mate may yet find the record in the former.
+  // This node may be asking another store than its mate, which may yet find the record in its own.
   bool must_hear_mate() const;
   // While our store has been reset.
   bool MateMayAskAnother() const;
@@ -39,6 +41,7 @@ class ArbiterMove {
   std::optional<uint64_t> moved_to_;  // It has yet to show the record.
   std::optional<uint64_t> recalled_;
   std::optional<uint64_t> former_;  // That one, if we have left it before we knew the record.
+  bool lacks_past_ = false;
   Instant moved_at_ = kLongAgo;
   Duration contradicted_for_{};  // The mate has been saying that its store is sound, while ours is reset.
   AwakeTime stepped_at_ = context_.watch.awake();

@@ -36,6 +36,8 @@ def scrapes(tmp_path_factory):
     (folder / "pair.key").write_text(os.urandom(16).hex())
     for node in _MANAGEMENT:
         (folder / f"{node}.toml").write_text(_CONFIGURATION.format(node=node))
+    (folder / "a").mkdir()
+    (folder / "a/begin-alone").touch()
 
     with contextlib.ExitStack() as running:
 

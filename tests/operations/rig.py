@@ -80,6 +80,10 @@ class Gateway:
     def start(self):
         self.process = self.host.start("hitless", "run", self.config)
 
+    def allow_beginning_alone(self):
+        (self.config.parent / "state").mkdir(exist_ok=True)
+        (self.config.parent / "state/begin-alone").touch()
+
     def kill(self):
         self.process.kill()
         self.process.wait()

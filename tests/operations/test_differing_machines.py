@@ -113,6 +113,7 @@ def test_neither_a_hook_that_hangs_nor_a_full_log_keeps_a_gateway_from_ending(ma
     site.a.config.write_text(f"{hook}\n{site.a.config.read_text()}")
     read_end, write_end = os.pipe()
     site.start_arbiter()
+    site.a.allow_beginning_alone()
     process = site.a.host.start("hitless", "run", site.a.config, stderr=write_end)
     eventually(lambda: site.a.status().get("wal") == "complete")
     with open(f"/proc/self/fd/{write_end}", "wb", buffering=0) as filler:

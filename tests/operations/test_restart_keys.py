@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import struct
 import time
 import tomllib
@@ -150,14 +151,24 @@ def test_machines_that_ask_different_arbiters_and_lose_each_other_are_not_both_p
     assert [site.a.status()["role"], site.b.status()["role"]] != ["primary", "primary"]
 
 
-def test_machine_that_restarts_with_another_arbiter_and_cannot_hear_its_mate_begins_nothing(site):
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_machine_that_restarts_with_another_arbiter_and_cannot_hear_its_mate_begins_nothing_unless_told(site, disk):
     other = f"{OFFICE}:7513"
     site.office.start("hitless", "arbiter", "--listen", other, "--data", "other", "--key-dir", "site/arbiter")
     eventually((site.b.config.parent / "state/arbiter").exists)
     site.b.kill()
+    if disk == "empty":
+        shutil.rmtree(site.b.config.parent / "state")
     site.b.config.write_text(_changed(site.b.config.read_text(), {"arbiter.endpoints": [other]}))
     site.b.host.shell("ip route add blackhole 198.51.100.1; ip route add blackhole 203.0.113.1")
     site.b.start()
     eventually(lambda: site.b.status().get("arbiter_reachable"))
     time.sleep(2)  # A first start waits 1.5 s for a mate.
     assert [site.a.status()["role"], site.b.status()["role"]] == ["primary", "joining"]
+    if disk == "empty":
+        for gateway in (site.a, site.b):
+            gateway.kill()
+        site.b.allow_beginning_alone()
+        site.b.start()
+        eventually(lambda: site.b.status().get("role") == "primary")
+        assert not (site.b.config.parent / "state/begin-alone").exists()

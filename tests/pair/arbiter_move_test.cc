@@ -151,9 +151,9 @@ TEST_P(AnotherArbiter, ThatIsTakenBackLeavesThePairProtected) {
   for (const Machine* each : {a_.get(), b_.get()}) EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
 }
 
-// journal/bug-two-arbiters.md
-TEST_P(AnotherArbiter, KnownBugOnAnEmptyDiskDuringACutMakesNoSecondPrimary) {
+TEST_P(AnotherArbiter, OnAnEmptyDiskDuringACutMakesNoSecondPrimary) {
   RestartFirst();
+  first()->membership.arbiter_move().RecallNothing();
   CutAndExpectOnePrimary();
 }
 

@@ -862,7 +862,8 @@ class Faults:
         sh(
             f"""rm -rf {folder}; {site.hitless("c")} init {name} --out {folder} --service 10.1.0.3/16,10.1.0.4/16 --interface peers0 \
             --link {link} --management {management} --arbiter 10.3.0.9:7413 --application check
-            sed -i '1i state_dir = "{site.state("c")}"\\nrun_dir = "{site.dir}/run-c"' {folder}/{side}/hitless.toml"""
+            sed -i '1i state_dir = "{site.state("c")}"\\nrun_dir = "{site.dir}/run-c"' {folder}/{side}/hitless.toml
+            mkdir -p {site.state("c")}; touch {site.state("c")}/begin-alone"""
         )
         site.make_host("c")
         site.spawn("stranger", "c", site.hitless("c"), "run", "--config", f"{folder}/{side}/hitless.toml")

@@ -59,6 +59,11 @@ void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote&
   std::ofstream(state_dir / kArbiterFile) << fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " "));
 }
 
+bool MayBeginAlone(const std::filesystem::path& state_dir) {
+  std::error_code absent;
+  return std::filesystem::remove(state_dir / kAloneFile, absent);
+}
+
 void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::error_code never_written;
   for (const char* file : {kPairFile, kArbiterFile}) std::filesystem::remove(state_dir / file, never_written);

@@ -21,6 +21,9 @@ struct ArbiterNote {
 };
 ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir);  // with no store, if there is none
 void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note);
+// With a file of this name the operator says that no mate has a record anywhere. It counts for one start.
+inline constexpr char kAloneFile[] = "begin-alone";
+bool MayBeginAlone(const std::filesystem::path& state_dir);
 // Removes both notes.
 void ForgetOwnership(const std::filesystem::path& state_dir);
 

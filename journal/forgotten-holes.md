@@ -39,7 +39,7 @@ the run ended, 17 s later. The first withdrawal now comes after the usual time, 
 
 That alone did not cure the run, whose network had 2 ms of jitter. Two new chunks changed places, we took the second for a retransmission, and we showed the gap blocks again after 86 ms,
 before the peer's timer had fired. On a busy association the same mistake could put off the withdrawal for ever. So only a chunk that is older than the watch now counts as a retransmission.
-A peer that discards our SACKs may resend only a newer one, which kept the gap blocks hidden from the probation for good (`rollback`, 1 seed in 5,000). On probation they are therefore hidden for one period only.
+A peer that discards our SACKs may resend only a newer one, which kept the gap blocks hidden from the probation for good (`rollback`, 1 seed in 5,000). So newer chunks [grow old too](bug-probation-leaves-a-hole.md).
 
 **What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
 that nothing follows, but [a COOKIE ACK now cures it unseen](bug-peer-never-resends.md).

@@ -236,7 +236,7 @@ TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendAndIsNotBlamedForIt) {
 }
 
 // The outage has backed the peer's timer off, and that runs only while our gap blocks are hidden.
-TEST_F(OnProbation, KnownBugPeerThatForgetsAHoleIsMadeToResendThoughItsTimerHasBackedOff) {
+TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendThoughItsTimerHasBackedOff) {
   constexpr Duration kPeersTimeout = 4s, kStep = 100ms;
   ResumeWithSendsProven();
   uint32_t next = 5;
@@ -249,6 +249,28 @@ TEST_F(OnProbation, KnownBugPeerThatForgetsAHoleIsMadeToResendThoughItsTimerHasB
     ran = timer_runs ? ran + kStep : Duration{};
   }
   EXPECT_GE(ran, kPeersTimeout);
+}
+
+TEST_F(OnProbation, GapBlocksStayHiddenThroughTheLongestTimeoutThoughNewChunksChangePlaces) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  gateway.Advance(2s);
+  peer.Take();
+  for (uint32_t number = 6; number < 130; number += 2) {
+    peer.Send(peer.Data(number + 1, "x"));
+    peer.AnswerEveryHeartbeat();
+    gateway.Advance(1s);
+    peer.Send(peer.Data(number, "x"));
+    ASSERT_EQ(peer.Take(kSack).back(), "SACK 0") << number;
+  }
+}
+
+TEST_F(OnProbation, HiddenGapBlocksDoNotShieldAPeerThatIsBeyondTheirReach) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(3, "x"));  // from before the failure
+  gateway.Advance(3s);
+  for (int timeouts = 0; timeouts < 6 && !condemned(); ++timeouts) Resend(100'000);
+  EXPECT_TRUE(condemned());
 }
 
 TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheWalAllTheSame) {

@@ -18,8 +18,8 @@ class HoleWatch {
   static constexpr Duration kTimeout = 5s;
   // The outage before a resumption has used those timeouts up, and is what makes a peer forget.
   static constexpr Duration kTimeoutAfterOutage = 2s;
-  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is disturbed only
-  // once. That once is needed: the outage before a resumption is just when both paths time out.
+  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is left alone once
+  // the peer has shown that its timer runs.
   static constexpr Duration kProbationTimeout = 90s;
 
   void SetOnProbation(bool on_probation) { on_probation_ = on_probation; }
@@ -27,9 +27,11 @@ class HoleWatch {
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
 
-  // A chunk that is newer than the watch may only have been overtaken or duplicated on its way.
+  // A recent chunk may only have been overtaken or duplicated on its way.
   void OnOutOfOrder(Tsn tsn) {
-    if (deadline_ == kNever || tsn > Unwrap(highest_at_start_, tsn)) return;
+    if (tsn <= Unwrap(newest_old_, tsn)) OnRetransmission();
+  }
+  void OnRetransmission() {
     deadline_ = kNever;
     hides_gaps_ = false;
   }
@@ -38,9 +40,11 @@ class HoleWatch {
   bool Check(const Tcb& tcb, Instant now) {
     if (tcb.inbound.received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
-    const bool probations_turn = hides_gaps_ && on_probation_;  // A peer that discards our SACKs never reacts.
-    hides_gaps_ = deadline_ != kNever && !probations_turn;
-    if (!hides_gaps_) highest_at_start_ = Wrap(tcb.inbound.received.highest());
+    const Tsn highest = tcb.inbound.received.highest();
+    hides_gaps_ = deadline_ != kNever;
+    // Later chunks grow old too, since a peer that discards our SACKs may resend nothing else.
+    newest_old_ = hides_gaps_ ? newest_old_ + recent_ : Wrap(highest);
+    recent_ = static_cast<uint16_t>(highest - Unwrap(newest_old_, highest));
     has_hidden_gaps_ |= hides_gaps_;
     deadline_ = now + Timeout(tcb);
     return hides_gaps_;
@@ -53,10 +57,11 @@ class HoleWatch {
   }
 
   Instant deadline_ = kNever;
-  wire::Tsn highest_at_start_{};
-  bool hides_gaps_ = false;
-  bool has_hidden_gaps_ = false;
-  bool on_probation_ = false;
+  wire::Tsn newest_old_{};  // Whatever comes again up to here has been retransmitted.
+  uint16_t recent_ = 0;     // how far beyond that we had received at the last deadline
+  bool hides_gaps_ : 1 = false;
+  bool has_hidden_gaps_ : 1 = false;
+  bool on_probation_ : 1 = false;
 };
 
 }  // namespace hitless::sctp

@@ -21,6 +21,8 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   if (tsn <= received.highest()) {
     hole_watch_.OnOutOfOrder(tsn);
     peer_waits_ = true;
+  } else if (hole_watch_.on_probation() && tsn - received.cumulative() > ReceivedTsns::kMaxAhead) {
+    hole_watch_.OnRetransmission();  // It would never count as old.
   }
 
   const bool duplicate = received.Contains(tsn);

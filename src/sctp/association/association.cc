@@ -54,8 +54,9 @@ bool Association::MayLackCookieAck(Side from) const {
   return !tcb_.steering.HasReached(from) && HasCarriedNothing(tcb_);
 }
 
-// The chunk must lead its packet (RFC 9260, 5.1).
+// The chunk must lead its packet (RFC 9260, 5.1). usrsctp aborts it if it has finished its close.
 void Association::Reassure() {
+  if (tcb_.state == State::kShutdownAckSent) return;
   Bundler(context_, tcb_).AddChunk(paths_.RouteOf(receiver_.reply_path()), wire::ChunkType::kCookieAck);
 }
 

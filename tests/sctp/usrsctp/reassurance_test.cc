@@ -183,6 +183,21 @@ TEST_F(RealUsrsctp, UnaskedAbortEndsOnlyTheAssociationInWhichThatTagWasOurs) {
   EXPECT_TRUE(peers[1].is_open());
 }
 
+TEST_F(RealUsrsctp, PeerThatHasFinishedItsCloseIsSentNothingToAbort) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  bool aborted = false;
+  loses_inbound = [&](const Bytes& packet) {
+    aborted |= Has(packet, kAbort);
+    return Has(packet, kShutdownComplete);
+  };
+  peer.Shutdown();
+  Run(50ms);
+  gateway.HandOver({.has_predecessor = true});
+  Run(2s);
+  EXPECT_FALSE(aborted);
+}
+
 // Its T5-shutdown-guard (RFC 9260, 9.2) runs out. No endpoint that needs longer to finish sending could do better.
 TEST_F(RealUsrsctp, ClosingPeerAbortsAfterFiveTimeoutsThoughItHearsFromUs) {
   RealPeer& peer = AddPeer();

@@ -8,7 +8,7 @@ Review: new, found by `make promises`; akin to B73. Status: mended.
 It takes dozens of samples to set that right, and a young association has had few.
 
 **Fix.** See `GiveRoundTripSamples`. Right after the handshake usrsctp sends a heartbeat to our other address. The primary answers it 60 times more, with the dialled address in place of that one, and the peer takes each for a sample.
-Only a heartbeat with usrsctp's layout is treated so, and only while the dialled address is served.
+Only a heartbeat with usrsctp's layout is treated so, and only if the dialled address is served and the peer has reached it in the last second.
 
 **Tests.** `RoundTripSamples.*` check the packets. With real peers, `cuts-twins` seed 1 had a worst stall of 8.3 s and lost 21 associations before. With the samples it had 1.3 s and lost one, whose peer had
 [not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too, and seed 1 now passes.
@@ -17,6 +17,6 @@ Seed 831 had no stall over 1.4 s, but lost four closing associations to other bu
 **Cost.** We cannot see the lost INITs, so every new association of usrsctp costs two full packets. It is a departure from RFC 9260, 8.3, which wants a heartbeat's bytes back unchanged, and it rests on that library's layout.
 The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero.
 
-**Limits.** If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it.
+**Limits.** If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it, and not at all if the peer is idle then. FreeBSD has the same layout, and gets them too.
 
 **Considered, and not built.** With a closed window usrsctp resends a chunk of any age, but only if less than a packet is in flight, and we would not know when to close it.

@@ -1,7 +1,7 @@
 # What a gateway can do about the peer's timers
 
 **Decision.** The gateway shortens a peer's wait only by telling it true things. It uses ASCONF to make a peer probe an address that it has
-never confirmed. It forges no heartbeat's answer and no ICMP error, so a few cases still take longer than 3 s.
+never confirmed. It forges no heartbeat's answer and no ICMP error, so a few cases still take longer than 3 s. [One exception](bug-slow-handshake-spoils-round-trips.md) came later.
 
 After a takeover of 40 ms, the rest of a stall is set by the peer's timers. We went through each case with the sources of
 usrsctp 0.9.5 and Linux 6.1 open, looking for something truthful that the gateway could say. Two cases had a cure.

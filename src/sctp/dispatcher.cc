@@ -146,7 +146,10 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 
 void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
-  if (IsLoneHeartbeat(incoming.chunks)) GiveRoundTripSamples(context_, tcb, incoming);
+  if (IsLoneHeartbeat(incoming.chunks)) {
+    const Association* const association = association_table_.Find(tcb.id);
+    GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo);
+  }
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
     if (const Outcome outcome = association_table_.OnPacket(tcb, incoming))

@@ -56,5 +56,31 @@ TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatHasLeftWithTheMate) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
 }
 
+// The peer may have given up on the dialled address, which only it knows to be dead, and would return to it.
+TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatThePeerHasNotReachedLately) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  peer.Send(peer.Data(1, "x"));
+  gateway.Advance(1s);
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
+}
+
+TEST_F(RoundTripSamples, LateHeartbeatGetsThemIfDataStillReachesTheDialledAddress) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  gateway.Advance(2s);
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+}
+
+TEST_F(RoundTripSamples, AddressInTheSamePlaceIsNotEnough) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  Bytes info = UsrsctpInfo(kSideB);
+  info[21] = 0;
+  SamplesFor(info, Arrival::kRelayed);
+  EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

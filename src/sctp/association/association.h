@@ -56,6 +56,7 @@ class Association {
   const Tcb& tcb() const { return tcb_; }
   const Paths& paths() const { return paths_; }
   const Sender& sender() const { return sender_; }
+  Instant data_at_dialled() const { return receiver_.last_data_came_to() == 0 ? receiver_.last_data_at() : kLongAgo; }
 
  private:
   // The progress through one packet.

@@ -8,18 +8,26 @@ namespace {
 
 // The parameter's header, a time, a nonce, the address's family and size, and the address itself.
 constexpr size_t kUsrsctpInfoSize = 40;
+constexpr size_t kUsrsctpAddressSizeAt = 21;
 constexpr size_t kUsrsctpAddressAt = 24;
 // They fill two packets, and leave a three-hundredth of the handshake in the estimate.
 constexpr int kRoundTripSamples = 60;
+// The answers clear the errors that the peer has counted on that path, so they can set its failover back by this much.
+constexpr Duration kLately = 1s;
 
 bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
-  return info.size() == kUsrsctpInfoSize &&
+  const uint8_t socket_address_size = sent_to.bytes().size() == 4 ? 16 : 28;
+  return info.size() == kUsrsctpInfoSize && info[kUsrsctpAddressSizeAt] == socket_address_size &&
          std::ranges::equal(info.subspan(kUsrsctpAddressAt, sent_to.bytes().size()), sent_to.bytes());
+}
+
+bool HasJustOpened(const Context& context, const Tcb& tcb) {
+  return std::chrono::abs(context.config.clock_origin + context.now.time_since_epoch() - tcb.opened_at) < kLately;
 }
 
 }  // namespace
 
-void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming) {
+void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled) {
   const IpAddress& dialled = tcb.local_addresses.front();
   const IpAddress& asked = incoming.route.local;
   const auto side = SideOf(context.config, asked);
@@ -27,18 +35,19 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   if (!side || tcb.steering.HasReached(*side) || !source || !tcb.addresses.list[*source].confirmed) return;
   const ByteView info = incoming.chunks.front().value();
   if (incoming.replayed() || asked.family() != dialled.family() || !HasUsrsctpLayout(info, asked)) return;
-  // The answers also say that the dialled address works.
   const bool dialled_us = SideOf(context.config, dialled) == context.config.side;
-  if (!dialled_us && context.mate_serves_since == kNever) return;
-
-  Bytes answer(info.begin(), info.end());
-  std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
   Route route = incoming.route;
   if (dialled_us) route.local = dialled;
   Bundler bundler(context, tcb);
   // If the standby's own answer is lost, the peer leaves that address unconfirmed for a second, or for good if it
   // closes.
   if (dialled_us) bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, info);
+
+  // The samples also say that the dialled address works, so this very peer must just have shown that.
+  if (!dialled_us && context.mate_serves_since == kNever) return;
+  if (!HasJustOpened(context, tcb) && data_at_dialled <= context.now - kLately) return;
+  Bytes answer(info.begin(), info.end());
+  std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
   for (int count = 0; count < kRoundTripSamples; ++count)
     bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, answer);
 }

@@ -10,6 +10,7 @@ namespace hitless::sctp {
 // had gone to the dialled one. See journal/bug-slow-handshake-spoils-round-trips.md.
 //
 // Call it with a lone heartbeat. It does nothing unless that has usrsctp's layout, and is such a first one.
-void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming);
+// `data_at_dialled` is when the peer's latest DATA came, if that was to the dialled address.
+void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled);
 
 }  // namespace hitless::sctp

@@ -6,8 +6,10 @@ Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md
 
 **Cause.** The first worker's word begins a generation. That cleared the seats, against whose counts the second one's proof is judged. A new worker did the same.
 
-**Fix.** The server keeps the seats that a term's first new generation clears, and judges their holders by them.
+**Fix.** The mailbox keeps its former seats, in every copy. A proof is judged by the seat that has its worker, its instance and its generation.
 
-**Test.** `Workers.OneWithoutProofDoesNotVoidAnothersProof`.
+**Test.** `Workers.OneWithoutProofDoesNotVoidAnothersProof`, `Workers.ProofOutlastsANewGenerationAndATakeover`, `Vouchers.Of*Seat*`.
 
-**Cost.** At most 256 seats for each application. They are not replicated, so a takeover between the two workers' arrivals still voids the proof. That worker is then deposed, and its sends come back.
+**Cost.** A field appended to `Position`, with the last 512 seats. A worker whose seat is older, or was cleared on a machine with the version before, may be deposed without being believed. Its sends then come back.
+
+Attacked: the first fix kept the seats in the server, so a takeover voided the proof. It also found a seat by the instance's name alone, which a liar chooses: with two seats under one name, any application could end the lineage. Both are mended.

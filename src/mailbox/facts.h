@@ -23,6 +23,7 @@ struct Position {
   uint64_t aside = 0;       // how many deliveries up to `committed` have been set aside, and are still there
   uint64_t generation = 0;  // grows whenever the workers change
   std::vector<Seat> seats;
+  std::vector<FormerSeat> former_seats;  // the latest, oldest first
 
   // A sole owner's, if that worker has no seat.
   Share ShareOf(WorkerId worker) const {
@@ -42,11 +43,19 @@ struct Position {
   RequestNumber LastRequestOf(Share share) const {
     return share.is_workers() ? seats[share.seat].last_request : last_request;
   }
+  // No sound copy has accepted more of what that bid asked in that generation. A liar may reuse any of the three names.
+  RequestNumber LastRequestOf(WorkerId worker, InstanceId instance, uint64_t in_generation) const {
+    if (HolderOf(worker) == instance) return LastRequestOf(ShareOf(worker));
+    const auto former = std::ranges::find_if(former_seats, [&](const FormerSeat& each) {
+      return each.generation == in_generation && each.seat.worker == worker && each.seat.instance == instance;
+    });
+    return former == former_seats.end() ? last_request : former->seat.last_request;
+  }
 
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
-          self.aside, Appended(self.generation), Appended(self.seats));
+          self.aside, Appended(self.generation), Appended(self.seats), Appended(self.former_seats));
   }
 };
 

@@ -34,6 +34,11 @@ void Mailbox::Claim(InstanceId owner) {
 }
 
 void Mailbox::Regroup(std::span<const WorkerId> workers) {
+  std::vector<FormerSeat>& former = position_.former_seats;
+  for (const Seat& seat : position_.seats) {
+    if (seat.instance != InstanceId{}) former.push_back({position_.generation, seat});
+  }
+  if (former.size() > kMaxFormerSeats) former.erase(former.begin(), former.end() - kMaxFormerSeats);
   Claim({});
   ++position_.generation;
   for (const WorkerId worker : workers) position_.seats.push_back({.worker = worker});

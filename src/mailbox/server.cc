@@ -181,7 +181,8 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
 
   const Position& position = service_->store.PositionOf(connection.application);
   const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
-  const RequestNumber last_request = LastRequestOf(connection.application, attach);
+  // A worker's requests are counted by its seat, which may be far behind the mailbox's count.
+  const RequestNumber last_request = position.LastRequestOf(attach.worker, attach.instance, attach.generation);
   const bool ahead =
       attach.received > position.offered || attach.accepted > last_request || HasForgotten(position, attach);
   if (ahead) {
@@ -222,24 +223,13 @@ bool Server::Proves(const frame::LineageEnded& ended) const {
   return ended.successor.ShowsEndOf(service_->lineage) && std::ranges::any_of(keys_, has_sealed_it);
 }
 
-// A worker's requests are counted by its seat, which may be far behind the mailbox's count.
-RequestNumber Server::LastRequestOf(const std::string& application, const frame::Attach& attach) const {
-  const Position& position = service_->store.PositionOf(application);
-  const auto cleared = first_cleared_seats_.find(application);
-  for (const auto* seats :
-       {&position.seats, cleared == first_cleared_seats_.end() ? &position.seats : &cleared->second}) {
-    const auto seat = std::ranges::find(*seats, attach.instance, &Seat::instance);
-    if (seat != seats->end()) return seat->last_request;
-  }
-  return position.last_request;
-}
-
 // A voucher has passed the gate, so every sound copy of the mailbox has got as far.
 bool Server::Proves(const frame::Attach& attach, const std::string& application) const {
   const Position& position = service_->store.PositionOf(application);
   const frame::MailboxVoucher& voucher = attach.voucher;
+  const RequestNumber last_request = position.LastRequestOf(attach.worker, attach.instance, voucher.generation);
   const bool ahead = voucher.offered > position.offered || voucher.maybe_seen > position.maybe_seen ||
-                     voucher.accepted > LastRequestOf(application, attach) || voucher.generation > position.generation;
+                     voucher.accepted > last_request || voucher.generation > position.generation;
   const sctp::Secret& secret = service_->associations.secret();
   return ahead && SealsMatch(voucher.seal, SealOf(voucher, secret, application, attach.instance, attach.worker));
 }
@@ -380,7 +370,6 @@ void Server::Withdraw(Instant now) {
 void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
-  first_cleared_seats_.clear();
   saw_later_state_ = false;
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {

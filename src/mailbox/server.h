@@ -70,7 +70,6 @@ class Server {
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   bool Proves(const frame::LineageEnded& ended) const;
   bool Proves(const frame::Attach& attach, const std::string& application) const;
-  RequestNumber LastRequestOf(const std::string& application, const frame::Attach& attach) const;
   void OnDispute(Connection& connection, std::string_view what, bool proven);
   bool DoAllDispute() const;
   bool EndDisputersAssociations();
@@ -102,8 +101,6 @@ class Server {
   std::optional<Service> service_;
   uint32_t term_ = 1;
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
-  // As this term's first new generation found them. A worker that comes later may have a proof against its own.
-  std::map<std::string, std::vector<Seat>> first_cleared_seats_;
   Instant asked_at_ = kLongAgo;
   Instant proven_at_ = kLongAgo;
   SendMemory send_memory_;

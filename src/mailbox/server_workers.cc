@@ -44,7 +44,6 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
   for (const auto& [id, connection] : connections_) {
     if (connection->attachment && connection->application == application) Depose(*connection);
   }
-  first_cleared_seats_.try_emplace(application, service_->store.PositionOf(application).seats);
   BeforeOwnerChanges(application);
   log_.Write(
       Severity::kInfo, "application_owner_changed",

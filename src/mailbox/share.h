@@ -19,6 +19,16 @@ struct Seat {
   static void Fields(auto& self, auto&& visit) { visit(self.worker, self.instance, self.last_request); }
 };
 
+// As it stood when its generation ended. Its holder may come later, with a proof that this state is old.
+struct FormerSeat {
+  uint64_t generation = 0;
+  Seat seat;
+
+  friend bool operator==(const FormerSeat&, const FormerSeat&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.generation, self.seat); }
+};
+inline constexpr size_t kMaxFormerSeats = 2 * kMaxWorkers;
+
 // The associations that go with one seat, for one generation. The first seat also has what concerns no association.
 struct Share {
   uint32_t seat = 0;

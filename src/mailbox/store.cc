@@ -10,7 +10,7 @@ bool IsSane(const Position& position) {
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
          position.offered <= position.last && position.last < kUnreachable &&
          position.aside <= position.committed.value && position.checkpoint.size() <= kMaxCheckpointSize &&
-         position.seats.size() <= kMaxWorkers;
+         position.seats.size() <= kMaxWorkers && position.former_seats.size() <= kMaxFormerSeats;
 }
 
 // Their payloads have left the cache by now.

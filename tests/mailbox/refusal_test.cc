@@ -90,6 +90,53 @@ TEST_F(Vouchers, OfAMailboxProvesOnlyWhatItSaysAndOnlyForItsHolder) {
   EXPECT_TRUE(IsBelieved(attach));
 }
 
+// It takes two seats under one name, and shows what one of them has been given as a proof against the other.
+TEST_F(Vouchers, OfOneSeatProvesNothingAgainstAnother) {
+  const auto bid = [&](WorkerId worker) {
+    connection = a().Accept();
+    Write(frame::Hello{.application = "app"},
+          frame::Attach{.term = 2, .instance = {7}, .incumbent = true, .worker = worker});
+  };
+  for (const uint64_t worker : {1, 2, 1, 2}) bid({worker});
+  Write(frame::Commit{.first = {1}, .selection = Selection{}});
+  const frame::MailboxVoucher voucher = Latest<frame::Accepted>().voucher.value();
+  ASSERT_EQ(voucher.accepted, RequestNumber{1});
+  EXPECT_FALSE(
+      IsBelieved(frame::Attach{.term = 2, .instance = {7}, .received = {99}, .worker = {2}, .voucher = voucher}));
+}
+
+TEST_F(Vouchers, OfALaterGenerationProvesNothingAgainstAnEarlierSeat) {
+  const auto bid = [&](InstanceId instance, WorkerId worker) {
+    connection = a().Accept();
+    Write(frame::Hello{.application = "app"});
+    Write(frame::Attach{.term = Latest<frame::Role>().term, .instance = instance, .incumbent = true, .worker = worker});
+  };
+  bid({7}, {1});
+  a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
+  bid({8}, {2});
+  bid({7}, {1});
+  Write(frame::Commit{.first = {1}, .selection = Selection{}});
+  const frame::MailboxVoucher voucher = Latest<frame::Accepted>().voucher.value();
+  ASSERT_EQ(voucher.accepted, RequestNumber{1});
+  bid({uint64_t{9} << 32}, {1});
+  ASSERT_NE(a().replica->mailboxes.PositionOf("app").HolderOf({1}), InstanceId{7});
+  const uint32_t term = Latest<frame::Role>().term;
+  EXPECT_FALSE(IsBelieved(frame::Attach{
+      .term = term, .instance = {7}, .received = {99}, .worker = {1}, .generation = 1, .voucher = voucher}));
+}
+
+TEST_F(Vouchers, InquiryTellsNothingOfAnothersAssociation) {
+  const AssociationId live = a().replica->Open("other"), ended = a().replica->Open("other"), none{ended.value + 1};
+  Write(frame::Hello{.application = "other"}, frame::Attach{.term = 2, .instance = {8}, .incumbent = true});
+  Write(frame::Send{{1}, {live, 0, AsBytes("x")}}, frame::Send{{2}, {ended, 0, AsBytes("x")}});
+  a().End(ended);
+  connection = a().Accept();
+  Write(frame::Hello{.application = "app"}, frame::Inquiry{2, {{live, {5}}, {ended, {5}}, {none, {5}}}});
+  const frame::Settled settled = Latest<frame::Settled>();
+  ASSERT_EQ(settled.sends.size(), 3u);
+  for (const frame::SendsThrough& each : settled.sends) EXPECT_EQ(each.through, RequestNumber{5});
+}
+
 TEST_F(Vouchers, OfALineageProvesOnlyTheEndOfAnEarlierOne) {
   const Lineage later{kFirst.cluster_id, {9}};
   Write(frame::Hello{.application = "app"});

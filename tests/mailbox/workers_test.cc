@@ -155,6 +155,27 @@ TEST_F(Workers, OneWithoutProofDoesNotVoidAnothersProof) {
   EXPECT_TRUE(b().server.saw_later_state());
 }
 
+TEST_F(Workers, ProofOutlastsANewGenerationAndATakeover) {
+  Staff(2, 2);
+  Application& witness = *workers.back().application;
+  const AssociationId id = FirstOf(workers.back());
+  for (int count = 0; count < 10; ++count) workers.front().application->Send(FirstOf(workers.front()), "busy");
+  Run();
+  const Bytes earlier(a().replicated().begin(), a().replicated().end());
+  witness.Send(id, "forgotten");
+  Run();
+  machines[0].silent = witness.silent = true;
+  b().Serve(now, kFirst, {2}, earlier);
+  const uint64_t generation = b().replica->mailboxes.PositionOf("app").generation;
+  Run(2s);
+  ASSERT_GT(b().replica->mailboxes.PositionOf("app").generation, generation);
+  ASSERT_FALSE(b().server.saw_later_state());
+  b().Serve(now, kFirst, {3}, b().replicated());
+  witness.silent = false;
+  Run(500ms);
+  EXPECT_TRUE(b().server.saw_later_state());
+}
+
 TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   Staff(1, 1);
   for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");

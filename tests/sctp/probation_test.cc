@@ -84,6 +84,37 @@ TEST_F(OnProbation, NewSendsLeaveOnceThePeerHasAnsweredAfterTheQuietTime) {
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
 }
 
+// usrsctp answers DATA with nothing but SHUTDOWN once it is closing, unless it has a gap.
+class ClosingInTheQuietTime : public OnProbation {
+ protected:
+  ClosingInTheQuietTime() {
+    Resume({.quiet_time = kLongestPacketLife});
+    Answer(0);
+    Send(3);
+    peer.Send(peer.Shutdown(0));
+    gateway.Advance(kLongestPacketLife);
+    for (int answers = 0; answers < 15; ++answers) peer.Send(peer.Shutdown(0));
+    peer.Take();
+    peer.Send(peer.Shutdown(0));
+  }
+};
+
+TEST_F(ClosingInTheQuietTime, PeerGetsTheSendsOneAtATimeAndIsNotAborted) {
+  for (uint32_t number = 1; number <= 3; ++number) {
+    EXPECT_EQ(peer.Take(kData), Lines{"DATA " + std::to_string(number)});
+    peer.Send(peer.Shutdown(number));
+  }
+  EXPECT_EQ(peer.Take(kShutdownAck).size(), 1u);
+  EXPECT_TRUE(inbox().failed_sends.empty());
+}
+
+TEST_F(ClosingInTheQuietTime, ForgottenSendBeyondAHoleTakesNoNewSendsTsn) {
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  peer.Send(peer.Shutdown(2));
+  EXPECT_EQ(peer.Take(kData), Lines{});
+  EXPECT_EQ(inbox().failed_sends.size(), 3u);
+}
+
 // A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
 TEST_F(OnProbation, KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
   ResumeWithSendsProven();

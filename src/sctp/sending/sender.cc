@@ -32,7 +32,7 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
   const size_t packet_size = tcb_.max_packet_size();
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
-    if (outstanding_.size() >= limit || tcb_.probation.outbound) return Obstacle::kPeer;
+    if (outstanding_.size() >= limit || !MayUseNewTsn()) return Obstacle::kPeer;
   } else if (fast_retransmit_due_ && burst + size <= packet_size - wire::CommonHeader::kSize) {
     return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
   }
@@ -122,7 +122,7 @@ void Sender::SendGap(Bundler& bundler, const Path& path) {
   absl::InlinedVector<wire::Data, 2> chunks;
   while (chunks.size() < 2 && has_unsent() && outstanding_.size() < kMaxOutstandingBehindHole) {
     const wire::Data data = tcb_.outbound.ChunkAt(outstanding_.horizon());
-    if (tcb_.probation.outbound || SizeOf(data) > PeerRoom()) break;
+    if (!MayUseNewTsn() || SizeOf(data) > PeerRoom()) break;
     NoteSent(outstanding_.horizon(), SizeOf(data), path);
     chunks.insert(chunks.begin(), data);
   }

@@ -90,6 +90,7 @@ class Sender {
   // Returns whether the acknowledgement fits what we remember.
   Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
   wire::Tsn Question() const;
+  bool MayUseNewTsn() const { return !tcb_.probation.outbound && !(one_at_a_time_ && outstanding_.size() != 0); }
 
   Context& context_;
   const Tcb& tcb_;
@@ -97,6 +98,8 @@ class Sender {
   Outstanding outstanding_;
   uint32_t peer_window_;
   ClosingPeer closing_;
+  bool answered_in_quiet_time_ = false;
+  bool one_at_a_time_ = false;  // the peer shows only its cumulative TSN, and may hold a forgotten one beyond a hole
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   bool fast_retransmit_due_ = false;

@@ -42,19 +42,22 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
     return context_.Accuse(tcb_, "has acknowledged sends that we do not remember");
   }
   if (cumulative.next() != horizon || (!sack && tcb_.state < State::kShutdownReceived)) return std::nullopt;
+  const bool answers = sack && std::ranges::count(sack->duplicates, Question()) > 0;
   const bool may_use_new_tsn = has_unsent() || tcb_.state == State::kEstablished;
   if (may_use_new_tsn && context_.now < context_.quiet_until()) {
+    answered_in_quiet_time_ |= answers;
     next_question_ = NextQuestion::kAfterQuietTime;
     return std::nullopt;
   }
 
   // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be
   // late.
-  const bool answers = sack && std::ranges::count(sack->duplicates, Question()) > 0;
   const bool enough = ++vague_answers_ >= kMostQuestions;
   // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
-  // The SACK that reports them can be lost by itself, any number of times. So no new TSN is used on that word.
-  if (sack ? answers || enough : !has_unsent()) {
+  // The SACK that reports them can be lost by itself, any number of times. So that word holds only for the next TSN.
+  // A successor would not know that, so it is taken only from a peer that has shown its gaps before it began to close.
+  one_at_a_time_ = !sack && enough && answered_in_quiet_time_;
+  if (sack ? answers || enough : !has_unsent() || one_at_a_time_) {
     context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
     return std::nullopt;
   }

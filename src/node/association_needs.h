@@ -17,11 +17,14 @@ class AssociationNeeds {
   bool bare_ip() const { return last_pass_.bare_ip || this_pass_.bare_ip; }
   // Some association has none of this machine's addresses, but one that this machine does not know.
   bool unknown_address() const { return last_pass_.unknown_address || this_pass_.unknown_address; }
+  // Some association has been resumed from a WAL, and may not use new TSNs yet.
+  bool probation() const { return last_pass_.probation || this_pass_.probation; }
 
  private:
   struct Found {
     bool bare_ip = false;
     bool unknown_address = false;
+    bool probation = false;
   };
 
   const Context& context_;

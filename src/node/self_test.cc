@@ -56,6 +56,7 @@ void SelfTest::FollowRecord() {
   const auto role = IsPaired() ? std::optional(context_.membership.role()) : std::nullopt;
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
+  paired_at_ = context_.watch.now();
   if (role == pair::Role::kStandby) gave_way_at_ = asked_at_;
   context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
@@ -148,6 +149,8 @@ pair::Fitness SelfTest::fitness() const {
                                       .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
                                       .lacks_proof = routes_.lacks_proof(),
                                       .lacks_bfd = host_.bfd}};
+  // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
+  fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
   context_.reachability.FillIn(fitness);
   return fitness;
 }

@@ -70,6 +70,7 @@ class SelfTest {
   pair::Audience audience_{context_.watch};
 
   std::optional<pair::Role> paired_as_;
+  Instant paired_at_ = kLongAgo;
   bool reads_packets_ = true;
   bool reads_requests_ = true;
   bool could_probe_ = false;

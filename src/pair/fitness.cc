@@ -23,6 +23,7 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "the standby has other limits, peers or permits than the primary",
     "BFD is not up between the standby and a router",
     "BFD is not up between the primary and a router",
+    "new sends wait for the quiet time after a resumption from the WAL",
 };
 
 }  // namespace
@@ -49,6 +50,7 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kPrimaryAddress, primary.equipment.lacks_address);
   note(Flaw::kStandbyBfd, standby.equipment.lacks_bfd);
   note(Flaw::kPrimaryBfd, primary.equipment.lacks_bfd);
+  note(Flaw::kQuietTime, primary.keeps_quiet || standby.keeps_quiet);
   const bool both_tell = primary.digests.limits != 0 && standby.digests.limits != 0;
   note(Flaw::kLimits, both_tell && primary.digests.limits != standby.digests.limits);
   proven_ = bits_;
@@ -69,7 +71,7 @@ Flaws::Flaws(const Equipment& primary) {
 
 bool Flaws::disqualify_standby() const {
   return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kStandbyLoss) || Has(Flaw::kLimits) ||
-         (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
+         Has(Flaw::kQuietTime) || (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
 }
 
 bool Flaws::cripple_standby() const {

@@ -53,8 +53,9 @@ struct Fitness {
   ApplicationSet applications = 0;  // those that it hears
   bool misses_application = true;   // one that the mate hears
   Digests digests;
-  Coverage coverage;    // not among the Fields: an older version has none, so it travels last in the Node status
-  Equipment equipment;  // likewise
+  Coverage coverage;         // not among the Fields: an older version has none, so it travels last in the Node status
+  Equipment equipment;       // likewise
+  bool keeps_quiet = false;  // likewise: as primary it would hold back new sends, for the quiet time after a WAL
 
   bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
 
@@ -86,13 +87,14 @@ enum class Flaw : uint8_t {
   kLimits,
   kStandbyBfd,
   kPrimaryBfd,
+  kQuietTime,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
     "primary-peers", "primary-application", "standby-some-peers", "primary-some-peers",
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
-    "limits",        "standby-bfd",         "primary-bfd"};
+    "limits",        "standby-bfd",         "primary-bfd",        "quiet-time"};
 
 class Flaws {
  public:

@@ -79,6 +79,23 @@ TEST_F(Verdict, FullDiskIsAFlawUntilThereIsRoom) {
   ExpectProtected(true);
 }
 
+TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  pair.RunFor(500ms);
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  ASSERT_TRUE(IsSacked(Side::kA));
+  ExpectProtected(false);
+  EXPECT_TRUE(pair.node(Side::kA).status().flaws.disqualify_standby());
+  pair.RunFor(2s);
+  ExpectProtected(true);
+}
+
 TEST_F(Verdict, DiskThatHangsIsAFlaw) {
   pair.Form();
   pair.disk_hangs = true;

@@ -31,7 +31,8 @@ If it had, the messages must not come again; if not, they must. A standby's copy
 `KnownBugKeepsNothingThatTheSpoolRepeats` shows it. No fix is possible while a commit returns before it is accepted. Take an owner that is cut off with its primary, commits a message and lives on, and one that dies just before that commit.
 The reader of the spool and both gateways receive the same in both cases, for as long as the cut lasts. In the second the message must be given, and to wait for a dead instance is never to give it.
 The owner cannot refuse either: it receives the same as one whose gateway is only paused. `MakesTheSpoolInexactThoughNoMachineHearsIt` is the first history.
-An owner that is within reach could tell the reader what it has kept. We did not build that, because it would turn the repeat into a loss: that commit's checkpoint is only in a process which is now the twin, and which must throw its state away at the next `Resumed`.
+It is no better with an owner that is within reach, and would tell the reader what it has kept. Pause it between its commit and that word, for longer than the reader waits: the reader again receives what it does from a dead one.
+So such a word would only make the repeat rarer, and at the price of a loss: that commit's checkpoint is only in a process which is now the twin, and must throw its state away at the next `Resumed`. Nothing was built.
 An application that acts only on accepted commits has no repeat, since `AwaitAcceptance` says `kStateLost` for this one.
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.

@@ -1,11 +1,13 @@
 /* Sends every message back, from an event loop of its own. The library commits for it, so a takeover is invisible;
- * but if this process dies, its successor may echo the last few messages again.
+ * but if this process dies, its successor may echo the last few messages again. SIGTERM and SIGINT end it cleanly.
  *
  *   hitless-echo-c APPLICATION KEY_FILE ENDPOINT... */
 
 #include <hitless/hitless.h>
 #include <poll.h>
+#include <signal.h>
 #include <stdio.h>
+#include <sys/signalfd.h>
 
 /* A backlog or a takeover can fill a healthy peer's send buffer, but not for this long. */
 enum { kPatienceMs = 4000 };
@@ -69,6 +71,12 @@ int main(int argc, const char** argv) {
                                    .key_file = argv[2],
                                    .endpoints = argv + 3,
                                    .endpoint_count = (size_t)argc - 3};
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTERM);
+  sigaddset(&stop, SIGINT);
+  sigprocmask(SIG_BLOCK, &stop, NULL);
+
   char error[256];
   hitless_client* client = hitless_open(&options, error, sizeof error);
   if (!client) {
@@ -76,13 +84,15 @@ int main(int argc, const char** argv) {
     return 1;
   }
 
-  struct pollfd watched = {.fd = hitless_descriptor(client), .events = POLLIN};
-  for (int busy = 0; poll(&watched, 1, busy ? 0 : -1) >= 0; busy = spool_is_open && ReadSpool(client)) {
+  struct pollfd watched[] = {{.fd = signalfd(-1, &stop, 0), .events = POLLIN},
+                             {.fd = hitless_descriptor(client), .events = POLLIN}};
+  for (int busy = 0; poll(watched, 2, busy ? 0 : -1) >= 0 && !watched[0].revents;
+       busy = spool_is_open && ReadSpool(client)) {
     const size_t count = hitless_receive(client, 256, 0);
     for (size_t i = 0; i < count; ++i) Handle(client, hitless_event_at(client, i));
   }
-  hitless_commit(client, NULL, 0, NULL, 0, 1000, NULL); /* The last batch is dealt with. */
-  hitless_finish(client, 1000);
+  hitless_commit(client, NULL, 0, NULL, 0, kPatienceMs, NULL); /* The last batch is dealt with. */
+  hitless_finish(client, kPatienceMs);
   hitless_close(client);
   return 0;
 }

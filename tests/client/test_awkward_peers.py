@@ -11,8 +11,8 @@ from pathlib import Path
 
 import hitless
 import pytest
-from rig import BIN
-from test_examples import COUNTERS, ECHOES
+from rig import BIN, TIMEOUT_S
+from test_examples import COUNTERS, ECHOES, expect, send
 
 _PAGES = {"readme": "README.md", "guide": "docs/writing-an-application.md"}
 _PROGRAMS = ECHOES | COUNTERS | {"m3ua": [BIN / "hitless-m3ua", "1"]}
@@ -81,6 +81,19 @@ def test_an_echo_does_not_abort_a_peer_whose_send_buffer_is_full_for_a_moment(di
         time.sleep(0.5)
         for _ in range(7):
             assert isinstance(dialler.next((hitless.Message, hitless.Down)), hitless.Message)
+
+
+@pytest.mark.parametrize("name", ["readme", *ECHOES])
+def test_an_echo_neither_loses_nor_repeats_at_a_polite_restart(peer, start, name):
+    turns, batch = 6, 2000
+    for turn in range(turns + 1):
+        program = start(name)
+        send(peer, range(turn * batch, (turn + 1) * batch))
+        expect(peer, range(max((turn - 1) * batch + 1, 0), turn * batch + 1))
+        if turn < turns:
+            program.terminate()
+            program.wait(TIMEOUT_S)
+    expect(peer, range(turns * batch + 1, (turns + 1) * batch))
 
 
 def _stop_reading(dialler, patience_s):

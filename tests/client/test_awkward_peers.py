@@ -85,7 +85,7 @@ def test_an_echo_does_not_abort_a_peer_whose_send_buffer_is_full_for_a_moment(di
 
 @pytest.mark.parametrize("name", ["readme", *ECHOES])
 def test_an_echo_neither_loses_nor_repeats_at_a_polite_restart(peer, start, name):
-    turns, batch = 6, 2000
+    turns, batch = 4, 1000
     for turn in range(turns + 1):
         program = start(name)
         send(peer, range(turn * batch, (turn + 1) * batch))

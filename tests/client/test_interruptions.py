@@ -2,6 +2,7 @@
 
 import ctypes
 import signal
+import sys
 import threading
 
 import hitless
@@ -50,6 +51,20 @@ def test_a_signal_during_the_wait_loses_no_message(peer, application):
         application.client.receive()
     signal.signal(signal.SIGUSR1, before)
     assert application.next(hitless.Message).payload == b"one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
+def test_receiving_again_after_a_signal_at_the_return_loses_nothing(peer, application):
+    def raise_at_the_return(frame, event, _):
+        if event == "return" and frame.f_code is hitless.Client.receive.__code__:
+            raise Interrupt  # This also ends the profiling.
+
+    peer.send(b"first")
+    with pytest.raises(Interrupt):
+        sys.setprofile(raise_at_the_return)
+        application.client.receive()
+    peer.send(b"second")
+    assert application.next(hitless.Message).payload == b"first"
 
 
 def test_nothing_consumes_the_batch_of_an_interrupted_receive(near, peer, attach, application, interrupt):

@@ -8,13 +8,19 @@ It takes the last fragment, and is then found out. Each node spooled its copy, a
 **Cause.** A spool held only whole messages.
 
 **Fix.** A spool that is not exact has blocks of fragments too, in their place among the messages. As the library merges the spools, `mailbox::FragmentJoiner` puts them together.
-A release stops short of a message that it has begun.
+It keeps up to 32 MiB of them for a spool that comes later. A release stops short of a message that it has begun.
 
 **Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `SplitSpools.*` and two mutants.
 
-**Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block, and `hitless spool export` leaves fragments out.
+**Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has fragments in JSON, but not in pcap.
 A copy that has nothing but fragments now makes a spool, which may turn out empty.
 
-**Still open.** Fragments are released with their spool, so one that comes after that cannot complete them: `SplitSpools.KnownBugFragmentsAreJoinedWithASpoolThatComesLate`. To keep them would keep nearly every spool
-for ever, since any crash leaves unfinished messages. An association that ends before its lineage drops its fragments, as that of the first peer to give the WAL away does if there are others.
-And if no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all three, as `split_by_rollback`.
+**Still open.** Fragments are released with their spool, so only the instance that read them can join them with a later one: `SplitSpools.KnownBug*ThatASuccessorReads`. To keep them on the disk would keep nearly every spool
+for ever, since any crash leaves unfinished messages.
+
+Where there are several peers, the first to give the WAL away loses only its association, and the lineage goes on. The standby then frees its old copy for a later one that lacks what the WAL forgot, so even a *whole* message is lost:
+`WalThatWasPutBack.KnownBug*ThoughTheLineageGoesOn`. The `Down` says that messages may be missing. No fix was built: a spool is offered only once its lineage has ended, and a closed association keeps no fragments.
+
+If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
+
+Attacked: `spool export` left fragments out, and is mended. A spool with fragments was read and released in all four pairings of gateway and library with c223497; only the two new ones join them. The rig's `put-back` passed.

@@ -58,7 +58,7 @@ class SpoolReader {
   bool IsReleaseRecorded() const;
   Status Readiness() const;
   SpoolSource* NextInOrder();
-  bool Join(const mailbox::SpoolBlock& fragments);
+  bool Join(const SpoolSource& source);
   const mailbox::SpooledMessage* MessageOf(const SpoolSource& source) const;
   void Pass(SpoolSource& source);
   SendName NameOfSend(const sctp::Send& send) const;
@@ -76,7 +76,9 @@ class SpoolReader {
   Instant held_up_since_ = kNever;  // by a machine whose copy is not on offer yet
   Lineage lineage_;
   std::vector<SpoolSource> sources_;
-  mailbox::FragmentJoiner joiner_;  // What it has begun is not released.
+  mailbox::FragmentJoiner joiner_;
+  std::optional<SpoolSource::Key> begun_;  // a message whose fragments are not released yet, as the rest may follow
+  std::optional<mailbox::SpooledMessage> joined_;
   // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
   std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;

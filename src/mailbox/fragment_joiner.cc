@@ -3,35 +3,34 @@
 #include "sctp/types/config.h"
 
 namespace hitless::mailbox {
+namespace {
 
-bool FragmentJoiner::Add(const SpoolBlock& block) {
-  if (tags_ != block.association.tags()) *this = {};
-  bool begins = false;
-  for (const SpooledFragment& fragment : block.fragments) {
-    if (first_ && first_->tsn <= fragment.tsn && fragment.tsn <= last_) continue;
-    if (!IsContinuedBy(fragment)) {
-      *this = {};
-      if (!fragment.chunk.beginning) continue;
-      begins = true;
-      tags_ = block.association.tags();
-      first_ = fragment;
-    }
-    last_ = fragment.tsn;
-    Append(payload_, fragment.chunk.payload.view());
-    if (!fragment.chunk.ending) continue;
-    const sctp::HeldChunk& first = first_->chunk;
-    message_ = {.tsns = {first_->tsn, last_},
-                .message = {Payload(ByteView(payload_)), first.payload_protocol, first.stream, first.unordered}};
-  }
-  return begins;
+constexpr size_t kMostFragmentBytes = 32 * sctp::kMaxMessageSize;
+
+}  // namespace
+
+std::optional<SpooledMessage> FragmentJoiner::Add(const Lineage& lineage, const SpoolBlock& block) {
+  const Association association(lineage.number(), block.association.tags());
+  MakeRoomFor(association);
+  sctp::ReassemblyQueue& held = held_[association];
+  bytes_ -= held.bytes();
+  for (const SpooledFragment& fragment : block.fragments) held.Hold(fragment.tsn, fragment.chunk);
+  bytes_ += held.bytes();
+
+  const std::optional<sctp::Extent> extent = held.ExtentAround(block.fragments.front().tsn);
+  if (!extent || held.MessageSize(*extent).value_or(SIZE_MAX) > sctp::kMaxMessageSize) return std::nullopt;
+  SpooledMessage joined{.tsns = *extent, .message = held.MessageAt(*extent)};
+  joined.message.payload = joined.message.payload.Flat();
+  return joined;
 }
 
-// RFC 9260, 6.9.
-bool FragmentJoiner::IsContinuedBy(const SpooledFragment& fragment) const {
-  if (!first_ || message_ || fragment.tsn != last_.next()) return false;
-  const sctp::HeldChunk &first = first_->chunk, &chunk = fragment.chunk;
-  return !chunk.beginning && chunk.stream == first.stream && chunk.unordered == first.unordered &&
-         (chunk.unordered || chunk.ssn == first.ssn) && payload_.size() + chunk.payload.size() <= sctp::kMaxMessageSize;
+// The association that is being read is the last to lose its fragments.
+void FragmentJoiner::MakeRoomFor(const Association& association) {
+  if (bytes_ <= kMostFragmentBytes) return;
+  std::erase_if(held_, [&](const auto& entry) {
+    return entry.first != association || entry.second.bytes() > kMostFragmentBytes;
+  });
+  bytes_ = held_.empty() ? 0 : held_.begin()->second.bytes();
 }
 
 }  // namespace hitless::mailbox

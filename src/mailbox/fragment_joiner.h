@@ -1,27 +1,25 @@
 #pragma once
 
+#include <map>
+
 #include "mailbox/spool_contents.h"
 
 namespace hitless::mailbox {
 
-// Puts a message together from the fragments of several spools, as their blocks come by in merged order.
+// Puts messages together from the fragments of several spools. It keeps what it is given, as far as it has room,
+// because the spool with the rest may come much later.
 class FragmentJoiner {
  public:
-  // Of a block that has fragments. Those that it has had already are passed over. Returns whether they begin a message.
-  bool Add(const SpoolBlock& block);
-
-  bool has_begun() const { return first_.has_value(); }
-  // Once it is whole.
-  const std::optional<SpooledMessage>& message() const { return message_; }
+  // Of a block that has fragments. Returns their message, if that is now whole.
+  std::optional<SpooledMessage> Add(const Lineage& lineage, const SpoolBlock& block);
 
  private:
-  bool IsContinuedBy(const SpooledFragment& fragment) const;
+  using Association = std::pair<uint64_t, uint64_t>;  // the lineage's number, and the tags
 
-  uint64_t tags_ = 0;
-  std::optional<SpooledFragment> first_;
-  sctp::Tsn last_;
-  Bytes payload_;
-  std::optional<SpooledMessage> message_;
+  void MakeRoomFor(const Association& association);
+
+  std::map<Association, sctp::ReassemblyQueue> held_;
+  size_t bytes_ = 0;
 };
 
 }  // namespace hitless::mailbox

@@ -307,7 +307,7 @@ TEST_F(SplitSpools, FragmentsThatMakeNoMessageAreReleasedUnseen) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
-TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatComesLate) {
+TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
   const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
   Lose();
   ComeBack(first, /*exact=*/false);
@@ -318,6 +318,31 @@ TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatComesLate) {
   Run(600ms);
   application->Receive();
   EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
+}
+
+TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatASuccessorReads) {
+  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  application->Receive();
+  Read();
+  Release();
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), Contains("ab"));
+}
+
+TEST_F(SplitSpools, MessageThatASpoolHadWholeIsNotJoinedAgainFromLaterOnes) {
+  const std::vector<Part> beginning{{2, "a", true}}, end{{3, "b", false, true}};
+  const Bytes late = CopyWith(end);
+  SpoolBoth(beginning, {beginning[0], end[0]});
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
+  Release();
+  b().Spool(now, kFirst, {1}, late, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), IsEmpty());
 }
 
 // The message takes more than one answer, so the reader has only its beginning when it releases the one before.

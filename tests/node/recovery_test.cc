@@ -146,8 +146,13 @@ class WalThatWasPutBack : public ::testing::Test {
   size_t MessagesSpooled(uint8_t first_flags, uint8_t second_flags) {
     pair.wal_always = pair.writes_spools = true;
     pair.Form();
+    if (has_other_peer) {
+      const IpAddress first = std::exchange(pair.peer, *IpAddress::Parse("10.0.1.2"));
+      pair.Open(Side::kA).value();
+      pair.peer = first;
+    }
     const uint32_t tag = pair.Open(Side::kA).value();
-    pair.RunFor(2s);
+    pair.RunFor(has_other_peer ? 1500ms : 2s);  // The record must not be renewed before the kill.
     const auto send = [&](uint32_t tsn, uint8_t flags) {
       const size_t sacks = pair.sacks;
       for (int i = 0; i < 2; ++i) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | flags, 100));
@@ -169,17 +174,28 @@ class WalThatWasPutBack : public ::testing::Test {
     pair.RunFor(2s);
     pair.paused.reset();
     pair.RunFor(5s);
-    return pair.spooled_messages + CountJoined(pair.spooled_fragments);
+    return pair.spooled_messages + CountJoined(pair.spooled_fragments) + CountInMailbox();
+  }
+  // If the lineage has gone on.
+  size_t CountInMailbox() const {
+    const Replica& replica = *pair.node(Side::kA).copies().front();
+    if (!has_other_peer || !replica.mailboxes.Find("echo")) return 0;
+    const spool::Extract extract({nullptr, &replica.mailboxes, &replica.associations}, "echo");
+    size_t messages = 0;
+    for (uint32_t block = 1; block <= extract.blocks(); ++block) messages += extract.CountIn(block).messages;
+    return messages;
   }
   // In the order in which the library merges them.
   static size_t CountJoined(std::vector<mailbox::SpoolBlock> blocks) {
     std::ranges::sort(blocks, {}, [](const mailbox::SpoolBlock& block) { return block.fragments.front().tsn; });
     mailbox::FragmentJoiner joiner;
-    for (const mailbox::SpoolBlock& block : blocks) joiner.Add(block);
-    return joiner.message() && joiner.message()->message.payload.size() == 200;
+    std::optional<mailbox::SpooledMessage> joined;
+    for (const mailbox::SpoolBlock& block : blocks) joined = joiner.Add({}, block);
+    return joined && joined->message.payload.size() == 200;
   }
 
   fuzz::SmallPair pair;
+  bool has_other_peer = false;  // Then the word of one ends only its own association.
 };
 
 TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
@@ -187,6 +203,16 @@ TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
 }
 
 TEST_F(WalThatWasPutBack, LosesNoMessageOfWhichEachNodeHasAPart) {
+  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
+}
+
+TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageThatTheStandbyHasThoughTheLineageGoesOn) {
+  has_other_peer = true;
+  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+}
+
+TEST_F(WalThatWasPutBack, KnownBugLosesNoSplitMessageThoughTheLineageGoesOn) {
+  has_other_peer = true;
   EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
 }
 

@@ -42,6 +42,7 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
       exporter.AddCheckpoint(block->association, block->checkpoint);
       continue;
     }
+    for (const mailbox::SpooledFragment& fragment : block->fragments) exporter.Add(block->association, fragment);
     const size_t messages = block->messages.size();
     for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0;
          item < messages + block->sends.size(); ++item) {

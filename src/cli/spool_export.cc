@@ -37,10 +37,16 @@ class JsonLines final : public SpoolExporter {
   }
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
-    const std::string name =
-        fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage_.number(), association.local_tag.value,
-                    association.peer_tag.value, spooled.tsns.first.value);
-    Write({{"type", "message"}, {"name", name}}, association, spooled.message);
+    Write({{"type", "message"}, {"name", NameOf(association, spooled.tsns.first)}}, association, spooled.message);
+  }
+
+  void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) override {
+    const sctp::HeldChunk& chunk = fragment.chunk;
+    Write({{"type", "fragment"},
+           {"name", NameOf(association, fragment.tsn)},
+           {"first", chunk.beginning},
+           {"last", chunk.ending}},
+          association, {chunk.payload, chunk.payload_protocol, chunk.stream, chunk.unordered});
   }
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
@@ -48,6 +54,11 @@ class JsonLines final : public SpoolExporter {
   }
 
  private:
+  std::string NameOf(const sctp::AssociationInfo& association, sctp::Tsn tsn) const {
+    return fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage_.number(), association.local_tag.value,
+                       association.peer_tag.value, tsn.value);
+  }
+
   static Json Describe(Json line, const sctp::AssociationInfo& association) {
     const std::vector<IpAddress>& addresses = association.peer_addresses;
     line.update({{"association", association.id.value},
@@ -86,6 +97,7 @@ class Pcap final : public SpoolExporter {
 
   void Begin(const spool::Index&) override {}
   void AddCheckpoint(const sctp::AssociationInfo&, ByteView) override {}
+  void Add(const sctp::AssociationInfo&, const mailbox::SpooledFragment&) override {}
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
     const auto [ours, theirs] = AddressesOf(association);

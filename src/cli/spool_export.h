@@ -15,6 +15,7 @@ class SpoolExporter {
   virtual void Begin(const spool::Index& index) = 0;
   virtual void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message) = 0;
+  virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const sctp::Send& send) = 0;
 };
 

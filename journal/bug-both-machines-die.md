@@ -20,12 +20,12 @@ On five busy cores and a shared disk the p99 was 398 ms against 96. No run lost 
 The WAL took 556 MB in those 30 s, which is **1.6 TB a day**, before the file system's own writes. That is about one drive write a day on a disk of 1.92 TB. Each pair also writes to its arbiter once a second, so
 we now advise etcd to keep ten minutes of history. A single gateway writes a WAL too, and stops while its disk is bad.
 
-**Without the arbiter** no swap can strike a bad WAL from the record, and at first such a disk stopped a pair that had its standby. Now the primary erases a WAL that fails or is slow, and goes on once the erasure
+**Without the arbiter** no swap can strike a bad WAL from the record, and at first such a disk stopped a pair that had its standby. Now the primary revokes a WAL that fails or is slow, and goes on once that
 is durable. It rests as it would with the arbiter, and for as long as the disk's trials are slow. Then it writes the WAL again, under the same id and from a later position. The record's id names nothing in between,
 as it does before any WAL is first written, so the new one can be resumed and no swap is needed. A swap that voids a WAL may land late, so a void WAL that has a successor stays until that is whole.
 
 `WalWithoutArbiter.*`, `WalBesideItsStandby.ThatALateSwapVoids*`, three mutants, the rig's `no-arbiter-both`, the simulator's class `outage` and `model.safe_through_revocations` show it. The ordinary seeds hardly reached an erasure, and two in three of `outage` do.
-A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot, and if both machines die just then, all that was unread is lost.
+A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot. [The standby's disk stands in meanwhile](bug-disk-given-up.md).
 
 **What failed.** The first version gave the next WAL the next id, which only a swap could name. So it wrote none beside the standby until the arbiter was back, and if both machines died meanwhile, all was lost: 37,832 messages in `no-arbiter-both`, and now none.
 For that reason it could not erase a slow WAL either.
@@ -37,4 +37,4 @@ It must resume in the second (`OutlastsAHiccupOfItsDisk`), and would serve a sta
 The stall could be bought off by never resuming without the mate's word. Every pair whose machines both die would then lose its associations unless both came back. To mark the WAL so only once the arbiter
 is lost would not help a disk that fails with the arbiter, as on a shared network. We chose the stall.
 
-Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).
+Attacked: the rig's `no-arbiter-disk` passed, and `bad-disk-both` showed [the loss while the disk is given up](bug-disk-given-up.md). The drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).

@@ -71,7 +71,7 @@ groups:
         expr: increase(hitless_wal_give_ups_total[1m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its disk, so unread messages are only in memory."
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its disk, so only its standby can save messages."
 
       - alert: HitlessSpoolFailed
         expr: max by (pair, node) (hitless_spools{state="in-memory"}) + max by (pair, node) (hitless_spools_damaged) > 0

@@ -83,7 +83,7 @@ void PrintFailoverMethods(const Json& methods) {
 void PrintMemoryAlone(const Node& node) {
   const Json status = node.status.value_or(Json::object());
   if (status.value("wal_given_up", false)) {
-    PrintRow("MEMORY ALONE", node.name + " has given up its disk, which is full, failing or too slow");
+    PrintRow("DISK", node.name + " has given up its disk, which is full, failing or too slow");
   } else if (!status.value("wal_always", true)) {
     PrintRow("memory alone", node.name + " has wal.always off: unread messages are lost if every machine dies at once");
   }

@@ -59,7 +59,11 @@ class Environment : public EventLog, public Random {
   // append, and zeros may follow its last.
   virtual void PrepareWal(uint64_t segment) = 0;
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
-  // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
+  // Marks the segments, so that Node::OnSegmentRevoked follows each in a recovery. One that cannot be marked is
+  // removed.
+  virtual void RevokeWal(uint64_t first_segment, uint64_t end_segment) = 0;
+  // Node::OnWalSynced(ticket) follows once every removal and mark before this is durable. If one has failed, nothing
+  // follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.
   // Node::OnDiskTried follows, unless the disk hangs. So does OnDiskMeasured, if the free room is known.

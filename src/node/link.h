@@ -42,7 +42,8 @@ struct Acknowledgement {
   static constexpr uint8_t kType = 3;
   Epoch epoch;
   replication::Position position;
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position); }
+  bool on_disk = false;  // The follower's stand-in for the primary's WAL is whole.
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, Appended(self.on_disk)); }
 };
 
 // A peer's packet that reached the follower.
@@ -90,8 +91,9 @@ struct Saved {
   static constexpr uint8_t kType = 9;
   replication::Position position;  // A successor need not hurry what came up to here onto its own disk.
   bool whole = false;              // The primary's WAL stands alone, so the follower needs none that it wrote earlier.
+  bool given_up = false;  // It has not been whole since it was given up, so the follower is to write a StandIn.
   friend bool operator==(const Saved&, const Saved&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole); }
+  static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
 };
 
 using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved>;

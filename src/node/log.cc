@@ -1,21 +1,37 @@
 #include "node/log.h"
 
 #include "base/assert.h"
+#include "base/codec.h"
 #include "node/follower.h"
 
 namespace hitless::node {
 
-void Log::Record(const sctp::Fact& fact) {
-  NoteFact();
-  for (Follower* follower : followers_) follower->Add(fact);
-  HITLESS_ASSERT(replica_.associations.Apply(fact));
+void Log::Record(const sctp::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
+
+void Log::Record(const mailbox::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
+
+bool Log::Follow(ByteView facts) {
+  while (const auto raw = TakeRecord(facts)) {
+    if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
+      if (!Take(*fact)) return false;
+    } else if (const auto other = DecodeRecord<mailbox::Fact>(*raw); !other || !Take(*other)) {
+      return false;
+    }
+  }
+  return facts.empty();
 }
 
-void Log::Record(const mailbox::Fact& fact) {
+bool Log::Take(const sctp::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Add(fact);
-  HITLESS_ASSERT(replica_.mailboxes.Apply(fact));
+  return replica_.associations.Apply(fact);
+}
+
+bool Log::Take(const mailbox::Fact& fact) {
+  NoteFact();
+  for (Follower* follower : followers_) follower->Add(fact);
   if (std::holds_alternative<mailbox::Committed>(fact)) unreplicated_commits_.push_back(latest_);
+  return replica_.mailboxes.Apply(fact);
 }
 
 void Log::OnReleased(replication::LogIndex index) {

@@ -17,6 +17,8 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
 
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
+  // The same for a batch of another node's log. False means that a fact was malformed or did not fit.
+  [[nodiscard]] bool Follow(ByteView facts);
 
   // The index that covers every fact so far. After this call, the next fact begins another.
   replication::LogIndex EndTurn();
@@ -39,6 +41,8 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   friend class Follower;  // which adds and removes itself
 
   void NoteFact();
+  bool Take(const sctp::Fact& fact);
+  bool Take(const mailbox::Fact& fact);
 
   Replica& replica_;
   std::vector<Follower*> followers_;

@@ -47,11 +47,12 @@ void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
-void MateFeed::OnSaved(replication::LogIndex index, bool whole) {
+void MateFeed::OnSaved(replication::LogIndex index, bool whole, bool given_up) {
   for (; !unsaved_.empty() && unsaved_.front().first <= index; unsaved_.pop_front()) {
     saved_.position = unsaved_.front().second;
   }
   saved_.whole = whole;
+  saved_.given_up = given_up;
 }
 
 void MateFeed::NoteStanding(bool gating) {

@@ -19,7 +19,7 @@ class MateFeed {
   bool OnAcknowledged(replication::Position position);
   void OnHoldings(const link::Holdings& piece);
   // The primary's own WAL has the log up to `index`, or there is none to wait for.
-  void OnSaved(replication::LogIndex index, bool whole);
+  void OnSaved(replication::LogIndex index, bool whole, bool given_up);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.

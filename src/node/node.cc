@@ -21,6 +21,8 @@ void Node::Recover(uint64_t segment, ByteView piece) {
   std::get<Joining>(work_).recovery->Read(segment, piece);
 }
 
+void Node::OnSegmentRevoked() { std::get<Joining>(work_).recovery->OnRevoked(); }
+
 void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadable(); }
 
 // A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
@@ -82,11 +84,12 @@ void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
 void Node::OnWalSynced(Instant now, uint64_t ticket) {
   context_.watch.Advance(now);
   if (primary()) primary()->OnWalSynced(ticket);
+  if (standby() && standby()->wal()) standby()->wal()->OnSynced(ticket);
 }
 
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
-  if (wal()) wal()->OnFailed(segment, why);
+  if (Wal* const written = standby() ? standby()->wal() : wal()) written->OnFailed(segment, why);
   self_test_.disk().OnWalFailed();
 }
 
@@ -164,7 +167,10 @@ Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
   if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
-  if (standby() && kept_.empty() && standby()->PollWalReplaced()) EraseWal();
+  if (standby() && kept_.empty() && standby()->PollWalReplaced()) {
+    EraseWal();
+    if (role() == Role::kStandby) Wal::Prepare(context_);
+  }
 
   context_.requests_wait = server_.RequestsWait();
   const Instant load_deadline = context_.load.BeginTurn(now);

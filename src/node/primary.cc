@@ -147,6 +147,7 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
   const bool sound =
       acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+  mate_has_it_on_disk_ = sound && acknowledgement->on_disk;
   ReportLoad();
   return sound;
 }
@@ -245,7 +246,8 @@ Instant Primary::EndTurn() {
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
-  if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), wal_ && wal_->state() == WalState::kComplete);
+  const bool whole = wal_ && wal_->state() == WalState::kComplete;
+  if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), whole, gap_ && mate_gates());
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
   const bool released = Release();
@@ -269,6 +271,7 @@ void Primary::PassBarrier() {
 void Primary::MatchFollowersToRules() {
   const std::optional<uint64_t> wanted = rules().wal();
   if (wal_ && wal_->id() != wanted) StopWal(wanted.has_value());
+  if (gap_) TendGap();
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !wal_) {
     // It must reach as far as the record says. A position is left out, so that it cannot seem to continue the erased
@@ -294,8 +297,11 @@ void Primary::StartWal(uint64_t id, replication::Position after) {
 
 // A swap that voids the WAL may land late, when that has become the only second copy. Its successor then replaces it.
 void Primary::StopWal(bool has_successor) {
-  context_.counters.wal_give_ups += rules().wal_given_up();
-  if (!has_successor) Wal::Erase(context_);
+  if (rules().wal_given_up()) {
+    GiveUpWal();
+  } else if (!has_successor) {
+    Wal::Erase(context_);
+  }
   if (is_named(wal_->id())) {
     erasure_ = {.id = wal_->id(), .end = wal_->follower().feed().sealed(), .ticket = ++context_.wal_tickets};
     context_.environment.SyncWalRemovals(erasure_->ticket);
@@ -303,9 +309,34 @@ void Primary::StopWal(bool has_successor) {
   wal_.reset();
 }
 
+void Primary::GiveUpWal() {
+  ++context_.counters.wal_give_ups;
+  if (gap_ && gap_->has_segments) {
+    wal_->RemoveUnlessWhole();
+  } else {
+    // This changes nothing, but the standby acknowledges it only when its disk has what ours lacks.
+    const sctp::Store& store = log_.replica().associations;
+    log_.Record(sctp::Founded{store.secret(), store.next_id()});
+    gap_ = {log_.latest()};
+  }
+  context_.environment.RevokeWal(context_.first_segment, context_.next_segment);
+}
+
+// The segments may take the room that the next WAL needs.
+void Primary::TendGap() {
+  if (wal_) return;
+  const bool is_over = !rules().wal() && !rules().wal_given_up();  // with memory alone
+  const bool is_replaced = mate_gates() && mate_has_it_on_disk_ && mate_->follower().Holds() >= gap_->standby_told_at;
+  const bool makes_room = is_replaced && context_.disk_room / 2 < mate_->follower().snapshot_size() + kMiB;
+  if (!is_over && !makes_room) return;
+  if (std::exchange(gap_->has_segments, false)) Wal::Erase(context_);
+  if (is_over) gap_.reset();
+}
+
 void Primary::OnWalSynced(uint64_t ticket) {
   if (erasure_ && erasure_->ticket == ticket) erasure_->durable = true;
   if (wal_) wal_->OnSynced(ticket);
+  if (wal_ && wal_->state() == WalState::kComplete) gap_.reset();
 }
 
 LogIndex Primary::Committed() const {
@@ -313,6 +344,7 @@ LogIndex Primary::Committed() const {
   LogIndex committed = log_.latest();
   if (const auto& gating = rules().gating_mate()) {
     committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
+    if (gap_ && committed < gap_->standby_told_at) return {};
   }
   return wal_ ? std::min(committed, wal_->Holds()) : committed;
 }

@@ -70,6 +70,12 @@ class Primary final : private sctp::PacketSink {
     bool durable = false;
   };
 
+  // From when the WAL is given up until another is whole. Its segments stay, to be spooled if both machines die.
+  struct Gap {
+    replication::LogIndex standby_told_at;  // Nothing is revealed until it has acknowledged this.
+    bool has_segments = true;
+  };
+
   void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
@@ -89,6 +95,8 @@ class Primary final : private sctp::PacketSink {
   void PassBarrier();
   void MatchFollowersToRules();
   void StopWal(bool has_successor);
+  void GiveUpWal();
+  void TendGap();
   bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }
   bool erasing_wal() const { return erasure_ && is_named(erasure_->id) && !erasure_->durable; }
   void StartWal(uint64_t id, replication::Position after);
@@ -110,6 +118,8 @@ class Primary final : private sctp::PacketSink {
   std::optional<Follower> unsent_;
   std::optional<Wal> wal_;
   std::optional<Erasure> erasure_;
+  std::optional<Gap> gap_;
+  bool mate_has_it_on_disk_ = false;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
   replication::OutputGate gate_;
   replication::Barrier barrier_;

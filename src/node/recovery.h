@@ -23,6 +23,7 @@ class Recovery {
 
   void Read(uint64_t segment, ByteView piece);
   void OnUnreadable() { misfit_ = true; }  // what follows in this segment may have been confirmed
+  void OnRevoked() { damaged_ = true; }    // so may what no segment has
   // Every copy that no whole, later one has replaced, the oldest first. Only the last can be sound.
   std::vector<Found> Finish();
 
@@ -37,7 +38,7 @@ class Recovery {
   std::optional<Found> latest_;
   std::vector<Found> earlier_;     // each followed by a gap
   replication::Position vouched_;  // the most that a batch of latest_ says was durable
-  bool damaged_ = false;           // latest_ lacks something that was once durable
+  bool damaged_ = false;           // latest_ lacks something that was once durable, or revealed
   bool misfit_ = false;            // the rest of this segment cannot be read or applied
 };
 

@@ -219,9 +219,11 @@ bool Standby::Apply(const link::Facts& batch) {
   last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), UsualLag());
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
-  if (!replica_.Apply(batch.facts, replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_)) {
+  const EarlierCopies earlier = replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_;
+  if (!(stand_in_ ? stand_in_->Apply(batch.position, batch.facts) : replica_.Apply(batch.facts, earlier))) {
     context_.environment.Write(Severity::kAlarm, "log_misfit", "A fact from the primary does not fit. Starting again.");
     replica_.whole = false;
+    stand_in_.reset();
     context_.membership.OnStateCorrupt();
     return false;
   }
@@ -232,6 +234,11 @@ bool Standby::Apply(const link::Facts& batch) {
 
 void Standby::OnSaved(const link::Saved& saved) {
   saved_ = saved;
+  if (saved.whole) stand_in_.reset();
+  if (saved.given_up && replica_.whole && !stand_in_) {
+    stand_in_.emplace(context_, replica_, applied_, Unsaved());
+    wal_replaced_ = false;
+  }
   while (!unsaved_.empty() && unsaved_.front().first <= saved.position) unsaved_.pop_front();
 }
 
@@ -250,16 +257,24 @@ Instant Standby::EndTurn() {
   HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
-  if (acknowledged_ != applied_ && session_ && context_.link.IsOpen(session_->connection) && !handed_over_) {
-    context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_});
-    acknowledged_ = applied_;
-  }
+  const Instant disk_due = stand_in_ ? stand_in_->EndTurn() : kNever;
+  Acknowledge();
   if (!handed_over_) TendSession();
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());
   const bool more_missed = RelayMissed();
-  return SendHoldings() || more_missed ? context_.watch.now() : deferred_due;
+  return SendHoldings() || more_missed ? context_.watch.now() : std::min(deferred_due, disk_due);
+}
+
+void Standby::Acknowledge() {
+  if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
+  const replication::Position position = stand_in_ ? std::max(stand_in_->settled(), acknowledged_) : applied_;
+  const bool on_disk = stand_in_ && stand_in_->is_whole();
+  if (position == acknowledged_ && on_disk == said_on_disk_) return;
+  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk});
+  acknowledged_ = position;
+  said_on_disk_ = on_disk;
 }
 
 // A piece that is lost with its connection only means that those payloads are sent again.
@@ -285,6 +300,7 @@ void Standby::TendSession() {
     HangUp();
   }
   if (!best || dismissed_ || watch.AwakeSince(dialled_at_) < kRedialAfter) return;
+  if (stand_in_ && stand_in_->settled() != applied_) return;  // A Hello acknowledges all that was applied.
   session_ = {context_.environment.OpenLink(*best), *best};
   dialled_at_ = session_worked_at_ = watch.awake();
 }

@@ -7,6 +7,7 @@
 #include "node/overhearing.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
+#include "node/stand_in.h"
 #include "node/tail.h"
 #include "node/unreplicated.h"
 
@@ -34,6 +35,7 @@ class Standby {
   bool fed() const { return applied_ != replication::Position{}; }
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
+  Wal* wal() { return stand_in_ ? stand_in_->wal() : nullptr; }
 
   // Of a node that has just joined: the heartbeats that came before. A peer takes their wait for the round trip, and
   // resends nothing that is younger than three times that.
@@ -60,6 +62,7 @@ class Standby {
   bool Apply(const link::Facts& batch);
   void OnSaved(const link::Saved& saved);
   std::optional<Unreplicated> Unsaved() const;
+  void Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
   // Whether the primary may not have heard it for itself.
@@ -98,6 +101,8 @@ class Standby {
   std::optional<link::Saved> saved_;  // nothing unless the primary has `wal.always`
   std::deque<std::pair<replication::Position, Unreplicated>> unsaved_;
   bool wal_replaced_ = false;
+  std::optional<StandIn> stand_in_;
+  bool said_on_disk_ = false;
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

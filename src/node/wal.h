@@ -27,6 +27,8 @@ class Wal {
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
   void EndTurn();
+  // For a try that is given up, and that only the first may outlast: otherwise they would fill the disk.
+  void RemoveUnlessWhole();
 
   const Follower& follower() const { return *follower_; }
   // Nothing, until a WAL that has failed is whole again: recovery would fall back on the segment before the gap.
@@ -57,6 +59,7 @@ class Wal {
   Context& context_;
   Log& log_;
   replication::WalName name_;
+  const uint64_t began_with_ = context_.next_segment;
   bool has_all_revealed_ = false;
   size_t longest_segment_ = 0;
   std::optional<Follower> follower_;

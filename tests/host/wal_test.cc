@@ -69,6 +69,24 @@ TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
 }
 
+TEST_F(WalTest, RevokedSegmentIsRecoveredAsSuchAndIsEmptyToAnEarlierVersion) {
+  Live([](Wal& wal) {
+    wal.Append(1, AsBytes("a"), 1);
+    for (int times = 0; times < 2; ++times) wal.Revoke(0, 2);
+    wal.Append(2, AsBytes("b"), 2);
+  });
+  EXPECT_TRUE(std::filesystem::is_empty(SegmentPath(folder_.path(), 1)));
+  std::string heard;
+  Wal wal(folder_.path(), 0, log_, {});
+  const auto take = [&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); };
+  EXPECT_TRUE(wal.Recover(
+                     take, [] {}, [&] { heard += " revoked "; })
+                  .ok());
+  EXPECT_EQ(heard, "a revoked b");
+  Live([](Wal& next) { next.Remove(0, 3); });
+  EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
+}
+
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), 0, log_, {});

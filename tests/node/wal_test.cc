@@ -116,10 +116,17 @@ TEST_F(WalOnDisk, ThatWasNeverWholeMendsWhenRoomIsMadeALittleAtATime) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
-TEST_F(WalOnDisk, KeepsWithinTheLittleRoomThatSpoolsHaveLeft) {
+class WalWithLittleRoom : public WalOnDisk, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Single, WalWithLittleRoom, ::testing::Bool());
+
+TEST_P(WalWithLittleRoom, KeepsWithinWhatSpoolsHaveLeft) {
+  pair.configure = [](pair::Config& config) { config.single = config.wal_always = GetParam(); };
   pair.wal_slack = 64 * kMiB;
   pair.disk_size = kMiB;
-  pair.Form();
+  pair.Start(Side::kA);
+  if (!GetParam()) pair.Start(Side::kB);
+  pair.RunFor(1s);
   tag = pair.Open(Side::kA).value();
   pair.Kill(Side::kB);
   pair.Bid(Side::kA, {1}, 16 * kMiB);
@@ -368,6 +375,101 @@ TEST_F(WalWithoutArbiter, IsWrittenAgainWhenTheStandbyGoesTooAndNamedLater) {
   pair.arbiter_away = false;
   pair.RunFor(5s);
   EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
+}
+
+// Two messages come before the primary's disk goes bad, and two after. Nobody reads them.
+class WalThatIsGivenUp : public WalBesideItsStandby, public ::testing::WithParamInterface<bool> {
+ protected:
+  WalThatIsGivenUp() {
+    pair.arbiter_away = GetParam();
+    pair.RunFor(10s);
+    EXPECT_TRUE(IsSackedWithin(100ms));
+    pair.sound_disk = Side::kB;
+  }
+  void KillBoth() {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.arbiter_away = pair.disk_full = false;
+    pair.sync_takes = 0s;
+    pair.disk_size = SIZE_MAX;
+  }
+  size_t SpooledBy(Side side) {
+    pair.spooled_messages = 0;
+    pair.Start(side);
+    pair.RunFor(20s);
+    EXPECT_EQ(pair.node(side).status().reading.record->reason, pair::Reason::kColdStart);
+    EXPECT_EQ(pair.exact_spools, 0u);
+    return pair.spooled_messages;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ArbiterAway, WalThatIsGivenUp, ::testing::Bool());
+
+TEST_P(WalThatIsGivenUp, StaysToBeSpooledThoughBothDisksAreFull) {
+  pair.sound_disk.reset();
+  pair.disk_full = true;
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(IsSackedWithin(200ms));
+  KillBoth();
+  EXPECT_EQ(SpooledBy(Side::kA), 2u);
+}
+
+TEST_P(WalThatIsGivenUp, LeavesOnTheStandbysDiskWhatItFailedToWriteBeforeThatIsSacked) {
+  pair.disk_full = true;
+  const size_t before = pair.sacks;
+  for (IsSackedWithin(1ms); pair.sacks == before;) pair.RunFor(1ms);
+  KillBoth();
+  EXPECT_EQ(SpooledBy(Side::kB), 4u);
+}
+
+TEST_P(WalThatIsGivenUp, HasAStandInForAsLongAsItsDiskIsSlow) {
+  pair.sync_takes = 1s;
+  for (int round = 0; round < 10; ++round) ASSERT_TRUE(IsSackedWithin(2s));
+  KillBoth();
+  EXPECT_EQ(SpooledBy(Side::kB), 22u);
+}
+
+TEST_P(WalThatIsGivenUp, HasNothingSackedBeforeItsStandInIsSynced) {
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  pair.disk_stalls = Side::kB;
+  EXPECT_FALSE(IsSackedWithin(32ms));
+  EXPECT_TRUE(IsSackedWithin(60ms));  // It is not waited for long.
+}
+
+TEST_P(WalThatIsGivenUp, MakesRoomForTheNextOnceItsStandInIsWhole) {
+  while (tsn < 200) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+  pair.RunFor(1s);
+  pair.disk_size = 0;
+  for (const auto& [segment, bytes] : pair.wal(Side::kA)) pair.disk_size += bytes.size();
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  ASSERT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  pair.disk_size += 100 * kKiB;
+  pair.RunFor(10s);
+  EXPECT_EQ(pair.node(Side::kA).status().wal, WalState::kComplete);
+}
+
+TEST_P(WalThatIsGivenUp, AndItsStandInGoWhenTheNextIsWhole) {
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  pair.disk_full = false;
+  pair.RunFor(3s);
+  EXPECT_EQ(pair.wal(Side::kA).size(), 1u);
+  EXPECT_TRUE(pair.wal(Side::kB).empty());
+}
+
+TEST_P(WalThatIsGivenUp, IsNotFollowedByEverMoreTries) {
+  pair.sound_disk.reset();
+  pair.disk_hangs = !GetParam();
+  pair.disk_full = GetParam();
+  for (int round = 0; round < 100; ++round) IsSackedWithin(1s);
+  for (const Side side : kSides) EXPECT_LE(pair.wal(side).size(), 3u);
+}
+
+TEST_P(WalThatIsGivenUp, KnownBugLosesNothingWhileBothDisksAreFull) {
+  pair.sound_disk.reset();
+  pair.disk_full = true;
+  const bool sacked = IsSackedWithin(200ms);
+  KillBoth();
+  EXPECT_EQ(SpooledBy(Side::kA), sacked ? 4u : 2u);
 }
 
 TEST_F(WalWithoutArbiter, KnownBugThatHangsStopsNothing) {

@@ -943,6 +943,24 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
+    "bad-disk-both": Scenario(
+        [
+            f"double; deafen; {away}wait 2.5; disk primary {how}; wait {length}; off primary standby; {back}"
+            "on primary; disk primary emptied; on standby; read"
+            for away, back, how, length in (
+                ("", "", "full", "4"),
+                ("", "", "full", "0.02-0.3"),
+                ("", "", "frozen", "4"),
+                ("crash arbiter; ", "start arbiter; ", "full", "4"),
+                ("crash arbiter; ", "start arbiter; ", "full", "0.02-0.3"),
+            )
+        ],
+        seconds=0,
+        config=COLD,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
     "large-little-memory": Scenario(
         [f"may_stall; {f}" for f in ("wait 3", "power primary", "switchover 2", "kill primary")],
         seconds=0,

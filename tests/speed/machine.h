@@ -185,6 +185,7 @@ class Machine final : node::Environment {
     news_.push_back([this](Instant) { node_.OnDiskTried(std::nullopt); });
   }
   void RemoveWal(uint64_t, uint64_t) override {}
+  void RevokeWal(uint64_t, uint64_t) override {}
   void SyncWalRemovals(uint64_t) override {}
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}

@@ -63,7 +63,7 @@ absl::Status Gateway::Start() {
     death_watch_ = *std::move(watch);
   }
   absl::Status status = wal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
-                                     [this] { node_.OnSegmentUnreadable(); });
+                                     [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   return status.ok() ? connections_.acceptor().Start(config_) : status;
 }

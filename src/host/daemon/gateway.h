@@ -71,6 +71,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void PrepareWal(uint64_t segment) override { wal_.Prepare(segment); }
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
+  void RevokeWal(uint64_t first, uint64_t end) override { wal_.Revoke(first, end); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override { disk_trials_.Push(room); }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }

@@ -33,7 +33,8 @@ absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {
   if (available >= room) return absl::OkStatus();
   std::error_code error;
   for (const uint64_t segment : ListSegments(folder).value_or(std::set<uint64_t>{})) {
-    const uintmax_t size = std::filesystem::file_size(SegmentPath(folder, segment), error);
+    const std::filesystem::path path = SegmentPath(folder, segment);
+    const uintmax_t size = std::filesystem::file_size(IsRevoked(path) ? RevokedPath(path) : path, error);
     if (!error) available += size;
   }
   if (available >= room) return absl::OkStatus();

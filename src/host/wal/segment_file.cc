@@ -45,6 +45,21 @@ absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& fol
   return segments;
 }
 
+std::filesystem::path RevokedPath(std::filesystem::path segment) { return segment.replace_extension(".revoked"); }
+
+bool IsRevoked(const std::filesystem::path& segment) {
+  std::error_code error;
+  return std::filesystem::is_empty(segment, error) && std::filesystem::exists(RevokedPath(segment), error);
+}
+
+// It takes no block, so it works on a full disk.
+bool RevokeSegment(const std::filesystem::path& segment) {
+  if (IsRevoked(segment)) return true;
+  const std::filesystem::path revoked = RevokedPath(segment);
+  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)).valid() &&
+         renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) == 0;
+}
+
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {
   take({});
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));

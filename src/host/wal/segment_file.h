@@ -15,6 +15,11 @@ absl::Status SyncFolder(const std::filesystem::path& path);
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment);
 absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
 
+// A revoked segment has moved to another name, and left an empty file. So to an earlier version it has been erased.
+std::filesystem::path RevokedPath(std::filesystem::path segment);
+bool IsRevoked(const std::filesystem::path& segment);
+bool RevokeSegment(const std::filesystem::path& segment);
+
 // Hands over the file in pieces, at least one, even if it fails. The error is DataLoss if some of it was not read.
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView piece)>& take);
 

@@ -30,14 +30,18 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
 }
 
 absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
-                          const std::function<void()>& on_unreadable) {
+                          const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked) {
   absl::StatusOr<std::set<uint64_t>> found = ListSegments(folder_);
   if (!found.ok()) return found.status();
   segments_ = *std::move(found);
   for (const uint64_t segment : segments_) {
-    const absl::Status read = ReadSegment(SegmentPath(folder_, segment), [&](ByteView piece) { take(segment, piece); });
+    const std::filesystem::path path = SegmentPath(folder_, segment);
+    const bool revoked = IsRevoked(path);
+    const absl::Status read =
+        ReadSegment(revoked ? RevokedPath(path) : path, [&](ByteView piece) { take(segment, piece); });
     if (!read.ok()) log_.Write(Severity::kAlarm, "wal_unreadable", std::string(read.message()));
     if (absl::IsDataLoss(read)) on_unreadable();
+    if (revoked) on_revoked();
   }
   return absl::OkStatus();
 }
@@ -91,7 +95,20 @@ void Wal::Perform(const Removing& removing) {
   }
 }
 
+void Wal::Perform(const Revoking& revoking) {
+  Sync();
+  for (auto one = segments_.lower_bound(revoking.first); one != segments_.end() && *one < revoking.end; ++one) {
+    if (current_ == *one) file_.reset();
+    remover_.Push(Revocation{SegmentPath(folder_, *one)});
+  }
+}
+
+void Wal::AsRemover(const Revocation& revocation) {
+  if (!RevokeSegment(revocation.path)) AsRemover(revocation.path);
+}
+
 void Wal::AsRemover(const std::filesystem::path& path) {
+  unlink(RevokedPath(path).c_str());
   if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
   removal_failed_ = true;
   log_.Write(Severity::kWarning, "wal_not_removed", std::string(SystemError("remove " + path.string()).message()));

@@ -25,12 +25,14 @@ class Wal {
 
   // Hands over what an earlier process left, in order. `on_unreadable` follows the pieces of a segment that could not
   // be read to its end, which would otherwise pass for one that a crash had cut short.
-  absl::Status Recover(const std::function<void(uint64_t segment, ByteView piece)>& take,
-                       const std::function<void()>& on_unreadable);
+  absl::Status Recover(
+      const std::function<void(uint64_t segment, ByteView piece)>& take, const std::function<void()>& on_unreadable,
+      const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void Prepare(uint64_t segment) { writer_.Push(Preparing{segment}); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
+  void Revoke(uint64_t first_segment, uint64_t end_segment) { writer_.Push(Revoking{first_segment, end_segment}); }
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
  private:
@@ -47,18 +49,27 @@ class Wal {
     uint64_t first;
     uint64_t end;
   };
+  struct Revoking {
+    uint64_t first;
+    uint64_t end;
+  };
+  struct Revocation {
+    std::filesystem::path path;
+  };
   struct SyncingRemovals {
     uint64_t ticket;
   };
-  using Operation = std::variant<Appending, Preparing, Growing, Removing, SyncingRemovals>;
-  using Removal = std::variant<std::filesystem::path, SyncingRemovals>;
+  using Operation = std::variant<Appending, Preparing, Growing, Removing, Revoking, SyncingRemovals>;
+  using Removal = std::variant<std::filesystem::path, Revocation, SyncingRemovals>;
 
   void Perform(const Appending& appending);
   void Perform(const Preparing& preparing);
   void Perform(Growing);
   void Perform(const Removing& removing);
+  void Perform(const Revoking& revoking);
   void Perform(SyncingRemovals syncing) { remover_.Push(syncing); }
   void AsRemover(const std::filesystem::path& path);
+  void AsRemover(const Revocation& revocation);
   void AsRemover(SyncingRemovals syncing);
   bool IsPrepared(uint64_t segment) const { return prepared_ && *segments_.rbegin() == segment; }
   void Sync();

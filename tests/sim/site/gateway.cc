@@ -39,6 +39,7 @@ void Gateway::Recover() {
       node_->Recover(segment, rest.first(size));
       rest = rest.subspan(size);
     } while (!rest.empty());
+    if (file.revoked) node_->OnSegmentRevoked();
   }
 }
 
@@ -422,6 +423,10 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
     machine_.disk.Remove(first_segment, end_segment);
     if (first_segment < end_segment) machine_.around.copies.OnRemoval(machine_);
   });
+}
+
+void Gateway::RevokeWal(uint64_t first_segment, uint64_t end_segment) {
+  Do(Effect::kWal, [=, this] { machine_.disk.Revoke(first_segment, end_segment); });
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -92,6 +92,7 @@ class Gateway final : public Program, private node::Environment {
   void PrepareWal(uint64_t segment) override;
   void TryDisk(size_t room) override;
   void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
+  void RevokeWal(uint64_t first_segment, uint64_t end_segment) override;
   void SyncWalRemovals(uint64_t ticket) override;
   void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}

@@ -44,6 +44,11 @@ void Disk::Complete(const Operation& operation) {
     writer_.on_synced(operation.ticket);
     return;
   }
+  if (operation.revocation) {
+    for (auto& [segment, file] : files_)
+      file.revoked |= operation.segment <= segment && segment < operation.end_segment;
+    return;
+  }
   if (operation.preparation) {
     if (!full_) files_.try_emplace(operation.segment, File{.prepared = run_.dice.Between(0, 64 * kKiB)});
     return;
@@ -65,7 +70,7 @@ void Disk::Write(File& file, ByteView bytes, size_t count) { hitless::Append(fil
 void Disk::OnProcessDied() {
   ++processes_died_;
   for (const Operation& operation : queue_) {
-    if (operation.removal || operation.preparation || full_ || run_.dice.Percent(30)) break;
+    if (operation.removal || operation.preparation || operation.revocation || full_ || run_.dice.Percent(30)) break;
     File& file = files_[operation.segment];
     if (file.failed) continue;
     const bool torn = run_.dice.Percent(30);

@@ -15,6 +15,7 @@ class Disk {
     Bytes bytes;
     size_t synced = 0;
     bool failed = false;
+    bool revoked = false;
     size_t prepared = 0;  // so many zeros were there before the first append
 
     size_t zeros_at_end() const { return prepared - std::min(prepared, bytes.size()); }
@@ -31,6 +32,7 @@ class Disk {
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void Prepare(uint64_t segment);
   void Remove(uint64_t first_segment, uint64_t end_segment);
+  void Revoke(uint64_t first, uint64_t end) { Queue({.segment = first, .end_segment = end, .revocation = true}); }
   void SyncRemovals(uint64_t ticket) { Queue({.ticket = ticket, .removal = true}); }
   const Files& files() const { return files_; }
   bool IsBeingRemoved(uint64_t segment) const;
@@ -62,8 +64,9 @@ class Disk {
     Bytes bytes;
     uint64_t ticket = 0;
     bool removal = false;
-    uint64_t end_segment = 0;  // of a removal
+    uint64_t end_segment = 0;  // of a removal or a revocation
     bool preparation = false;
+    bool revocation = false;
   };
 
   void Queue(Operation operation);

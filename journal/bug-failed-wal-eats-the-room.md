@@ -10,9 +10,9 @@ the WAL filled it, and then had none for the segment that would have replaced it
 **Fix.** A retry that fails before it is whole is removed at once, if the WAL has been whole before. No output has relied on it. Otherwise it stays, and the next waits until the disk's trial
 finds over twice the room that the last had, or twice the state. The slack is at most a quarter of the free room.
 
-**Tests.** `WalOnDisk.MendsWhenRoomIsMadeALittleAtATime`, `ThatWasNeverWholeMends*` and `KeepsWithinTheLittleRoomThatSpoolsHaveLeft`.
+**Tests.** `WalOnDisk.MendsWhenRoomIsMadeALittleAtATime`, `ThatWasNeverWholeMends*` and `WalWithLittleRoom.*`.
 
-**Cost.** A WAL that has never been whole is retried up to a second later, and may wait for twice the room that it needs. Room that is reserved for root does not count. A single gateway makes no trials, and has neither rule.
+**Cost.** A WAL that has never been whole is retried up to a second later, and may wait for twice the room that it needs. Room that is reserved for root does not count. A single gateway that writes a WAL now tries its disk once a second too, and can log `disk_unfit`.
 
 **What failed.** We removed the retries of a WAL that was never whole too, and the simulator found a message whose only copy on a disk was in one. Then we let a retry begin with no room, as that seemed harmless.
 It took each bit of room before a trial had seen it.
@@ -21,4 +21,4 @@ It took each bit of room before a trial had seen it.
 `hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. Refusing to write a spool would risk its messages.
 A reserve that is freed when the WAL fails would have to hold twice the state, for as long as the spool is read.
 
-Attacked: only read. To let a twin read a spool unconfirmed would let both twins read it, so that was not built.
+Attacked: a single gateway filled its disk, and is mended. The rig's `lone-disk` passed. To let a twin read a spool unconfirmed would let both twins read it, so that was not built.

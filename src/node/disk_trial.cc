@@ -15,7 +15,8 @@ constexpr size_t kDiskPerByteHeld = 3;
 }  // namespace
 
 void DiskTrial::Step(size_t held) {
-  if (context_.config.pair.single || trying_ || context_.watch.AwakeSince(tried_at_) < kBetweenDiskTrials) return;
+  const bool writes_no_wal = context_.config.pair.single && !context_.config.pair.wal_always;
+  if (writes_no_wal || trying_ || context_.watch.AwakeSince(tried_at_) < kBetweenDiskTrials) return;
   trying_ = true;
   tried_at_ = context_.watch.awake();
   context_.environment.TryDisk(kDiskPerByteHeld * held + context_.config.wal_slack);

@@ -36,7 +36,7 @@ class PrimaryRules {
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
   bool wal_given_up() const { return wal_.given_up(); }
-  // The WAL that the record names is not written. It is erased, and output waits for that.
+  // The WAL that the record names is not written. It is marked as such, and output waits for that.
   bool wal_revoked() const { return wal_.revoked(); }
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return gating_.candidacy().Dismisses(follower); }

@@ -11,7 +11,7 @@ namespace hitless::pair {
 // Whether a primary writes a WAL, and under which id. A bad disk that it can do without is struck from the record,
 // as a bad standby is, and tried again later.
 //
-// While the arbiter is away the WAL is *revoked* instead. It is erased, and output waits until that is durable, so that
+// While the arbiter is away the WAL is only *revoked*. Output waits until the disk has that mark, so that
 // no restart can resume from it. The record's id then names nothing, as it does before a WAL is first written. So the
 // next try has the same id, and can be resumed though the arbiter has never heard of it.
 class WalDuty {

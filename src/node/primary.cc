@@ -274,8 +274,8 @@ void Primary::MatchFollowersToRules() {
   if (gap_) TendGap();
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !wal_) {
-    // It must reach as far as the record says. A position is left out, so that it cannot seem to continue the erased
-    // one.
+    // It must reach as far as the record says. A position is left out, so that it cannot seem to continue the
+    // revoked one.
     StartWal(*wanted, erasure_ && erasure_->id == wanted ? erasure_->end.next() : replication::Position{});
     if (was_gated) wal_->RestateFirst(unreplicated());
   }

@@ -135,6 +135,7 @@ class Supervisor {
       program_.Start(settings_.program, library, door_.environment());
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
+    program_.EndFailedStart(settings_.claim_within / 2);  // A twin is left time for the associations.
     if (program_.has_ended()) stack_->OnProgramEnded();
     if (stack_->phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
       program_.Signal(SIGTERM);

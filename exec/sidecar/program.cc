@@ -90,6 +90,7 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
   const char* const others = getenv("LD_PRELOAD");
   const pid_t parent = getpid();
   started_ = true;
+  started_at_ = Now();
   first_ = fork();
   if (first_ == 0) {
     // Without us its sockets are dead, and it would keep its successor from its ports and files.
@@ -110,8 +111,7 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
   if (first_ > 0) return;
   Log("Cannot fork.");
   first_ = 0;
-  ended_ = true;
-  status_ = kOwnFailure;
+  End(kOwnFailure);
 }
 
 bool Program::OnSignals() {
@@ -168,6 +168,7 @@ bool Program::IsDying() const {
 bool Program::HasEnded(pid_t process) { return StatusOf(fmt::format("/proc/{}", process)).exiting; }
 
 void Program::NoteCaller(pid_t process) {
+  if (!ended_) early_failure_ = 0;
   if (callers_.size() >= prune_at_) {
     std::erase_if(callers_, [](pid_t each) { return kill(each, 0) != 0 && errno == ESRCH; });
     prune_at_ = 2 * callers_.size() + 64;
@@ -188,12 +189,25 @@ void Program::Reap() {
   while ((child = waitpid(-1, &how, WNOHANG)) > 0) {
     if (child != first_ && heirs_.erase(child) == 0) continue;
     if (child != first_ && IsBystander(child)) continue;
+    const int status = WIFSIGNALED(how) ? 128 + WTERMSIG(how) : WEXITSTATUS(how);
+    if (child != first_ && callers_.empty()) {
+      if (early_failure_ == 0) early_failure_ = status;
+    } else if (!ended_ && status != 0) {
+      End(status);
+    }
     first_ = 0;
-    if (!ended_) status_ = WIFSIGNALED(how) ? 128 + WTERMSIG(how) : WEXITSTATUS(how);
-    ended_ = ended_ || status_ != 0;
     heirs_.merge(ChildrenOf(kOurThread));
   }
-  ended_ = ended_ || (started_ && child < 0);
+  if (started_ && !ended_ && child < 0) End(early_failure_);
+}
+
+void Program::EndFailedStart(Duration allowed) {
+  if (!ended_ && early_failure_ != 0 && Now() >= started_at_ + allowed) End(early_failure_);
+}
+
+void Program::End(int status) {
+  ended_ = true;
+  status_ = status;
 }
 
 }  // namespace hitless::exec

@@ -24,6 +24,8 @@ class Program {
   bool OnSignals();
   void Signal(int number) const;
   void NoteCaller(pid_t process);  // It has made a call on an SCTP socket.
+  // A process that fails before any such call may be the daemon or a neighbour. It was the daemon if no call follows.
+  void EndFailedStart(Duration allowed);
   // Whether any of its threads runs, or waits for a core or a disk.
   bool IsBusy() const;
   // Whether one of its processes has begun to exit, and we have not heard of its end yet.
@@ -38,6 +40,7 @@ class Program {
 
  private:
   void Reap();
+  void End(int status);
   bool IsBystander(pid_t process) const;
 
   sigset_t inherited_mask_;
@@ -48,6 +51,8 @@ class Program {
   size_t prune_at_ = 64;
   bool started_ = false;
   bool ended_ = false;
+  Instant started_at_;
+  int early_failure_ = 0;  // the status of such a process
   int status_ = 0;
 };
 

@@ -172,6 +172,42 @@ time.sleep(100)
         daemon.wait(2)
 
 
+TWO_HEIRS = """
+if os.fork() == 0:
+    say("failing", os.getpid())
+    sys.stdin.readline()
+    os._exit(3)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+if os.fork():
+    say("first", os.getpid())
+    os._exit(0)
+signal.sigwait([signal.SIGUSR1])
+door = listening()
+say("ready")
+time.sleep(100)
+"""
+
+
+def fail_before_any_call(run, *options):
+    program = run(TWO_HEIRS, *options)
+    is_reaped = lambda word: not Path("/proc", program.await_saying(word)[0]).exists()
+    eventually(lambda: is_reaped("first"))
+    program.tell()
+    eventually(lambda: is_reaped("failing"))
+    return program
+
+
+def test_a_daemon_outlives_a_process_beside_it_that_fails_before_its_first_call(run):
+    daemon = fail_before_any_call(run, "--claim-within", 100)
+    daemon.send_signal(signal.SIGUSR1)
+    eventually(lambda: daemon.said("ready") or daemon.poll() is not None)
+    assert daemon.poll() is None
+
+
+def test_a_daemon_that_fails_before_its_first_call_is_the_end_though_a_process_beside_it_lives(run):
+    assert fail_before_any_call(run, "--claim-within", 1).wait(30) == 3
+
+
 def test_the_failure_of_a_master_is_the_end_though_its_worker_has_the_sockets(run):
     daemon = run(
         """

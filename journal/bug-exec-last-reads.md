@@ -7,9 +7,10 @@ Review: B47. Status: partly mended.
 **Cause.** Silence counted as done, a program was given nothing more after SIGTERM, and a `send` that failed at the handover was the program's affair.
 
 **Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`. In the first half of that a program with open
-Diameter requests is given answers, with whatever lies before them. An association that is still full at the end is shut down behind what was accepted. The program is not told, since it might close the socket and discard its successor's messages.
+Diameter requests is given answers, with whatever lies before them. An association that is still full at the end is shut down behind what was accepted,
+unless its peer still reads and nothing shows that an answer is owed. The program is not told, since it might close the socket and discard its successor's messages.
 
-**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`. `exec_relays` now allows no lost answer at a restart.
+**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`, `..._keeps_the_association_of_a_peer_that_is_only_slower_...`. `exec_relays` now allows no lost answer at a restart.
 
 **Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s with a stuck peer. That peer loses its association, and the answers to what the successor still reads from it.
 
@@ -24,6 +25,7 @@ To keep the whole answer for a stuck peer needs unbounded memory or time.
 | Its machine dies after a read. | likewise; and a read that the pair has not heard of yet is repeated | |
 | A planned restart's time is up, and a read has had no answer. | has logged a message that needs none | would answer in a minute |
 | It has written as much as it has read, and is silent. | is done | has sent something unasked, or half an answer, and would go on after `--rest-for` |
+| A thread has read a message, and still writes to a full association when the time is up. That is shut down. | streams for ever after a greeting | is in the middle of a long answer |
 
 To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
 A relay whose links carry requests both ways may never run dry, and then still loses the answers that are open when half its time is up.

@@ -142,7 +142,7 @@ class Stack {
   uint32_t CountThreadsAtWork();
   uint32_t CountLastReads();
   void PassAnswers();
-  void CutOffCongested();
+  bool CutOffCongested();
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);

@@ -538,3 +538,32 @@ time.sleep(100)
     peer.listen(port)
     run(text)
     eventually(lambda: len(peer.of(hitless.Down)) == 20)
+
+
+def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+def listen():
+    while message := ours.recv(100):
+        say("read")
+        ours.send(message)
+threading.Thread(target=listen).start()
+sys.stdin.readline()
+while True:
+    ours.send(bytes(100000))
+    say("sent")
+"""
+    first = run(text)
+    association = peer.connect(port)
+    peer.send(association, b"hello")
+    peer.await_messages(1)
+    first.tell()
+    first.await_saying("sent", 10)
+    first.terminate()
+    while first.poll() is None:
+        peer.read_a_little()
+        time.sleep(0.02)
+    run(text)
+    peer.send(association, b"again")
+    eventually(lambda: b"again" in peer.got() or peer.of(hitless.Down))
+    assert peer.of(hitless.Down) == []

@@ -171,7 +171,8 @@ struct Commons {
   std::atomic<bool> muted;          // the associations are another's, or about to be
   // The threads that have read a message, and have not come back to wait for the next.
   std::array<std::atomic<pid_t>, 4096> at_work;
-  std::atomic<uint32_t> waits;  // counts each time that a thread is about to sleep until the sidecar answers
+  std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers
+  std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it
   std::atomic<uint32_t> last_receipt;
   std::array<ReceiptSlot, 1 << 16> receipts;
 

@@ -270,6 +270,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
 
 Result Send(const Handle& handle, const msghdr& message, int flags) {
   const Result result = Submit(handle, message, flags);
+  if (result == -EPIPE || result == -ESHUTDOWN) ++TheCommons().late_sends;
   if (result != -EPIPE) return result;
   if (const int error = handle.slot().error.exchange(0)) return -error;
   if ((flags & MSG_NOSIGNAL) == 0) raise(SIGPIPE);

@@ -84,7 +84,9 @@ Instant Stack::Turn() {
   for (Socket* const socket : std::vector(readable_.begin(), readable_.end())) {
     if (socket->plugged || backed_up_.contains(socket) || !ReadWrites(*socket)) readable_.erase(socket);
   }
+  const uint32_t late_sends = commons_.late_sends.exchange(0);  // likewise
   for (Socket* const socket : std::vector(unread_.begin(), unread_.end())) SettleReads(*socket);
+  if (is_owner()) uplink_->unanswered().OnLateSends(late_sends);
   if (now_ >= next_tick_) Tick();
   const Instant release_due = ReleaseHeld();
   const Instant phase_due = StepPhase();
@@ -347,6 +349,7 @@ void Stack::FailWrite(Association& association, const Write& write, bool sent, u
     write.Fail(EPIPE);
     return Skip(association, sequence);
   }
+  if (sequence == 0) ++commons_.late_sends;  // It was never committed, and its sender is given no error.
   Socket& socket = *LastSocketOf(association);
   Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
   Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);

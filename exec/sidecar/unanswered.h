@@ -1,12 +1,14 @@
 #pragma once
 
+#include <algorithm>
+
 #include "replay/protocol.h"
 
 namespace hitless::exec {
 
 // Counts the messages that the program has read, and has written nothing for. An event loop that has put one by makes
 // the same calls as one that is idle, so this is all that shows its work. Diameter says which are requests. Of other
-// protocols any write is taken for the answer to a read.
+// protocols any write is taken for the answer to a read, even one that comes too late for its association.
 class Unanswered {
  public:
   void OnRead(Errand errand) {
@@ -17,6 +19,7 @@ class Unanswered {
     if (errand == Errand::kOpaque && opaque_ != 0) --opaque_;
     if (errand == Errand::kAnswer && requests_ != 0) --requests_;
   }
+  void OnLateSends(uint64_t count) { opaque_ -= std::min(opaque_, count); }
 
   bool has_any() const { return opaque_ + requests_ != 0; }
   bool has_requests() const { return requests_ != 0; }

@@ -567,3 +567,25 @@ while True:
     peer.send(association, b"again")
     eventually(lambda: b"again" in peer.got() or peer.of(hitless.Down))
     assert peer.of(hitless.Down) == []
+
+
+def test_an_answer_that_came_too_late_does_not_hold_up_a_planned_restart(run, peer, port):
+    text = """
+door = listening()
+ours = door.accept()[0]
+ours.recv(100)
+say("read")
+ours.recv(100)
+try:
+    ours.send(b"too late")
+except OSError:
+    say("failed")
+door.accept()
+"""
+    first = run(text, "--finish-within", 10 * TIMEOUT_S)
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("read")
+    peer.client.shutdown(association)
+    first.await_saying("failed")
+    first.stop()

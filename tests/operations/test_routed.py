@@ -30,7 +30,7 @@ def test_routes_last_only_while_a_gateway_serves_and_doctor_knows_each_step(make
     assert complaints(site.a, expect=1).keys() == {"bird"}
     for gateway in (site.a, site.b):
         start_bird(gateway.host, gateway.config.parent)
-    eventually(lambda: complaints(site.a, expect=1).keys() == {"bgp"})
+    eventually(lambda: complaints(site.a, expect=1).keys() == {"bgp", "pair"})  # Without a router, BFD is not up.
     (site.folder / "bird.conf").write_text(ROUTER)
     start_bird(site.office, site.folder)
     eventually(lambda: complaints(site.a, expect=None) == complaints(site.b, expect=None) == {})

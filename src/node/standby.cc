@@ -309,6 +309,7 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
+  if (wal()) wal()->EndTurn();  // The successor's own WAL is synced after this.
   const AwakeTime awake = context_.watch.awake();
   const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;
   const AwakeTime answered_until =

@@ -268,6 +268,22 @@ TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
   }
 }
 
+// The successor's own WAL may take long to get to that message.
+TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesWhatCameWithASwitchoverToItsStandIn) {
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  const auto [segment, before] = *pair.wal(Side::kB).rbegin();
+  pair.paused = Side::kB;
+  pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 100));
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(16ms);
+  pair.paused.reset();
+  pair.RunFor(1ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_GT(pair.wal(Side::kB).at(segment).size(), before.size() + 100);
+}
+
 TEST_F(WalBesideItsStandby, ThatALateSwapVoidsStaysUntilTheNextIsWhole) {
   const auto named_wal = [&] { return pair.node(Side::kA).status().reading.record->wal.id; };
   const uint64_t before = named_wal();

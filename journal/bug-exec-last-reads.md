@@ -29,5 +29,9 @@ To keep the whole answer for a stuck peer needs unbounded memory or time.
 
 To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
 A relay whose links carry requests both ways may never run dry, and then still loses the answers that are open when half its time is up.
+An answer cannot be committed as read before the requests that lie ahead of it, so the relay is given those too.
 
-Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`.
+Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`.
+
+Attacked: it broke. A program that streamed to a healthy peer lost that association at a restart, and restarts [waited in vain](bug-exec-restart-waits-in-vain.md). Both are mended.
+The relay's loss was run, and has its test. The three mutants were caught.

@@ -1,5 +1,6 @@
 """What a program had not read reaches its successor, and what it had read does not."""
 
+import itertools
 import os
 import struct
 import subprocess
@@ -589,3 +590,35 @@ door.accept()
     peer.client.shutdown(association)
     first.await_saying("failed")
     first.stop()
+
+
+@pytest.mark.xfail(reason="Behind each answer that the relay is given lies another request, which it relays too.")
+def test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways(run, new_peer, port):
+    text = """
+doors, relayed = (listening(), listening(PORT + 1)), set()
+links = [door.accept()[0] for door in doors]
+while True:
+    for ours in select.select(links, [], [])[0]:
+        message = ours.recv(100)
+        if message[4] & 0x80:
+            relayed.add(message[12:])
+        if message[12:] in relayed:
+            links[ours is links[0]].send(message)
+"""
+    peers = new_peer(), new_peer()
+    first = run(text, "--replay", "diameter")
+    links = [each.connect(port + side) for side, each in enumerate(peers)]
+    peers[0].send(links[0], diameter(0xC0, 0))
+    peers[1].await_last(diameter(0xC0, 0))
+    first.terminate()
+    for number in itertools.count():
+        side = (number + 1) % 2
+        eventually(lambda: diameter(0xC0, number) in peers[side].got() or first.poll() is not None)
+        if diameter(0xC0, number) not in peers[side].got():
+            break
+        peers[side].send(links[side], diameter(0xC0, number + 1))
+        peers[side].send(links[side], diameter(0x40, number))
+    run(text, "--replay", "diameter")
+    peers[side].await_last(diameter(0xC0, number))
+    peers[1 - side].send(links[1 - side], diameter(0xC0, 1 << 20))
+    assert diameter(0x40, number - 1) in peers[side].await_last(diameter(0xC0, 1 << 20))

@@ -554,7 +554,7 @@ while True:
     ours.send(bytes(100000))
     say("sent")
 """
-    first = run(text)
+    first = run(text, "--finish-within", 4)
     association = peer.connect(port)
     peer.send(association, b"hello")
     peer.await_messages(1)

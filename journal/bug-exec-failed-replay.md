@@ -9,3 +9,5 @@ Review: new, found by the rig's `exec` scenario. Status: mended.
 **Fix.** It reads them, and then the end.
 
 **Test.** `test_the_messages_of_an_association_whose_replay_fails_are_still_read`. **Cost.** A program may get data on a link that it has not opened. Its answers fail.
+
+Attacked: the mutant was caught. The rest was only read.

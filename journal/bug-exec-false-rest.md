@@ -13,3 +13,6 @@ And two looks at the threads can both miss work that passes from one to another.
 
 **The other failures of 72 such runs.** Once a killed osmo-stp had read two messages more than 100 ms before, so they were not counted as in doubt. The last reads now stay in doubt while any is unanswered:
 `test_a_request_that_had_been_put_by_for_long_is_counted_...`. In most runs a message took 3 to 8 s, chiefly while a program was ended and started again, and in three a twin was replaced. We take both for want of cores.
+
+Attacked: `exec_relays` was run alone on two cores, beside a compiler at idle priority, as `make test` does. It passed 35 times of 35.
+Apart from freeDiameterd's own waits, no message took more than 1.8 s.

@@ -15,3 +15,5 @@ and attaches anew when a process next asks for a socket. If a caller lives on, t
 **Cost.** The peers of a script's program that exits without `close` see no end, just as without the script. `--close-on-exit` gives them one. With `--cold-standby` the wrapper is stopped.
 
 **What failed.** At first only the messages were kept, for fear of hanging those peers.
+
+Attacked: it held. A wrapper, alone and as twins, ran a program that ended after every few of 300 messages, with either style of socket. All came back once and in order. The mutant was caught.

@@ -19,4 +19,4 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. And three processes of `nobody` that flooded the sidecar's address made no call fail, but each took up to 0.55 s, because it queues behind theirs.
 That is mended: the library first tries a socket that is in no folder, by way of the sidecar's `/proc/PID/fd`, which only its own user can follow. A program that has changed its user or its root still queues with the strangers.
-`test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls` show it.
+`test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls` show it. `nobody` was refused at that path, and the token is still asked for there.

@@ -416,7 +416,7 @@ class Site:
                 raw=int(self.s.transport == "ip"),
                 multihomed=int(bool(self.s.multihomed)),
                 two_networks=int(self.s.two_networks),
-                even=int(bool(self.s.sockets)),  # A thread of the program answers only a few hundred a second.
+                even=int(self.s.even),
                 opens=int(bool(self.s.sockets)),
                 listens=int(bool(self.s.connects)),
             )

@@ -18,6 +18,7 @@ class Scenario:
     unordered: float = 0.02  # this share of the messages
     application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; three "workers"
     sockets: str = ""  # it is a program under `hitless exec`, with "threads" or a "loop"
+    even: bool = False  # a peer's associations are equally busy
     receive_buffer: int = 0  # the library's; a small one leaves a backlog with the gateway
     connects: float = 0  # associations that a plain application opens in a second
     transport: str = "udp"
@@ -79,6 +80,8 @@ UNDER_PROGRAM = either("kill *", "power *", "pause *") + [
     "paused_peer end_program stop; caught_up",
 ]
 CONGESTED = [f"deaf_peer {fault}" for fault in (*PROGRAM[1:], "power primary")]
+UNDER_THREADS = PROGRAM + UNDER_PROGRAM + CONGESTED
+WITH_THREADS = dict(sockets="threads", rate=6000, gap=(0.8, 1.2))
 SLOW = ("tuned", "carrier", "quick", "stock")
 
 COLD = "[failover]\ncold_start_after_ms = 3000"
@@ -183,14 +186,15 @@ SCENARIOS = {
         application="twins",
         gap=(0.8, 1.2),
     ),
-    "exec": Scenario(PROGRAM + UNDER_PROGRAM + CONGESTED, sockets="threads", rate=6000, gap=(0.8, 1.2)),
-    "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", rate=4000, gap=(0.8, 1.2)),
+    "exec": Scenario(UNDER_THREADS, even=True, **WITH_THREADS),
+    "exec-hot": Scenario(UNDER_THREADS, **WITH_THREADS),  # One association asks for 300 answers a second.
+    "exec-hurried": Scenario([fault.removesuffix("; caught_up") for fault in UNDER_THREADS], even=True, **WITH_THREADS),
+    "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", even=True, rate=4000, gap=(0.8, 1.2)),
     "exec-twins": Scenario(
         PROGRAM + either("power *", "power *", "kill *") + ["switchover"],
-        sockets="threads",
         application="twins",
-        rate=6000,
-        gap=(0.8, 1.2),
+        even=True,
+        **WITH_THREADS,
     ),
     "half-dead": Scenario(
         either(

@@ -8,11 +8,13 @@ was paused meanwhile and the standby had taken over, the primary woke, restored 
 
 **Cause.** The standby's agreement was its last heartbeat, which could be about the earlier reset. And a restoration's sequence number ignored earlier restorations of unknown fate.
 
-**Fix.** The standby's word counts only if it answers a heartbeat sent after the primary saw this state of the store. A restoration is numbered above every swap of ours that a former store may have taken.
+**Fix.** The standby's word counts only if it answers a heartbeat sent after the primary saw this state of the store, and a restoration of unknown fate uses that word up: the next try needs a new reading.
+A restoration is numbered above every swap of ours that a former store may have taken.
 
-**Tests.** `ArbiterResetTwice.*`, one for each half.
+**Tests.** `ArbiterResetTwice.*`, and the simulator's class `resets`.
 
-**Cost.** A restoration waits for one more exchange of heartbeats. No format changed.
+**Cost.** A restoration waits for one more exchange of heartbeats, and one that has failed for a read too. No format changed.
 
-**Limits.** A store that goes back twice to the same state under the same identity, which the runbook forbids, looks like one reset. The simulator seldom reaches this bug: with the fix
-taken out, 4,000 seeds with many resets aimed at the moments after a swap all passed. So only the two tests guard it.
+**Limits.** A store that goes back under the same identity, which the runbook forbids, can still take two tries that are both on their way.
+
+Attacked: with `resets`, and by tests. A record deleted twice under one identity still gave two primaries (mended), and so did [a former store that came back](bug-former-arbiter-returns.md).

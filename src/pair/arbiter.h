@@ -24,6 +24,8 @@ class Arbiter {
   void Knock();
   // The same for an arbiter that has been reset, once both nodes agree on what it should say.
   void Restore(Record replacement);
+  // Whether the primary has our agreement to that. If so, the former store is not believed again should it come back.
+  void SetMayBeRestored(bool may) { may_be_restored_ = may; }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
   // Asks for a read sooner than the routine one.
@@ -60,7 +62,7 @@ class Arbiter {
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
   Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
-  Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that
+  Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that, since our last Restore
   bool refuses_writes() const { return failed_trials_ >= kTrialsToFail; }
   bool lost() const { return unreachable_since_ || after_reset_ || refuses_writes(); }
   const char* WhyLost() const;  // null if it is not
@@ -105,7 +107,8 @@ class Arbiter {
   bool unconfirmed_ = false;
   std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;
-  Instant reset_seen_at_ = kLongAgo;  // the same moment
+  Instant reset_seen_at_ = kLongAgo;
+  bool may_be_restored_ = false;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

@@ -272,6 +272,20 @@ TEST_F(ArbiterResetTwice, IsNotRestoredOnWhatTheStandbySaidBeforeItTookOver) {
   EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
 }
 
+// As when the record alone is deleted from etcd twice: the store looks just as it did.
+TEST_F(ArbiterResetTwice, UnderOneIdentityIsNotRestoredOnTheFirstAgreement) {
+  a_->running = false;
+  Run(500ms);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  world_.store = {.arbiter = 2};
+  a_->heard = b_->heard = false;
+  a_->running = true;
+  Run(2s);
+  EXPECT_EQ(world_.store.record, std::nullopt);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
 // The standby's last answer from the second store may arrive after it has agreed to restore the third.
 TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
   const Reading lost = std::exchange(world_.store, {.arbiter = 3});
@@ -279,6 +293,44 @@ TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
   for (const Instant end = world_.now + 1s; !world_.store.record && world_.now < end;) Run(1ms);
   ASSERT_TRUE(world_.store.record);
   EXPECT_GT(world_.store.record->sequence, lost.record->sequence);
+}
+
+// The arbiter is started on an empty folder by mistake, and then on its own again.
+class ArbiterThatReturns : public Pair {
+ protected:
+  ArbiterThatReturns() {
+    a_->swaps_reach_arbiter = false;
+    world_.store = {.arbiter = 2};
+    while (a_->delayed.empty() || a_->delayed.back().expected.arbiter != 2) Run(1ms);
+    a_->swaps_reach_arbiter = true;
+  }
+  const Reading former_ = world_.store;
+};
+
+TEST_F(ArbiterThatReturns, IsNotBelievedByAStandbyThatHadAgreedToARestoration) {
+  world_.Apply(a_->delayed.back());
+  b_->running = false;
+  Run(1s);
+  ASSERT_FALSE(AWaitsForB());
+
+  world_.store = former_;
+  a_->heard = b_->heard = false;
+  b_->running = true;
+  Run(5s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby) << "two primaries serve one lineage";
+
+  a_->heard = b_->heard = true;
+  Run(5s);
+  EXPECT_EQ(RoleOf(a_), Role::kPrimary);
+  EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_EQ(world_.store.record->lineage, former_.record->lineage);
+}
+
+TEST_F(ArbiterThatReturns, IsBelievedAgainOnceThePrimaryBelievesIt) {
+  world_.store = former_;
+  Run(1s);
+  EXPECT_EQ(b_->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_LT(TimeTakeover(), 50ms);
 }
 
 // As `etcdctl put` does with what `etcdctl get` printed.

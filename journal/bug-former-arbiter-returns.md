@@ -1,0 +1,16 @@
+# A standby that had agreed to a restoration took over in the former store
+
+Review: new, found by an attack on [the fix for two resets](bug-arbiter-reset-twice.md). Status: mended.
+
+**How it showed.** The arbiter ran on an empty folder for a while, and then on its own again. Meanwhile the primary had restored the record and dropped its standby, which was paused just after it had agreed.
+The standby woke, cut off from its mate, found the record that it knew, and took over. Two primaries served one lineage.
+
+**Cause.** The standby's agreement bound it to nothing. It believed the former store again at once.
+
+**Fix.** From when a node hears that the primary sees the reset too, it takes the former store for a reset one. That ends with the restored record, or when that primary says that it believes the former store itself.
+
+**Tests.** `ArbiterThatReturns.*`, and the simulator's class `resets`.
+
+**Cost.** If the primary dies after both have seen a reset and before it has restored the record, the lineage ends even if the former store returns. The standby cannot tell that from the case above. No format changed.
+
+**Limits.** By reading only: with three stores, a standby would believe a restoration of unknown fate in the second, if that came back after the primary had restored the third.

@@ -114,6 +114,7 @@ class Ledger : public Witness {
     bool acknowledged = false;
     Instant acknowledged_at;           // in full
     bool arrived = false;              // at the peer, or in a transaction that is real or written off
+    Instant skipped_at = kNever;       // first
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;

@@ -55,6 +55,7 @@ class Copies {
   std::map<uint32_t, Instant> struck_at_;  // by letter: when a fault last struck a machine that had it
   std::optional<Lineage> first_lineage_;
   std::map<std::pair<uint64_t, Epoch>, Term> terms_;  // by lineage and epoch
+  bool every_primary_writes_always_ = true;  // so far. What one with memory alone has confirmed may be on no disk.
 };
 
 }  // namespace hitless::sim

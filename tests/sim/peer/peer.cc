@@ -36,8 +36,9 @@ void Peer::Restart() {
 
 void Peer::OnPacket(const IpAddress& from, ByteView bytes) {
   const auto packet = Packet::Parse(bytes);
-  run_.Require(packet && packet->destination_port == profile_.port, "{} got a malformed packet", name_);
+  run_.Require(packet.has_value(), "{} got a malformed packet", name_);
   if (run_.tracing()) run_.Trace(name_, "<- {} {}", from.ToString(), packet->ToString());
+  run_.Require(packet->destination_port == profile_.port, "{} got a packet for another port", name_);
   Dispatch(from, *packet);
   Service();
 }

@@ -19,6 +19,9 @@ class Faults {
   // Takes the arbiter from a protected pair, and then the primary's process, which may just have gone on alone. The
   // arbiter is mostly back first. It lets time pass.
   void CrashInFailsafeMode();
+  // Resets the arbiter. As the record is restored, the nodes are parted and one is paused. Before it wakes, the store
+  // is lost again, or the first comes back. It lets time pass.
+  void ResetArbiterTwice();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
@@ -58,6 +61,7 @@ class Faults {
   void KillApplication(Machine& machine);
   void Overload(Machine& machine);
 
+  void GiveTimeForProtection();
   void Announce(std::string_view fault, const Machine* machine = nullptr);
   // Calls `strike` soon, at best between two effects of one turn of the machine's gateway.
   void Ambush(Machine& machine, Action strike);

@@ -28,6 +28,7 @@ enum class Class : uint8_t {
   kStops,     // drawn as one of several others, with SIGTERM to either node or both among the faults; only on request
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
   kFailsafe,  // drawn as kMultiple or kRaces, with a primary that crashes in failsafe mode; only on request
+  kResets,    // drawn as kMultiple or kRaces, with an arbiter that changes again while it is restored; only on request
 };
 
 // All that a seed decides before its run begins.
@@ -64,6 +65,7 @@ struct Plan {
   bool stops = false;
   bool outages = false;
   bool crashes_in_failsafe_mode = false;
+  bool resets = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };

@@ -30,6 +30,11 @@ void Arbiter::Ask(Place asker, const pair::ArbiterRequest& request, Answer answe
     const uint64_t revision = reading().revision;
     Serve(request);
     if (reading().revision != revision && run_.now() - asked > 250ms) run_.Count("arbiter: swap landed late");
+    if (reading().revision != revision && on_landing_) {
+      std::exchange(on_landing_, nullptr)();
+      if (!gives_up) answer({.id = request.id});
+      return;
+    }
     if (gives_up) return;
     fabric_.Carry(path.reversed(), [answer, reply = pair::ArbiterReply{request.id, reading()}] { answer(reply); });
   });

@@ -26,6 +26,10 @@ class Arbiter {
   // Both give it a new identity, as the runbook does.
   void Wipe();
   void RestoreBackup();
+  // With the identity that it had then.
+  void PutBack(const pair::Reading& reading) { history_.push_back(reading); }
+  // Its writer is told that the request has failed. `on_landing` is called before that arrives.
+  void LoseAnswerToNextSwap(Action on_landing) { on_landing_ = std::move(on_landing); }
 
  private:
   void Serve(const pair::ArbiterRequest& request);
@@ -34,6 +38,7 @@ class Arbiter {
   Run& run_;
   Fabric& fabric_;
   Action on_swap_;
+  Action on_landing_;
   std::vector<pair::Reading> history_;
   std::optional<pair::Record> last_written_;
   std::vector<std::pair<Lineage, std::optional<Instant>>> lineages_;  // each with its end

@@ -24,9 +24,10 @@ constexpr size_t kMostAddresses = 16;  // of a peer, with those that are only re
 constexpr Duration kDoubtIsReportedAfter = 1s;
 constexpr double kRounding = 1e-6;  // of the fractions of a vote
 
-const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id) {
+// An id that a former primary gave and never replicated may since have gone to another peer.
+const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id, const IpAddress& peer) {
   const sctp::Tcb* const tcb = store.table().Find(id);
-  return tcb && sctp::TakesHeartbeats(*tcb) ? tcb : nullptr;
+  return tcb && sctp::TakesHeartbeats(*tcb) && sctp::NameOfPeer(*tcb) == peer ? tcb : nullptr;
 }
 
 int CountTestedPaths(const sctp::Tcb& tcb) {
@@ -81,7 +82,7 @@ void RouteMonitor::ProbeThoseDue(const sctp::Store& store, const pair::Coverage&
   for (size_t looked = 0, probed = 0; looked < most && probed < kPeersPerStep; ++looked, ++next) {
     if (next == peers_.end()) next = peers_.begin();
     last_probed_ = next->first;
-    if (!IsDue(store, next->second, mate)) continue;
+    if (!IsDue(store, next->first, next->second, mate)) continue;
     ProbeRound(store, next->first, next->second, mate);
     ++probed;
   }
@@ -198,13 +199,14 @@ Health RouteMonitor::HealthOf(const Peer& peer) const {
   return best;
 }
 
-bool RouteMonitor::IsDue(const sctp::Store& store, const Peer& peer, const pair::Coverage& mate) const {
+bool RouteMonitor::IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer,
+                         const pair::Coverage& mate) const {
   const auto slowed = [&](AwakeTime time) { return AwakeTime(time.time_since_epoch() / slowdown()); };
   const AwakeTime probed_at = slowed(peer.probed_at), now = slowed(context_.watch.awake());
   // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
-  const sctp::Tcb* const last = FindEstablished(store, peer.probed_on);
+  const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, name);
   const bool has_news =
-      last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association) != nullptr;
+      last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association, name) != nullptr;
   const bool is_new = has_news && now - probed_at >= kBetweenNewAssociations;
   return is_new || peer.comparison.IsDue(HealthOf(peer), mate, now - probed_at) ||
          peer.moment.HasPassed(probed_at, now) || std::ranges::any_of(peer.addresses, [&](const Address& address) {
@@ -215,7 +217,7 @@ bool RouteMonitor::IsDue(const sctp::Store& store, const Peer& peer, const pair:
 
 // Where a full-size probe has failed, a small one goes with the next, to tell whether the size is the reason.
 void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
-  const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
+  const sctp::Tcb* const tcb = FindEstablished(store, peer.association, name);
   if (!tcb && !HasLeft(peer) && peer.probed_at == kLongAgoAwake) return;  // It has another, to be discovered.
   if (tcb) FollowRoutes(peer, *tcb);
   peer.probed_at = context_.watch.awake();
@@ -250,7 +252,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     Peer& peer = next->second;
     const bool may_yield = peer.namesakes > 1 && tries < most;
     if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
-    const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
+    const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
     if (!tcb || peer.addresses.empty()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     if (!tcb->addresses.IndexOf(address.route.remote)) continue;

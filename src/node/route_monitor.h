@@ -71,7 +71,7 @@ class RouteMonitor {
 
   void Discover(const sctp::TcbTable& table);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
-  bool IsDue(const sctp::Store& store, const Peer& peer, const pair::Coverage& mate) const;
+  bool IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer, const pair::Coverage& mate) const;
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);

@@ -30,6 +30,8 @@ add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spa
 add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319)
 # A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.
 add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895)
+# A former primary's probes meet an association id that its successor has given to another peer.
+add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --seed 770002152)
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint" "application: send dropped by a deposition")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)

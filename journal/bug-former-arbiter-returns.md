@@ -9,6 +9,8 @@ The standby woke, cut off from its mate, found the record that it knew, and took
 
 **Fix.** From when a node hears that the primary sees the reset too, it takes the former store for a reset one. That ends with the restored record, or when that primary says that it believes the former store itself.
 
+The first version still believed the former store once the primary's next process had knocked there (`resets`, seed 780001341). So a record that is only one swap later does not end it.
+
 **Tests.** `ArbiterThatReturns.*`, and the simulator's class `resets`.
 
 **Cost.** If the primary dies after both have seen a reset and before it has restored the record, the lineage ends even if the former store returns. The standby cannot tell that from the case above. No format changed.

@@ -96,6 +96,7 @@ class Arbiter {
   void OnLateReply(const ArbiterReply& reply);
   bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
   bool IsLater(const Reading& reading) const;
+  bool MayPrecedeRestoration(const Reading& reading) const;
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }
 

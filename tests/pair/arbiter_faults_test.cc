@@ -326,6 +326,30 @@ TEST_F(ArbiterThatReturns, IsNotBelievedByAStandbyThatHadAgreedToARestoration) {
   EXPECT_EQ(world_.store.record->lineage, former_.record->lineage);
 }
 
+TEST_F(ArbiterThatReturns, IsNotBelievedOnTheWordOfThePrimarysNextProcess) {
+  world_.Apply(a_->delayed.back());
+  b_->running = false;
+  Run(1s);
+  world_.store = former_;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  while (!world_.store.record->knocked) Run(1ms);
+  b_->running = true;
+  Run(2s);
+  EXPECT_FALSE(RoleOf(b_) == Role::kPrimary && world_.store.record->lineage == former_.record->lineage);
+}
+
+TEST_F(ArbiterThatReturns, IsBelievedWhenThePrimaryHasRenewedTheRecordThere) {
+  world_.store = former_;
+  b_->running = false;
+  ++world_.store.revision;
+  ++world_.store.record->sequence;
+  a_->arbiter.Learn(world_.store);
+  Run(5ms);
+  b_->running = true;
+  Run(1s);
+  EXPECT_EQ(b_->membership.WhyOutOfSync(true), std::nullopt);
+}
+
 TEST_F(ArbiterThatReturns, IsBelievedAgainOnceThePrimaryBelievesIt) {
   world_.store = former_;
   Run(1s);

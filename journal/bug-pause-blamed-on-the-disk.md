@@ -6,10 +6,14 @@ Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at 
 
 **Cause.** Awake time counts up to two heartbeat intervals of every pause, because the node may have meant to sleep for one. With `wal.slow_ms` below that, one pause was enough. The default timers are far from it.
 
-**Fix.** A clock must be finer than the limit that it judges. While a sync is awaited, the node looks at the time every eighth of `wal.slow_ms`, and at most a quarter of that limit counts of any pause (`Node::SetTick`).
+**Fix.** A clock must be finer than the limit that it judges. While a sync is awaited, the node looks at the time every eighth of `wal.slow_ms`, and at most a quarter of that limit counts of any pause (`Node::SetTick`). The same holds while the standby's acknowledgment is awaited.
 
 **Test.** `WalWithRareHeartbeats.IsNotErasedForAPauseOfItsOwnMachine`.
 
 **Cost.** A few more turns during a slow sync, and only if `wal.slow_ms` is under eight heartbeats.
 
+**Limits.** A pause still counts against an `arbiter.timeout_ms` that is under two heartbeats. That can cost a retry, or a takeover if the standby is in doubt just then.
+
 **Not chosen.** A rule that ties `wal.slow_ms` to the heartbeat: it would refuse files that are in use.
+
+Attacked: by tests. With heartbeats 300 ms apart, a pause of both machines was blamed on the standby and changed a role (mended: `*IsNotBlamedOnTheStandby`).

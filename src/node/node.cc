@@ -197,13 +197,15 @@ Instant Node::Turn(Instant now) {
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
 }
 
-// A node cannot tell a pause from the sleep that it asked for. So while it times its disk, it sleeps for only a small
-// part of what the disk may take, or its own pause could cost it the WAL. Returns when it must look at the time again.
+// A node cannot tell a pause from the sleep that it asked for. So while it times its disk or its mate, it sleeps for
+// only a small part of what they may take, or it would blame them for its own pause. Returns when it must look again.
 Instant Node::SetTick() {
-  constexpr int kTicksPerSlowWal = 8;
+  constexpr int kTicksPerLimit = 8;
   const pair::Config& config = context_.config.pair;
   Duration tick = config.heartbeat_interval;
-  if (wal() && wal()->awaits_sync()) tick = std::min(tick, config.slow_wal / kTicksPerSlowWal);
+  if (wal() && wal()->awaits_sync()) tick = std::min(tick, config.slow_wal / kTicksPerLimit);
+  if (primary() && primary()->awaits_mate())
+    tick = std::min(tick, std::max(config.max_timeout, config.slow_standby) / kTicksPerLimit);
   context_.watch.SetTick(tick);
   return context_.watch.now() + tick;
 }

@@ -52,6 +52,7 @@ class Primary final : private sctp::PacketSink {
     return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
   }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
+  bool awaits_mate() const { return mate_ && !mate_->follower().feed().unacknowledged().empty(); }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   Epoch epoch() const { return term_.epoch; }

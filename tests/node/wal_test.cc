@@ -78,6 +78,25 @@ TEST_F(WalWithRareHeartbeats, IsGivenUpWhenTheDiskHangs) {
   EXPECT_TRUE(given_up);
 }
 
+// The standby's acknowledgment is on its way when the host of both machines is frozen.
+TEST_F(WalOnDisk, PauseOfBothMachinesWithRareHeartbeatsIsNotBlamedOnTheStandby) {
+  pair.configure = [](pair::Config& config) {
+    config.heartbeat_interval = 300ms;
+    config.suspect_after = 2s;
+  };
+  pair.Form();
+  pair.RunFor(3s);
+  tag = pair.Open(Side::kA).value();
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  size_t changes = 0;
+  pair.on_event = [&](std::string_view event) { changes += event == "role_changed" || event == "unprotected"; };
+  IsSackedWithin(1ms);
+  pair.PauseBoth(700ms);
+  pair.RunFor(1s);
+  EXPECT_EQ(changes, 0u);
+}
+
 // Segment numbers only grow, also over restarts. The rated load uses one every few seconds.
 TEST_F(WalOnDisk, ConfirmsWhateverNumberItsSegmentsHaveReached) {
   pair.wal(Side::kA)[uint64_t{1} << 48] = {};  // An empty segment, as a standby leaves one.

@@ -20,5 +20,5 @@ With an older gateway every outcome is *unknown*, and accepted sends are forgott
 
 **Not done.** A replicated count of owners would find every such WAL, but a standby of the version before would drop it.
 
-Attacked: by new seeds of `workers`, `crews` and `rollback`, for a send that comes back as never sent and arrives, and for a sound WAL that is called stale. Neither was found.
-With real processes, 402 depositions gave back 2,339 of 31,327 sends. The peer got each of the others once, and none of those.
+Attacked: by seeds of `workers`, `crews` and `rollback`, the rig's `workers`, `twins` and `spool-twins`, the fuzzer, and each version's library against the other's gateway. No send that came back as never sent arrived.
+An inquiry tells nothing of another application's associations (`Vouchers.Inquiry*`). By reading, a program that for ever resends each `SendFailed` to the same dead association makes its library keep every copy.

@@ -22,4 +22,4 @@ Take a sound WAL, and a peer that gets the new send. Take an old one, and a peer
 A SACK that lists the new send as a duplicate is a hint, but a network that duplicates gives it too. To end an association on it would drop calls after honest restarts, and we did not build that.
 
 Attacked: by the rig. The pair said "protected" 0.2 s after a resumption, and `resume` with associations that come and go showed 14 graceful closes that the gateway aborted after the quiet time. Both are mended.
-That run still aborts 9 of 1,764 closes. In the two that were traced, the peer had begun to close before it answered any question, which [was so before](../docs/failures.md#what-cannot-be-detected).
+A longer run still aborts 9 of 1,764 closes. In the two that were traced, the peer had begun to close before it answered any question, which [was so before](../docs/failures.md#what-cannot-be-detected).

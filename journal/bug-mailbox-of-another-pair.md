@@ -17,3 +17,4 @@ The library reports any other pair as `Refused`, which the review's test did not
 The library hears the same as from its own pair with one machine dead, and to wait for every endpoint would keep it from starting then. Nor can it tell two pairs of one name, or an older gateway.
 
 Attacked: a silent right endpoint (above), and each version's library against the other's gateway, which held.
+The key file's first line was only read, and its test repeated.

@@ -17,4 +17,4 @@ And a primary's death notice names the standby that its output waits for; the pr
 The standby sees the same whether the primary lost power at once, or was cut off at that moment, went on alone, confirmed more, and lost power then. A link that was heard to the end is in both histories, and with the arbiter away the primary has nowhere else to say which.
 Without failsafe mode the standby's death would stop the traffic instead.
 
-Attacked: held. The model has the death notice (`NOTICES=1`), and so has the simulator's class `failsafe`. Both fail if the notice is not renewed. That no output can leave before the renewal in the host was only read.
+Attacked: held. The model has the death notice (`NOTICES=1`), and so has the simulator's class `failsafe`. Both fail if the notice is not renewed. With real processes, a primary that had gone on alone was not taken over.

@@ -18,7 +18,7 @@ Unlike bird's control socket, that needs no further privilege.
 So only a trial would show it, in which the standby draws the primary's traffic for a moment.
 
 **What failed.** Such a trial was built. Once BFD was up, each machine announced its mate's address with a better MED than the owner's, until the router answered a ping from that address, which took about 0.1 s.
-The test passed, and so did IPv6. But the drill `routed`, whose associations open at that moment, then failed in two runs of about 35. The one that was kept had packets with a new tag from the standby, during the trial.
+The test passed, and so did IPv6. But the drill `routed`, whose associations open at that moment, then failed in two runs of 39, and in none of 9 without it. The one that was kept had packets with a new tag from the standby, during the trial.
 Why was not found, and the trial was left out: it must not cost promise 3.
 
 Attacked: the verdict on BFD held with two networks and an IPv6 router. It had left `test_routes_last_only_*` passing only by a race, which is mended. By reading: a spare that serves several pairs counts the routers of all.

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import struct
 import time
 import tomllib
@@ -115,6 +116,19 @@ def test_primary_that_is_killed_while_the_arbiter_is_away_is_taken_over_when_tha
     site.a.kill()
     site.start_arbiter()
     calls.check()
+
+
+def test_primary_that_is_killed_after_it_has_gone_on_alone_is_not(site):
+    site.arbiter.kill()
+    eventually(lambda: site.a.status()["failsafe"])
+    site.b.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: "Dropped the standby" in (site.folder / "log").read_text())
+    site.a.kill()
+    site.b.process.send_signal(signal.SIGCONT)
+    site.start_arbiter()
+    eventually(lambda: site.b.status()["arbiter_reachable"])
+    time.sleep(1)
+    assert site.b.status()["role"] == "standby"
 
 
 @pytest.mark.parametrize("order", ["ab", "ba"])

@@ -7,12 +7,10 @@ The standby woke, cut off from its mate, found the record that it knew, and took
 
 **Cause.** The standby's agreement bound it to nothing. It believed the former store again at once.
 
-**Fix.** From when a node hears that the primary sees the reset too, it takes the former store for a reset one. That ends with the restored record, or when that primary says that it believes the former store itself.
+**Fix.** From when a node hears that the primary sees the reset too, it takes any store for a reset one but that which the primary names. That ends with the restored record, or when that primary says anything else.
 
 The first version still believed the former store once the primary's next process had knocked there (`resets`, seed 780001341). So a record that is only one swap later does not end it.
 
-**Tests.** `ArbiterThatReturns.*`, and the simulator's class `resets`.
+**Tests.** `ArbiterThatReturns.*`, `ArbiterResetTwice.LeavesNoRestoration*`, and the simulator's class `resets`.
 
 **Cost.** If the primary dies after both have seen a reset and before it has restored the record, the lineage ends even if the former store returns. The standby cannot tell that from the case above. No format changed.
-
-**Limits.** By reading only: with three stores, a standby would believe a restoration of unknown fate in the second, if that came back after the primary had restored the third.

@@ -24,8 +24,8 @@ class Arbiter {
   void Knock();
   // The same for an arbiter that has been reset, once both nodes agree on what it should say.
   void Restore(Record replacement);
-  // Whether the primary has our agreement to that. If so, the former store is not believed again should it come back.
-  void SetMayBeRestored(bool may) { may_be_restored_ = may; }
+  // The store in which the primary has our agreement to that, if any; zero if it does not say. No other is believed.
+  void SetMayBeRestoredIn(std::optional<uint64_t> store) { restored_in_ = store; }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
   // Asks for a read sooner than the routine one.
@@ -109,7 +109,7 @@ class Arbiter {
   std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;
   Instant reset_seen_at_ = kLongAgo;
-  bool may_be_restored_ = false;
+  std::optional<uint64_t> restored_in_;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

@@ -286,6 +286,22 @@ TEST_F(ArbiterResetTwice, UnderOneIdentityIsNotRestoredOnTheFirstAgreement) {
   EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
 }
 
+TEST_F(ArbiterResetTwice, LeavesNoRestorationInTheSecondStoreThatTheStandbyWouldBelieve) {
+  const Reading second = std::exchange(world_.store, {.arbiter = 3});
+  a_->swaps_reach_arbiter = false;
+  while (a_->delayed.back().expected.arbiter != 3) Run(1ms);
+  world_.Apply(a_->delayed.back());
+  a_->swaps_reach_arbiter = true;
+  b_->running = a_->heard = b_->heard = false;
+  Run(1s);
+  ASSERT_FALSE(AWaitsForB());
+
+  world_.store = second;
+  b_->running = true;
+  Run(5s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby) << "two primaries serve one lineage";
+}
+
 // The standby's last answer from the second store may arrive after it has agreed to restore the third.
 TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
   const Reading lost = std::exchange(world_.store, {.arbiter = 3});

@@ -1,19 +1,20 @@
 # One application kept the role moving
 
-Review: B22. Status: mended.
+Review: B22. Status: partly mended.
 
 **How it showed.** One of two applications spoke only to whichever machine was the standby. That made 15 switchovers in 20 s, for everybody.
 
 **Cause.** A primary gave way whenever its standby heard an application that it did not.
 
-**Fix.** While it hears another application, a primary gives way only if something bears that one out: it misses a second, or has lost the management network or the arbiter. Even then it does so at most once a minute. One that hears none still gives way at once.
+**Fix.** While it hears another application, a machine does that at most once a minute, and never if the standby would miss one. For the same application the pause doubles each time, up to ten minutes (`Following`). One that hears none still gives way at once.
 
-**Test.** `RogueApplication.*`, `HonestApplication.*`.
+**Test.** `RogueApplication.*`, `HonestApplication.*`, `Following.*`.
 
-**Cost.** An honest application, one of several, that alone loses its way to the primary now waits until the way is mended or the operator runs `hitless switchover`. Its messages are kept, and the pair reports `primary-application`.
-That verdict is true, so any application that speaks to only one machine still keeps the pair unprotected.
+**Cost.** An honest application, one of several, whose ways to the two machines fail in turn, waits out the pause from its third fault on. Its messages are kept.
 
-**Failed attempt.** The limit of once a minute, alone, still let one application force those switchovers.
+**Failed attempt.** For a while one application's word moved no role. An honest one that alone lost the primary then went unserved until an operator came. One fault must not cost that, so it was undone.
 
-Attacked: the limit broke. The reason was looked up only after the swap, so an application that spoke to the primary again just before that was never counted: 13 switchovers in 20 s.
-The reason is now noted when the primary asks, for peers too. `RogueApplication.IsNotForgivenForComingBackDuringTheSwitchover`.
+**Still open.** It can still force those hitless switchovers, and keep the pair unprotected: `RogueApplication.KnownBugForcesNoSwitchover`. That test and `HonestApplication.*` give the pair the same input, so no rule for the role passes both.
+Only a standby that relayed an application's connection could serve both, and we have not built that.
+
+Attacked: twice, and it broke both times. An application that spoke to the primary again just before the swap was never counted, so the reason is now noted when the primary asks. Then the failed attempt above was undone. The doubling is the attacker's own, and nobody has attacked it.

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kReportFlawsAfter = 100ms;
 // One peer can bring that about by answering only the other machine, and must not be able to keep the role moving.
 constexpr Duration kBetweenGivingWayForSome = 10min;
-// So can one party that runs two applications. But honest ones go unserved meanwhile, so this is shorter.
-constexpr Duration kBetweenGivingWayForSomeApplications = 1min;
 
 }  // namespace
 
@@ -57,7 +55,10 @@ void SelfTest::FollowRecord() {
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
   paired_at_ = context_.watch.now();
-  if (role == pair::Role::kStandby) gave_way_at_ = asked_at_;
+  if (role == pair::Role::kStandby) {
+    gave_way_for_some_at_ = asked_for_some_at_;
+    following_.OnGaveWay();
+  }
   context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
   if (!former) routes_.OnPaired();
@@ -113,8 +114,8 @@ void SelfTest::Report() {
     context_.environment.Write(Severity::kAlarm, "giving_way",
                                fmt::format("Asking the standby to swap roles: {}.", found.ToString()));
   }
-  if (gave_way_ && context_.coverage.misses_peers) asked_at_.for_some_peers = context_.watch.awake();
-  if (gave_way_ && audience_.misses_only_some()) asked_at_.for_some_applications = context_.watch.awake();
+  if (gave_way_ && context_.coverage.misses_peers) asked_for_some_at_ = context_.watch.awake();
+  if (gave_way_ && audience_.misses_only_some()) following_.OnAsked(audience_.missed());
   if (found == reported_) as_reported_at_ = context_.watch.awake();
   if (context_.watch.AwakeSince(as_reported_at_) < kReportFlawsAfter) return;
   reported_ = found;
@@ -184,21 +185,13 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   }
 }
 
-// While another application is served, the word of one does not move the role: something else must bear it out.
-bool SelfTest::HeedsApplications() const {
-  if (!audience_.misses_only_some()) return true;
-  const bool is_borne_out =
-      audience_.misses_several() || context_.arbiter.lost() || !context_.mate.WorksBothWays(pair::Network::kManagement);
-  return is_borne_out &&
-         context_.watch.AwakeSince(gave_way_at_.for_some_applications) >= kBetweenGivingWayForSomeApplications;
-}
-
 bool SelfTest::gives_way() const {
   if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
-  const bool may_for_some = context_.steering.both_adopt() &&
-                            context_.watch.AwakeSince(gave_way_at_.for_some_peers) >= kBetweenGivingWayForSome;
+  const bool may_for_some =
+      context_.steering.both_adopt() && context_.watch.AwakeSince(gave_way_for_some_at_) >= kBetweenGivingWayForSome;
+  const bool heeds_applications = !audience_.misses_only_some() || following_.Allows(audience_.missed());
   const pair::Flaws found = flaws();
-  return found.call_for_giving_way(HeedsApplications()) || (may_for_some && found.call_for_giving_way_with_adoption());
+  return found.call_for_giving_way(heeds_applications) || (may_for_some && found.call_for_giving_way_with_adoption());
 }
 
 }  // namespace hitless::node

@@ -6,6 +6,7 @@
 #include "node/disk_trial.h"
 #include "node/route_monitor.h"
 #include "pair/audience.h"
+#include "pair/following.h"
 #include "sctp/engine.h"
 #include "sctp/prober.h"
 
@@ -52,7 +53,6 @@ class SelfTest {
   void TestPeers(const sctp::Store& store);
   void TestApplications();
   void Report();
-  bool HeedsApplications() const;
   bool CanProbe() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
   bool tests_applications() const {
@@ -83,12 +83,9 @@ class SelfTest {
   AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
   // The reason is noted when it asks, because whoever gave it can take it away again before the roles have swapped.
-  struct Occasions {
-    AwakeTime for_some_peers = kLongAgoAwake;
-    AwakeTime for_some_applications = kLongAgoAwake;  // while it heard another
-  };
-  Occasions asked_at_;
-  Occasions gave_way_at_;
+  AwakeTime asked_for_some_at_ = kLongAgoAwake;
+  AwakeTime gave_way_for_some_at_ = kLongAgoAwake;
+  pair::Following following_{context_.watch};
 };
 
 }  // namespace hitless::node

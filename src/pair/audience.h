@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <optional>
 
 #include "pair/fitness.h"
@@ -32,13 +31,9 @@ class Audience {
   void Distrust() { misses_ = true; }
 
   ApplicationSet heard() const { return ours_; }
+  ApplicationSet missed() const { return mates_ & ~ours_; }
   bool misses_application() const { return misses_; }
   bool misses_only_some() const { return misses_ && ours_ != 0; }
-  // Each application has one bit in either half of a set.
-  bool misses_several() const {
-    const ApplicationSet missed = mates_ & ~ours_;
-    return std::popcount(static_cast<uint32_t>(missed)) > 1 || std::popcount(missed >> 32) > 1;
-  }
 
  private:
   static constexpr Duration kTimeout = 250ms;  // TCP takes 200 ms to make good a lost segment.

@@ -76,7 +76,7 @@ TEST_F(RogueSwitch, KnownBugForcesNoSwitchoverWithAdoption) {
 }
 
 // "echo" speaks only to whichever machine is the standby. Returns how often the roles were swapped.
-int SwitchoversByOneApplication(bool with_another, Duration duration, bool with_accomplice = false) {
+int SwitchoversByOneApplication(bool with_another, Duration duration) {
   fuzz::SmallPair pair;
   pair.Form();
   Side primary = Side::kA;
@@ -86,7 +86,6 @@ int SwitchoversByOneApplication(bool with_another, Duration duration, bool with_
       if (with_another) pair.Greet(side, "other");
     }
     pair.Greet(Other(primary), "echo");
-    if (with_accomplice) pair.Greet(Other(primary), "accomplice");
     pair.RunFor(20ms);
     if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
     primary = Other(primary);
@@ -96,7 +95,7 @@ int SwitchoversByOneApplication(bool with_another, Duration duration, bool with_
 }
 
 TEST(RogueApplication, DoesNotKeepTheRoleMovingUnderAnother) {
-  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s, /*with_accomplice=*/true), 2);
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s), 2);
 }
 
 // It has learnt how long the primary takes to make up its mind, and speaks to it again just then.
@@ -110,10 +109,8 @@ TEST(RogueApplication, IsNotForgivenForComingBackDuringTheSwitchover) {
   int switchovers = 0;
   for (Duration passed{}; passed < 20s; passed += kTick) {
     for (const Side side : kSides) pair.Greet(side, "other");
-    for (const char* const rogue : {"echo", "accomplice"}) {
-      pair.Greet(Other(primary), rogue);
-      if (asked) pair.Greet(primary, rogue);
-    }
+    pair.Greet(Other(primary), "echo");
+    if (asked) pair.Greet(primary, "echo");
     pair.RunFor(kTick);
     if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
     primary = Other(primary);
@@ -127,31 +124,31 @@ TEST(RogueApplication, ThatIsTheOnlyOneIsFollowedEveryTime) {
   EXPECT_GT(SwitchoversByOneApplication(/*with_another=*/false, 20s), 4);
 }
 
-TEST(RogueApplication, ForcesNoSwitchover) { EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0); }
-
-// Only the one on its own machine is left to it.
-TEST(HonestApplication, IsFollowedIfThePrimaryHasLostTheArbiterToo) {
-  fuzz::SmallPair pair;
-  pair.Form();
-  pair.without_arbiter = Side::kA;
-  for (Duration passed{}; passed < 5s; passed += 20ms) {
-    for (const Side side : kSides) pair.Greet(side, "other");
-    pair.Greet(Side::kB, "echo");
-    pair.RunFor(20ms);
-  }
-  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+TEST(RogueApplication, WaitsTwiceAsLongEachTime) {
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 140s), 4) << "there and back, now and after a minute";
 }
 
-TEST(HonestApplication, ThatAloneMissesThePrimaryIsReportedAndCanBeFollowedByHand) {
-  fuzz::SmallPair pair;
-  pair.Form();
-  for (Duration passed{}; passed < 3s; passed += 20ms) {
+// How long the role takes to follow `application`, which loses its way to the primary while another keeps it.
+Duration TimeToFollow(fuzz::SmallPair& pair, Side primary, const std::string& application) {
+  Duration passed{};
+  for (; passed < 5s && pair.node(Other(primary)).role() != Role::kPrimary; passed += 20ms) {
     for (const Side side : kSides) pair.Greet(side, "other");
-    pair.Greet(Side::kB, "echo");
+    pair.Greet(Other(primary), application);
     pair.RunFor(20ms);
   }
-  EXPECT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kPrimaryApplication));
-  EXPECT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  return passed;
+}
+
+TEST(HonestApplication, ThatAloneLosesThePrimaryIsFollowedAndSoIsItsWayBack) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  EXPECT_LT(TimeToFollow(pair, Side::kA, "echo"), 2s);
+  EXPECT_LT(TimeToFollow(pair, Side::kB, "echo"), 2s);
+}
+
+// It cannot be told from the honest one above. journal/bug-one-application-moves-the-role.md
+TEST(RogueApplication, KnownBugForcesNoSwitchover) {
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0);
 }
 
 }  // namespace

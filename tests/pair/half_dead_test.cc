@@ -1,4 +1,5 @@
 #include "pair/audience.h"
+#include "pair/following.h"
 #include "pair/reachability_probe.h"
 #include "pair_fixture.h"
 
@@ -94,9 +95,7 @@ TEST_F(CutOffPrimary, ThatKnowsNoPeerLosesToAStandbyThatIsAnswered) {
 }
 
 // journal/bug-wrong-node-wins.md
-TEST_F(CutOffPrimary, KnownBugLosesThoughNeitherHasEverHeardOfAPeer) {
-  EXPECT_EQ(Winner(), Side::kB);
-}
+TEST_F(CutOffPrimary, KnownBugLosesThoughNeitherHasEverHeardOfAPeer) { EXPECT_EQ(Winner(), Side::kB); }
 
 TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {
   b_->peers_answer = false;
@@ -335,6 +334,25 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
     Run(10ms, 10);
   }
   EXPECT_TRUE(flaws().call_for_giving_way());
+}
+
+TEST(Following, OnlyTheApplicationThatKeepsAskingWaitsLongerAndItIsForgivenInTheEnd) {
+  Watch watch(Instant{1000s}, 1s);
+  Following following(watch);
+  const auto pass_a_minute = [&] {
+    for (int second = 0; second < 60; ++second) watch.Advance(watch.now() + 1s);
+  };
+  const auto minutes_to_follow = [&](ApplicationSet missed) {
+    int minutes = 0;
+    for (; !following.Allows(missed); ++minutes) pass_a_minute();
+    following.OnAsked(missed);
+    following.OnGaveWay();
+    return minutes;
+  };
+  for (const int minutes : {0, 1, 2, 4, 8, 10, 10}) EXPECT_EQ(minutes_to_follow(1), minutes);
+  EXPECT_EQ(minutes_to_follow(2), 1);
+  for (int minute = 0; minute < 20; ++minute) pass_a_minute();
+  for (const int minutes : {0, 1}) EXPECT_EQ(minutes_to_follow(1), minutes);
 }
 
 TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {

@@ -165,7 +165,7 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
     address.route = route;
     const bool on_both = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
-    address.mate_has_route |= on_both;
+    address.is_compared |= on_both;
     address.comparison.SetRemembered(!on_both);
     address.listed_at = context_.watch.awake();
   }
@@ -177,12 +177,19 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     }
     const auto is_same = [&](const Address& address) {
       return address.route.remote == known.route.remote &&
-             (address.mate_has_route || address.route.local == known.route.local);
+             (address.is_compared || address.route.local == known.route.local);
     };
     const bool is_stale = context_.watch.AwakeSince(known.listed_at) >= pair::kVerdictOutlastsPeer * slowdown();
-    const bool matters = known.mate_has_route || known.health.has_answered() || peer.comparison.is_losing();
+    const bool matters = known.is_compared || known.health.has_answered() || peer.comparison.is_losing();
     if (!matters || is_stale || std::ranges::any_of(addresses, is_same)) continue;
     if (addresses.size() < kMostAddresses) addresses.emplace_back(known).comparison.SetRemembered(true);
+  }
+  // Our own probes may show that a way works before an association does. Whether the mate's does is for it to say.
+  for (Address& address : addresses) {
+    const auto stands_for_it = [&](const Address& other) {
+      return other.is_compared && other.route.remote == address.route.remote;
+    };
+    address.is_compared |= address.health.has_answered() && std::ranges::none_of(addresses, stands_for_it);
   }
   peer.addresses = std::move(addresses);
   peer.port = tcb.identity.peer_port;
@@ -210,7 +217,7 @@ bool RouteMonitor::IsDue(const sctp::Store& store, const IpAddress& name, const 
   const bool is_new = has_news && now - probed_at >= kBetweenNewAssociations;
   return is_new || peer.comparison.IsDue(HealthOf(peer), mate, now - probed_at) ||
          peer.moment.HasPassed(probed_at, now) || std::ranges::any_of(peer.addresses, [&](const Address& address) {
-           return address.mate_has_route &&
+           return address.is_compared &&
                   address.comparison.IsDue(address.health.At(context_.watch), mate, now - probed_at);
          });
 }
@@ -231,7 +238,7 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     const Health health = address.health.At(context_.watch);
     const bool is_listed = tcb && tcb->addresses.IndexOf(address.route.remote);
     if (!is_listed) address.comparison.SetRemembered(true);
-    if (address.mate_has_route && (is_listed || !doubts_size(address))) address.comparison.OnRound(health, mate);
+    if (address.is_compared && (is_listed || !doubts_size(address))) address.comparison.OnRound(health, mate);
     if (!is_listed) {
       SendStateless(name, peer, address);
       continue;
@@ -257,9 +264,10 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     if (!tcb->addresses.IndexOf(address.route.remote)) continue;
     const Health health = address.health.At(context_.watch);
-    const pair::Comparison& comparison = address.mate_has_route ? address.comparison : peer.comparison;
-    const bool cut_off = comparison.worse() && !trial_.lossy();
-    if (health == Health::kSilent && (cut_off || comparison.fails_on_both(health, mate))) continue;
+    const auto explains_it = [&](const pair::Comparison& comparison) {
+      return (comparison.worse() && !trial_.lossy()) || comparison.fails_on_both(health, mate);
+    };
+    if (health == Health::kSilent && (explains_it(address.comparison) || explains_it(peer.comparison))) continue;
     last_in_trial_ = next->first;
     trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.extra_timeout(),
                   Crc32c(peer.name.empty() ? next->first.bytes() : AsBytes(peer.name)));
@@ -324,10 +332,10 @@ void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
   const Health health = HealthOf(peer);
   note(peer.comparison, health);
   for (Address& address : peer.addresses) {
-    if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
-    survey_.in_doubt |= address.health.At(context_.watch) == Health::kOnlySmall &&
+    if (address.is_compared) note(address.comparison, address.health.At(context_.watch));
+    survey_.in_doubt |= address.health.has_failed_by_size() &&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
-                        (address.mate_has_route ? address.comparison : peer.comparison).is_losing();
+                        (address.comparison.is_losing() || peer.comparison.is_losing());
   }
   survey_.all_proven &= IsProven(peer, mate);
   if (!peer.name.empty()) ++survey_.namesakes[peer.name];

@@ -36,8 +36,8 @@ class RouteMonitor {
  private:
   struct Address {
     sctp::Route route;
-    bool mate_has_route = false;
-    AwakeTime listed_at;  // by an association
+    bool is_compared = false;  // with the mate's way to that address
+    AwakeTime listed_at;       // by an association
     pair::RouteHealth health;
     pair::Comparison comparison{pair::Comparison::Subject::kAddress, route.remote};
   };

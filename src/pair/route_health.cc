@@ -45,8 +45,10 @@ void RouteHealth::OnAnswer(const Watch& watch, Instant asked_at, bool full_size)
     overdue_at_.reset();
     only_small_from_.reset();
     small_answered_at_ = kLongAgoAwake;
+    failed_by_size_ = false;
   } else if (overdue_at_ && asked_at > unanswered_since_) {
     small_answered_at_ = watch.awake();
+    failed_by_size_ |= At(watch) == Health::kOnlySmall;
   }
 }
 

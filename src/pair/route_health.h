@@ -23,6 +23,8 @@ class RouteHealth {
   bool awaits_answer(const Watch& watch) const { return overdue_at_ && watch.awake() < *overdue_at_; }
   // A small probe has been answered, and no full-size one since.
   bool doubts_size() const { return small_answered_at_ != kLongAgoAwake; }
+  // Since the last full-size answer. It outlasts a pause in the probing, as Health::kOnlySmall does not.
+  bool has_failed_by_size() const { return failed_by_size_; }
   bool has_answered() const { return proven_at_ != kLongAgo || doubts_size(); }
   bool HasFailedFor(const Watch& watch, Duration length) const {
     return overdue_at_ && watch.awake() >= *overdue_at_ + length;
@@ -37,6 +39,7 @@ class RouteHealth {
   // A small probe may be the last through before a cut, or the first after it. So a full-size one must fail between
   // two.
   std::optional<AwakeTime> only_small_from_;
+  bool failed_by_size_ = false;
   Duration round_trip_{};
 };
 

@@ -155,6 +155,25 @@ TEST(Comparison, MorePeersAreDownThanAHeartbeatCanList) {
   for (int number = 0; number < 250; ++number) EXPECT_EQ(comparisons[number].worse(), number >= 200) << number;
 }
 
+TEST(RouteHealth, FailureBySizeOutlastsAPauseInTheProbing) {
+  Watch watch(Instant{1000s}, 10s);
+  RouteHealth health;
+  const auto ask = [&](Duration after, bool full_size_is_answered) {
+    watch.Advance(watch.now() + after);
+    health.OnSent(watch, 0s, /*full_size=*/true);
+    health.OnAnswer(watch, watch.now(), full_size_is_answered);
+  };
+  ask(0s, false);
+  ask(100ms, false);
+  EXPECT_FALSE(health.has_failed_by_size()) << "the peer may just have returned";
+  ask(100ms, false);
+  ask(100ms, false);
+  ask(4s, false);
+  EXPECT_TRUE(health.has_failed_by_size());
+  ask(100ms, true);
+  EXPECT_FALSE(health.has_failed_by_size());
+}
+
 TEST(Comparison, ListThatWasHeardBetweenTwoRoundsCounts) {
   Comparison comparison(Comparison::Subject::kPeer, kPeerAddress);
   Coverage covers{.testing = true, .listed = HealthList()}, covers_others = covers;
@@ -247,9 +266,10 @@ TEST_F(Covering, PeerThatMayStillShunTheMateIsMissedBeforeItsFirstRepeat) {
     ours_.is_answered = [](bool) { return true; };
     Run(1min);
   }
-  ours_.rounds = mates_.rounds = 0;
+  ours_.rounds = mates_.rounds = ours_.probes = mates_.probes = 0;
   Run(10s);
   EXPECT_EQ(ours_.rounds + mates_.rounds, 20);
+  EXPECT_LE(ours_.probes + mates_.probes, 20 * 11);
 }
 
 TEST_F(Covering, AnswerEndsTheVerdictAtOnce) {

@@ -11,3 +11,5 @@ Review: W21 of [the ledger](ledger.md). Status: mended.
 **Test.** `StandbyWithBrokenPort.IdlePathsThroughItShowSoonThatTheyHaveFailed`. It replaces a test of the engine alone, which never sees the probes.
 
 **Cost.** None. The single paths in the listing still show the engine's own, slower, state. That a stock Linux peer is listed though it would be quick cannot be mended, since a peer's timers cannot be seen.
+
+Attacked: only read. The new test allows 2 s where the old allowed 5.

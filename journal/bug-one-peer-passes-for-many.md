@@ -10,7 +10,7 @@ Review: B22, X4. Status: partly mended.
 
 **Test.** `Renumbering.PeerDoesNotBecomeAnotherToTheSelfTest`, `RogueSwitch.*`.
 
-**Cost.** While the two machines run different versions, they may name a peer that has renumbered differently, and then do not compare it.
+**Cost.** One of two honest peers, whose way to the primary alone loses packets, no longer moves the role, just as one of many never did. While the two machines run different versions, they may name a peer that has renumbered differently, and then do not compare it.
 
 **A peer that answers only one machine keeps the pair unprotected (X4), and that verdict is true.** If that machine were lost, the peer would be too. A real cut gives the same packets, and must be reported.
 The peer cannot hold up maintenance for good: `--force` overrides the verdict, and 10 s after `hitless block` the pair is protected (`RogueSwitch.KeepsThePairUnprotectedOnlyUntilItIsBlocked`).
@@ -19,4 +19,4 @@ A key that left a named peer out of the self-test was taken out again, because i
 **Still open.** With adoption, one peer can force a hitless switchover, once in ten minutes for each machine: `RogueSwitch.KnownBugForcesNoSwitchoverWithAdoption`.
 An honest peer to which the primary has lost its way sends the same packets, and without that switchover [waited 15 s](hold-down.md). So we keep it.
 
-Attacked: an application could [do the same](bug-one-application-moves-the-role.md).
+Attacked: an application could [do the same](bug-one-application-moves-the-role.md). The outside check's `block` passed. The rule for two peers was only read, and kept: a verdict of loss also makes a standby ignore the honest one.

@@ -17,3 +17,5 @@ Review: E9 of [the ledger](ledger.md). Status: partly mended.
 **Still open.**
 - Neither node has ever heard of a peer. A cut of the primary's port and one of the standby's then give both nodes the same inputs, so no rule can choose rightly in both. No association exists that could suffer. `CutOffPrimary.KnownBugLosesThoughNeitherHasEverHeardOfAPeer`.
 - The peers are over 300 ms away, or the firewall has not yet shown itself.
+
+Attacked: 10,000 new seeds each of `splits` and `cuts`, and the outside check's `apart` and `cuts`, passed. The probe from the service's port was only read: usrsctp's source answers it as out of the blue, and Linux's drops it while the association is up. Neither aborts.

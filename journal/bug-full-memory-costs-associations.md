@@ -22,4 +22,10 @@ Any bound on memory is then a bound on time, for any endpoint. A peer with sever
 Only the disk could hold more. Size `receive_memory` for the longest stop of the application.
 `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong` show it.
 
+Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor takes that for a lone probe, and refuses it twelve times. So does a primary that never got the others.
+`StarvedWindow.KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding` shows it. We cannot tell Linux from usrsctp there, and to spare no probes after a takeover would bring back the old bug.
+
 **Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.
+
+Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers with a heartbeat every second outlasted three drills with full memory and a takeover.
+So did usrsctp on two networks with 2% loss, where c223497 lost 41 associations. With a round trip of 0.4 s the backlog took 5.5 s to clear, against 4.1 s with c223497, in one run each.

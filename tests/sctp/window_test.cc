@@ -87,6 +87,43 @@ TEST_P(Window, ProbeIsTakenWithinTenSendsThoughEverySecondGoesToADeadAddress) {
   }
 }
 
+// With more than one chunk outstanding, Linux counts each refusal as an error, and aborts after ten.
+class StarvedWindow : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  static constexpr uint32_t kOutstanding = 60;
+
+  StarvedWindow() {
+    gateway.config.receive_memory = 16 * kKiB;
+    Connect();
+    gateway.StopReading();
+    for (uint32_t number = 1; number <= kOutstanding; ++number) Offer(number);
+  }
+  void Offer(uint32_t number) { peer.Send(peer.Data(number, std::string(1400, 'x'))); }
+  int MostSendsOfAChunk() {
+    int most = 0;
+    for (size_t taken; (taken = inbox().messages.size()) < kOutstanding - 1 && most < 30;) {
+      for (int sends = 1; inbox().messages.size() == taken && most < 30; ++sends) {
+        Offer(static_cast<uint32_t>(taken + 1));
+        most = std::max(most, sends);
+      }
+    }
+    return most;
+  }
+};
+
+TEST_F(StarvedWindow, PeerWithSeveralChunksOutstandingIsRememberedThoughTheWindowOpensForAMoment) {
+  gateway.ResumeReading();
+  gateway.Flush();
+  gateway.StopReading();
+  EXPECT_LT(MostSendsOfAChunk(), 10);
+}
+
+// journal/bug-full-memory-costs-associations.md
+TEST_F(StarvedWindow, KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding) {
+  gateway.HandOver();
+  EXPECT_LT(MostSendsOfAChunk(), 10);
+}
+
 TEST_P(Window, HoleIsFilledThoughTheWindowIsClosed) {
   Connect();
   const uint32_t refused = Fill(2);

@@ -57,7 +57,6 @@ uint32_t ReceiveWindow::Advertise() {
   credit_ends_at_ =
       advertised_ == 0 && IsStarved() ? std::min(credit_ends_at_, context_.now + kCreditWhenStarved) : kNever;
   credit_ = credit_ends_at_ <= context_.now ? 0 : std::max(credit_, advertised_);
-  if (advertised_ > 0) refused_ahead_ = 0;
   context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
   context_.narrow_windows += narrow_;
   return static_cast<uint32_t>(std::min<size_t>(advertised_, context_.window_limit));
@@ -76,13 +75,16 @@ bool ReceiveWindow::SpendCredit(size_t size) {
   return true;
 }
 
+bool ReceiveWindow::HasSeenBeyond(Tsn tsn) const {
+  const int64_t ahead = Unwrap(newest_seen_, tsn) - tsn;
+  return ahead > 0 && ahead <= int64_t{ReceivedTsns::kMaxAhead};  // Otherwise it is so old that it has wrapped.
+}
+
 // Of each refused packet, one chunk is the next in line. Now and then, that whole packet is let in. Without memory a
 // lone chunk waits longer, and nothing follows it in. Linux takes a SACK for a sign of life only if it is alone.
 bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
-  const auto ahead = static_cast<uint16_t>(tsn - tcb_.inbound.received.highest().next());
-  refused_ahead_ = std::max(refused_ahead_, ahead);
-  if (ahead > 0) return false;
-  const bool sparing = refused_ahead_ == 0 && IsStarved();
+  if (tsn != tcb_.inbound.received.highest().next()) return false;
+  const bool sparing = !HasSeenBeyond(tsn) && IsStarved();
   copies_ += sparing && !may_have_missed_a_copy ? 1 : 2;
   if (copies_ < (sparing ? kCopiesWhenStarved : kCopiesPerProbe)) {
     has_refused_ = IsStarved();
@@ -97,6 +99,7 @@ bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
 bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const ReceivedTsns& received = tcb_.inbound.received;
   const bool fills_hole = tsn < received.highest();
+  if (!HasSeenBeyond(tsn)) newest_seen_ = Wrap(tsn);
   if (loan_ && loan_->Covers(size) && tsn == received.cumulative().next()) {
     loan_->Draw(size, context_.now);
     credit_ = static_cast<uint32_t>(Remainder(credit_, size));
@@ -112,7 +115,6 @@ bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const bool tight = found == Level::kTight;
   if (tight) credit_ = std::min(credit_, static_cast<uint32_t>(tcb_.max_fragment_size()));
   if (credit_ == 0 && !fills_hole && (tight || Room() == 0) && !AdmitProbe(tsn, may_have_missed_a_copy)) return false;
-  if (refused_ahead_ > 0 && !fills_hole) --refused_ahead_;
   if (loan_) loan_->OnPaidFor(size);
   credit_ = static_cast<uint32_t>(Remainder(credit_, size));
   return true;

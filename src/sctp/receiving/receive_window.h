@@ -55,6 +55,7 @@ class ReceiveWindow {
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
   // The window is closed for want of memory, and not because this association has filled it.
   bool IsStarved() const { return IsShut() || (Room() == 0 && OwnRoom() > 0); }
+  bool HasSeenBeyond(Tsn tsn) const;
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
   bool NeedsLoan() const;
   void AskForLoan();
@@ -67,9 +68,10 @@ class ReceiveWindow {
   // peer expects, through our own bookkeeping or when a large message completes, but we keep our word
   // until memory is tight.
   uint32_t credit_ = 0;
+  // Of the chunks that Admit has judged. At a timeout the peer resends only one packet, and keeps the rest from us.
+  wire::Tsn newest_seen_ = Wrap(tcb_.inbound.received.highest());
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
-  uint16_t refused_ahead_ = 0;           // how far the peer has sent beyond the next in line
   bool narrow_ = false;
   bool has_refused_ = false;
   Instant credit_ends_at_ = kNever;

@@ -21,3 +21,6 @@ The stall now ends with the peer's next heartbeat to the primary, once the chunk
 **Considered, and not built.** A SACK restarts the timers only if it widens the window, and only for chunks in flight, so it would not cure the second way.
 
 **Limits.** A peer that sends no heartbeats is not cured, nor one whose heartbeats reach only the standby.
+
+Attacked: Linux 6.1 discards the COOKIE ACK silently when established, in each closing state, and once closed. It is no longer sent after our SHUTDOWN ACK, when the peer may have gone.
+`slow-disk` 81407, which had left 405 messages undelivered, passed.

@@ -1,18 +1,21 @@
-# After a resumption, SACKed messages waited behind a forgotten hole
+# After a resumption, SACKed messages wait behind a hole
 
-Review: new, found by `make promises`. Status: mended.
+Review: new, found by `make promises`. Status: partly mended.
 
 **How it showed.** In `lone-disk` with seed 81408, a lone primary lost power and resumed from its WAL. On two associations, 266 messages that it then acknowledged in gap blocks, and 42 in the holes before them, had not reached the
 application when the run ended, 25 s after the resumption. The associations were up, and nobody was told ([the verdict](../docs/results/promises/ee027ed.md)).
 
-**Cause.** Both of usrsctp's paths had timed out in the outage, and it [forgot the hole](forgotten-holes.md). The gateway hid its gap blocks 2 s later, as it should. But on probation it showed them again after 2 s more, and then waited 90 s.
-The peer resent nothing meanwhile. We infer that the outage had backed its timer off to more than 2 s.
-
-**Fix.** On probation too, the gap blocks stay hidden until the peer retransmits (`HoleWatch`). The limit was there for a peer that discards our SACKs, and resends only a chunk that is newer than the watch.
-Now such a chunk grows old within two periods, and one beyond the reach of a gap block counts at once.
+**Mended: the wait that was ours.** On probation the gateway hid its gap blocks from a peer that had [forgotten a hole](forgotten-holes.md) for only 2 s, and then waited 90 s. Now they stay hidden until the peer retransmits (`HoleWatch`).
+The limit was there for a peer that discards our SACKs, and resends only a chunk that is newer than the watch. Now such a chunk grows old within two periods, and one beyond the reach of a gap block counts at once.
+A peer that retransmits, leaves the same hole open and then forgets it again still waits 90 s.
 
 **Tests.** `OnProbation.PeerThatForgetsAHoleIsMadeToResendThoughItsTimerHasBackedOff`, `GapBlocksStayHiddenThroughTheLongestTimeout*` and `HiddenGapBlocksDoNotShield*`.
 
-**Cost.** The verdict on an old WAL may take one more timeout of the peer's.
+**Cost.** The verdict on an old WAL may take one more timeout of the peer's. And a peer whose hole is not forgotten, as below, soon sends nothing new on any stream until it has filled it.
 
-**Limits.** A peer that retransmits, leaves the same hole open and then forgets it again still waits 90 s.
+**Still open: the peer's timer.** That did not cure the run, which failed again with 94 SACKed messages. The peer that we traced had not forgotten its hole. In the outage it had resent those chunks to the other address, where earlier faults had backed its
+timeout off. usrsctp makes no fast retransmission of a chunk that has changed paths, and never resent them while its timer on the live path fired every second.
+When the run was allowed to drain for 65 s, everything came: after 34 s on five associations, and otherwise within 19 s. That fits timeouts of 32 and 16 s.
+We know of no chunk that shortens a timer which is running. It takes both machines down, and a peer with a long RTO.Max.
+
+**Test,** expected to fail by chance, and not run by `make test`: `test_promises_are_kept[lone-disk-81408]`.

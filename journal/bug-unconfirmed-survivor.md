@@ -22,3 +22,5 @@ In `cuts-twins` seed 831, three of the four aborted closes were of peers whose h
 `test_drill_passes[unconfirmed-survivor-2]` and `test_promises_are_kept[cuts-twins-831]` show it, but only by chance, so they are not run.
 
 **Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation.
+
+Attacked: in three runs of `cuts-twins`, the only abort was each time of a closing peer whose first heartbeat had met the other machine while it was cut off. The kept heartbeats were only read.

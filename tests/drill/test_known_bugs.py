@@ -29,6 +29,7 @@ def test_drill_passes(workload, seed):
         known("factory-timers-without-adoption", "factory-timers", 81407),
         known("exec-catches-up-slowly", "exec-hot", 4),
         known("exec-catches-up-slowly", "exec-hurried", 2),
+        known("probation-leaves-a-hole", "lone-disk", 81408),
         known("trials-of-a-bad-port", "narrow-way", 1),
         known("unconfirmed-survivor", "cuts-twins", 831),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),

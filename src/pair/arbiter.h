@@ -110,6 +110,8 @@ class Arbiter {
   AwakeTime stray_changed_at_ = kLongAgoAwake;
   Instant reset_seen_at_ = kLongAgo;
   std::optional<uint64_t> restored_in_;
+  // What the store held when we gave up waiting for that. A lineage begun upon it would not outrank the restored one.
+  std::optional<Reading> outdated_;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

@@ -45,6 +45,7 @@ add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class 
          "event: failsafe_ended")
 add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 100 --reach
          "fault: former arbiter back" "fault: arbiter reset again under one identity")
+add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -7,7 +7,7 @@ Review: E9 of [the ledger](ledger.md). Status: partly mended.
 | it happened if | fix | test |
 | --- | --- | --- |
 | the peers were over 50 ms away, so that nobody waited for them | Every wait begins after their round trip, of up to 300 ms. | `CutOffPrimary.LosesToAStandbyWhosePeers*` |
-| a firewall stopped the stateless probe from port 9 | If four have gone unanswered, and none was ever answered, it is sent from the service's port too. | `Probes.StatelessOneComesFromTheServicePortToo*` |
+| a firewall stopped the stateless probe from port 9 | If four have gone unanswered, and none was ever answered, it is sent from the service's port too. Not on a live association's ports: peers that were only 25 ms away got it there, and drills failed for the strange tag. | `Probes.StatelessOneComesFromTheServicePortToo*` |
 | only the standby had ever heard of a peer | The node that knows none waits 40 ms. | `CutOffPrimary.ThatKnowsNoPeerLoses*` |
 
 **Cost.** Unless the mate is known to have died, a takeover waits for one round trip to distant peers too. Behind such a firewall a peer may see a SHUTDOWN ACK with a strange tag, which it answers or ignores.

@@ -154,7 +154,13 @@ void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& d
       for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
     };
     ask_from(kStatelessPort);
-    if (SeemsFirewalled()) ask_from(known.local_port);
+    // A distant peer seems so too at first. Its live association gets heartbeats, and must see no tag but its own.
+    const auto is_in_use = [&](const Route& route) {
+      const Tcb* const tcb =
+          store.table().FindByEndpoint({route.remote, known.port, known.local_port, route.transport});
+      return tcb && TakesHeartbeats(*tcb);
+    };
+    if (SeemsFirewalled() && absl::c_none_of(known.routes, is_in_use)) ask_from(known.local_port);
   }
 }
 

@@ -105,6 +105,13 @@ TEST_P(Probes, StatelessOneComesFromTheServicePortTooIfAFirewallStopsItsOwn) {
   EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
 }
 
+TEST_P(Probes, StatelessOneNeverTakesThePortsOfALiveAssociation) {
+  Connect();
+  for (int unanswered = 0; unanswered < 6; ++unanswered) Ask(1, /*insist=*/true);
+  ASSERT_EQ(stateless.size(), 1u);
+  EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
+}
+
 TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {
   Connect();
   Ask(1);

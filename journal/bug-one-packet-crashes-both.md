@@ -18,3 +18,4 @@ Only the daemon contains faults: the simulator, the fuzzers and the hostile peer
 **Not taken.** The death notice could name the association that was in hand, for the successor to abort. But the peer would only open another and crash the survivor, and an innocent association would pay for any crash, against promise 3.
 
 Attacked: 59,723 faults were thrown at assertions, facts and packets, in 3,000 games of the hostile peers under ASan. The copies stayed equal, and the bystander lived. But a fault of the whole process would have aborted every association, hence the rule of the second peer.
+Faults as a dial completes and as a peer restarts held too, and are now among `Containment.*`.

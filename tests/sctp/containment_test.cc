@@ -85,6 +85,36 @@ TEST_F(Containment, BrokenInvariantAsAnAssociationOpensEndsOnlyThatOne) {
   EXPECT_TRUE(gateway.store() == gateway.standby_store());
 }
 
+TEST_F(Containment, BrokenInvariantAsADialCompletesEndsOnlyThatOne) {
+  peer.port = 6002;
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+  gateway.before_event = [broken = false]() mutable { HITLESS_ASSERT(std::exchange(broken, true)); };
+  peer.Send(peer.Plain(kCookieAck) + peer.Data(1, "never acknowledged"));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 12"});
+  gateway.Advance(5s);
+  EXPECT_EQ(gateway.store().associations(), 2u);
+  EXPECT_TRUE(inbox().texts().empty());
+  EXPECT_TRUE(gateway.store() == gateway.standby_store());
+}
+
+TEST_F(Containment, BrokenInvariantAsAPeerRestartsEndsOnlyItsAssociation) {
+  peer.tag = {0x22222222};
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  gateway.before_event = [events = 0]() mutable { HITLESS_ASSERT(++events != 2); };  // the first is the old one's end
+  peer.Send(peer.CookieEcho() + peer.Data(1, "never acknowledged"));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 12"});
+  EXPECT_EQ(gateway.store().associations(), 1u);
+
+  gateway.Advance(5s);
+  other.Send(other.Data(1, "after"));
+  EXPECT_EQ(inbox().texts(), Lines{"after"});
+  EXPECT_TRUE(gateway.store() == gateway.standby_store());
+}
+
 TEST_F(Containment, BrokenInvariantOfTheStoreStillEndsTheProcess) {
   gateway.before_fact = [](const Fact&) { HITLESS_ASSERT(false); };
   EXPECT_DEATH(peer.Send(peer.Data(1, "x")), "broken invariant");

@@ -16,4 +16,4 @@ On a shared interface the admin port hangs up on any address that the file names
 **Still open.** Without `monitors`, a peer that comes in by a listener that is open to all, or to the whole site, looks like a monitor: `AdminTest.KnownBugPeerThatNoSettingNames*`.
 To refuse both would blind the monitors and `fleet roll` in the midst of an upgrade. See also [the secrets that travel too far](bug-secrets-travel-too-far.md).
 
-Attacked: the reproducer of the key was run again. It held.
+Attacked: the reproducer of the key was run again, and held. `monitors` shut out the mate's commands where a machine has an address besides its side's, as with spares. They now call from the side's address: `test_monitors_do_not_shut_out_a_mate*`.

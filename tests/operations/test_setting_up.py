@@ -99,3 +99,15 @@ def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site)
     eventually(lambda: not site.b.status()["mate_heard"]["link"])
     eventually(lambda: not site.b.status()["arbiter_reachable"])  # The log has only moved to the other network.
     assert complaints(site.b, expect=1).keys() >= {"addresses", "arbiter", "link", "pair"}
+
+
+def test_monitors_do_not_shut_out_a_mate_that_has_an_address_of_its_own(make_site):
+    """With spares every machine has one, beside its side's."""
+    site = make_site()
+    for gateway, number in ((site.a, 1), (site.b, 2)):
+        gateway.config.write_text(f'monitors = ["203.0.113.9"]\n{gateway.config.read_text()}')
+        own, sides = f"203.0.113.10{number}/24 dev eth0", f"203.0.113.{number}/24 dev eth0"
+        gateway.host.shell(f"ip address delete {sides}; ip address add {own}; ip address add {sides}")
+    site.start()
+    assert "mate" not in complaints(site.a, expect=None)
+    assert site.a.host.run("curl", "--noproxy", "*", "http://203.0.113.2:7412/status").returncode != 0

@@ -5,20 +5,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "host/kernel/inspection.h"
+
 namespace hitless::host {
 namespace {
 
 constexpr Duration kQueryTimeout = 3s;  // A frozen gateway's kernel still accepts the connection.
 constexpr Duration kCommandTimeout = 10s;
-
-httplib::Client Connect(const std::string& host, uint16_t port, Duration timeout) {
-  httplib::Client client(host, port);
-  if (port == 0) client.set_address_family(AF_UNIX);
-  client.set_tcp_nodelay(true);
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(timeout);
-  return client;
-}
 
 absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::string& host) {
   if (!result) {
@@ -33,8 +26,26 @@ absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::str
 
 }  // namespace
 
+// The mate's `monitors` admit us by our side's address. With spares the kernel would choose the machine's own.
+AdminClient AdminClient::Remote(const Config& config, const Machine& machine) {
+  AdminClient client(machine.management.ToString(), config.ports.admin, config.key, AddresseeName(config, machine));
+  const IpAddress& own = config.self().management;
+  if (own != machine.management && kernel::IsLocalAddress(own)) client.source_ = own.ToString();
+  return client;
+}
+
+httplib::Client AdminClient::Connect(Duration timeout) const {
+  httplib::Client client(host_, port_);
+  if (port_ == 0) client.set_address_family(AF_UNIX);
+  client.set_interface(source_);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(1s);
+  client.set_read_timeout(timeout);
+  return client;
+}
+
 absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
-  return BodyOf(Connect(host_, port_, kQueryTimeout).Get(path), host_);
+  return BodyOf(Connect(kQueryTimeout).Get(path), host_);
 }
 
 // It is signed only once. Whoever says that it was refused may have passed it on.
@@ -46,7 +57,7 @@ absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const 
     return absl::UnavailableError(fmt::format("what answers at {} is not the gateway that was meant", host_));
   }
   const httplib::Headers headers = {{kSignatureHeader, *signature}};
-  return BodyOf(Connect(host_, port_, kCommandTimeout).Post(path, headers, body, "application/json"), host_);
+  return BodyOf(Connect(kCommandTimeout).Post(path, headers, body, "application/json"), host_);
 }
 
 }  // namespace hitless::host

@@ -2,6 +2,10 @@
 
 #include "host/admin/challenge.h"
 
+namespace httplib {
+class Client;
+}
+
 namespace hitless::host {
 
 // Talks to a gateway's AdminServer, and blocks. A refusal is a FailedPrecondition error with the gateway's reason;
@@ -10,9 +14,7 @@ class AdminClient {
  public:
   // This machine's gateway, by its Unix socket.
   static AdminClient Local(const Config& config) { return {config.admin_socket(), 0, config.key, std::nullopt}; }
-  static AdminClient Remote(const Config& config, const Machine& machine) {
-    return {machine.management.ToString(), config.ports.admin, config.key, AddresseeName(config, machine)};
-  }
+  static AdminClient Remote(const Config& config, const Machine& machine);
   static AdminClient ForQueries(const IpAddress& address, uint16_t port) { return {address.ToString(), port, {}, ""}; }
 
   absl::StatusOr<std::string> Query(const std::string& path) const;
@@ -22,8 +24,11 @@ class AdminClient {
   AdminClient(std::string host, uint16_t port, const Key& key, std::optional<std::string> addressee)
       : host_(std::move(host)), port_(port), key_(key), addressee_(std::move(addressee)) {}
 
-  std::string host_;  // or the socket's path
-  uint16_t port_;     // zero for a Unix socket
+  httplib::Client Connect(Duration timeout) const;
+
+  std::string source_;  // the address to call from, or empty for the kernel's choice
+  std::string host_;    // or the socket's path
+  uint16_t port_;       // zero for a Unix socket
   Key key_;
   std::optional<std::string> addressee_;  // none for a Unix socket, in whose folder no impostor can listen
 };

@@ -15,8 +15,8 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 
 **Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.
 
-**Still open.** A flood delays the sidecar's calls: see below.
+**Still open.** A flood of the sidecar's address delays each call by up to 0.55 s, if the program has changed its user or its root. Any other gets past it, by a socket that it reaches through the sidecar's `/proc/PID/fd`:
+`test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`.
 
-Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. And three processes of `nobody` that flooded the sidecar's address made no call fail, but each took up to 0.55 s, because it queues behind theirs.
-That is mended: the library first tries a socket that is in no folder, by way of the sidecar's `/proc/PID/fd`, which only its own user can follow. A program that has changed its user or its root still queues with the strangers.
-`test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls` show it. `nobody` was refused at that path, and the token is still asked for there.
+Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. An upgrade from c223497, with an application that came in by the group, stopped safely after one machine, but nothing had warned of it.
+Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does.

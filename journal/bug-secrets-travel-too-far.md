@@ -15,3 +15,5 @@ Review: B28. Status: partly mended.
 
 **Still open.** A gateway still starts from a file with `http://` and a password: `test_a_file_that_would_send_the_password_in_clear_is_refused`. That is the file of every pair that followed deployment.md under 1.0.0.
 Its etcd has no TLS and takes no other login, so the upgraded gateway must either send the password or not start, which would break the rolling upgrade.
+
+Attacked: the arbiter's key gave no command and admitted no follower. `reload` and `doctor` held, and now have a test: `test_reload_does_not_begin_to_send_the_password*`.

@@ -1,4 +1,7 @@
 #include <fmt/format.h>
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
 
 #include "cli/bird.h"
 #include "cli/settings.h"
@@ -6,6 +9,7 @@
 #include "host/config/parts.h"
 #include "host/daemon/report.h"
 #include "host/kernel/inspection.h"
+#include "host/streams/credentials.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
@@ -24,6 +28,7 @@ class Examination {
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     if (config.bgp) CheckRouting();
     CheckDisk();
+    CheckLocalUsers();
     if (paired()) CheckArbiter();
     CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
     if (paired()) CheckSettings(mate(), "mate", "give both machines the same file, but for `node`");
@@ -143,6 +148,24 @@ class Examination {
                        SizeText(needed)));
   }
 
+  // Version 1.0.0 admitted the socket's whole group. This can be run before the restart that ends that.
+  void CheckLocalUsers() {
+    const auto credentials = host::Credentials::Of(config_);
+    if (!credentials.ok()) return Note("application", Verdict::kFailed, std::string(credentials.status().message()));
+    struct stat socket;
+    if (stat(config_.application_socket().c_str(), &socket) != 0) return;
+    const group* const sockets_group = getgrgid(socket.st_gid);
+    if (!sockets_group) return;
+    for (char** name = sockets_group->gr_mem; *name; ++name) {
+      const passwd* const member = getpwnam(*name);
+      if (!member || member->pw_uid == socket.st_uid || (*credentials)->IdentityOf(member->pw_uid)) continue;
+      Note("application", Verdict::kWarning,
+           fmt::format("{} is in the gateway's group, but is no application's `user`, so this version refuses it on "
+                       "the Unix socket",
+                       *name));
+    }
+  }
+
   void CheckArbiter() {
     if (host::arbiter::ExposesPassword(host::ArbiterPart(config_))) {
       Note("arbiter", Verdict::kWarning, "etcd's password travels in clear; give etcd TLS, and reload with https://");
@@ -191,7 +214,8 @@ class Examination {
         return each.at("name") == application.name && each.at("connections") != 0;
       });
       Expect("application", connected, application.name + " is connected", Verdict::kWarning,
-             application.name + " is not connected to this machine; give it both machines' endpoints");
+             application.name +
+                 " is not connected to this machine; give it both machines' endpoints, and a `user` if it is local");
     }
     if (status.value("maintenance", Json()).is_string()) {
       Note("maintenance", Verdict::kWarning, "this machine is in maintenance: " + Text(status.at("maintenance")));

@@ -1,5 +1,6 @@
 """init and doctor."""
 
+import re
 import stat
 import subprocess
 
@@ -44,6 +45,32 @@ def test_init_gives_the_arbiter_no_key_that_admits_a_follower(make_site):
     (arbiters,) = (folder / "arbiter").glob("*.key")
     assert (folder / "a/pair.key").read_text().strip() not in arbiters.read_text()
     assert site.office.run("hitless", "arbiter-key", "--key-file", "site/a/pair.key").stdout == arbiters.read_text()
+
+
+def test_check_refuses_a_user_with_whom_the_gateway_would_not_start(make_site):
+    site = make_site()
+    site.a.append('[[application]]\nname = "local"\nuser = "mistyped"')
+    result = site.a.host.run("hitless", "check", site.a.config)
+    assert result.returncode == 2 and "mistyped" in result.stderr
+
+
+def test_doctor_names_a_member_of_the_sockets_group_who_is_no_applications_user(site):
+    (site.folder / "group").write_text("root:x:0:root,nobody\n")
+
+    def names_nobody():
+        script = f"mount --bind group /etc/group; hitless doctor {site.a.config}"
+        return "nobody is in the gateway's group" in site.a.host.run("unshare", "--mount", "sh", "-ec", script).stdout
+
+    assert names_nobody()
+    site.a.append('[[application]]\nname = "local"\nuser = "nobody"')
+    assert not names_nobody()
+
+
+def test_reload_does_not_begin_to_send_the_password_in_clear_and_doctor_warns_of_it(site):
+    etcd = 'kind = "etcd"\nendpoints = ["http://203.0.113.9:2379"]\nuser = "site"\npassword_file = "echo.key"'
+    site.a.config.write_text(re.sub(r"(?<=\[arbiter\]\n)(.+\n)+", etcd + "\n", site.a.config.read_text()))
+    assert "in clear" in site.a.ask("reload", expect=None)["error"]
+    assert "password travels in clear" in site.a.text("doctor")
 
 
 def _init_with_bare_etcd(site, *options, expect):

@@ -14,4 +14,4 @@ Review: B68. Status: partly mended.
 
 **Still open,** and not tried. Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time. In it that peer waited for all 6 s of the fault.
 
-Attacked: in one of two runs of the outside check's `lossy-port` (seed 4711), peers with factory timers waited 3.1 s behind a primary that lost 20% of its packets. That took 2.1 s to convict, and their first repeat came before. No trial was the cause, and it is not mended.
+Attacked: in one of two runs of the outside check's `lossy-port` (seed 4711), peers with factory timers waited 3.1 s behind a primary that lost 20% of its packets. That took 2.1 s to convict, and their first repeat came before. No trial was the cause, and it is not mended: `test_promises_are_kept[lossy-port-4711]`.

@@ -6,7 +6,7 @@ Review: B22. Status: partly mended.
 
 **Cause.** A primary gave way whenever its standby heard an application that it did not.
 
-**Fix.** While it hears another application, a machine does that at most once a minute, and never if the standby would miss one. For the same application the pause doubles each time, up to ten minutes (`Following`). One that hears none still gives way at once.
+**Fix.** While it hears another application, a machine does that at most once a minute, and never if the standby would miss one. For the same application the pause doubles each time, up to ten minutes (`Following`). That is forgotten if it stays quiet for twice its pause. One that hears none still gives way at once.
 
 **Test.** `RogueApplication.*`, `HonestApplication.*`, `Following.*`.
 
@@ -14,7 +14,7 @@ Review: B22. Status: partly mended.
 
 **Failed attempt.** For a while one application's word moved no role. An honest one that alone lost the primary then went unserved until an operator came. One fault must not cost that, so it was undone.
 
-**Still open.** It can still force those hitless switchovers, and keep the pair unprotected: `RogueApplication.KnownBugForcesNoSwitchover`. That test and `HonestApplication.*` give the pair the same input, so no rule for the role passes both.
+**Still open.** It can still force those hitless switchovers (every two minutes if it is patient, and two that take turns every minute), and keep the pair unprotected: `RogueApplication.KnownBugForcesNoSwitchover`. That test and `HonestApplication.*` give the pair the same input, so no rule for the role passes both.
 Only a standby that relayed an application's connection could serve both, and we have not built that.
 
-Attacked: twice, and it broke both times. An application that spoke to the primary again just before the swap was never counted, so the reason is now noted when the primary asks. Then the failed attempt above was undone. The doubling is the attacker's own, and nobody has attacked it.
+Attacked: twice, and it broke both times. An application that spoke to the primary again just before the swap was never counted, so the reason is now noted when the primary asks. Then the failed attempt above was undone. The doubling broke too: an honest application that had once been followed shared a rogue's ten minutes from then on. Only those followed last now wait longer. `HonestApplication.*` fails with the failed attempt put back.

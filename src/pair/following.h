@@ -32,7 +32,7 @@ class Following {
       pause_ = kLeastPause;
     }
     if ((asked_for_ & ~followed_) == 0) pause_ = std::min(2 * pause_, kLongestPause);
-    followed_ |= std::exchange(asked_for_, 0);
+    followed_ = std::exchange(asked_for_, 0);
     followed_at_ = asked_at_;
   }
 

@@ -350,7 +350,10 @@ TEST(Following, OnlyTheApplicationThatKeepsAskingWaitsLongerAndItIsForgivenInThe
     return minutes;
   };
   for (const int minutes : {0, 1, 2, 4, 8, 10, 10}) EXPECT_EQ(minutes_to_follow(1), minutes);
-  EXPECT_EQ(minutes_to_follow(2), 1);
+  for (int fault = 0; fault < 2; ++fault) {
+    EXPECT_EQ(minutes_to_follow(2), 1) << "it is not punished for the other";
+    for (const int minutes : {1, 10}) EXPECT_EQ(minutes_to_follow(1), minutes);
+  }
   for (int minute = 0; minute < 20; ++minute) pass_a_minute();
   for (const int minutes : {0, 1}) EXPECT_EQ(minutes_to_follow(1), minutes);
 }

@@ -9,6 +9,7 @@
 #include "replay/replay.h"
 #include "sidecar/addresses.h"
 #include "sidecar/system.h"
+#include "sidecar/unanswered.h"
 
 namespace hitless::exec {
 
@@ -111,6 +112,7 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<uint64_t> overtaking;  // events that are consumed once those are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   Dues dues;
+  Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   bool failed_replay = false;  // so it is being aborted

@@ -86,7 +86,7 @@ Instant Stack::Turn() {
   }
   const uint32_t late_sends = commons_.late_sends.exchange(0);  // likewise
   for (Socket* const socket : std::vector(unread_.begin(), unread_.end())) SettleReads(*socket);
-  if (is_owner()) uplink_->unanswered().OnLateSends(late_sends);
+  if (late_sends != 0 && is_owner()) uplink_->unanswered().OnLateSends(late_sends, CountStillOwed());
   if (now_ >= next_tick_) Tick();
   const Instant release_due = ReleaseHeld();
   const Instant phase_due = StepPhase();
@@ -216,7 +216,9 @@ void Stack::OnRead(Record& record) {
     last_reads_.Add(last_activity_ = now_);
     const sctp_sndrcvinfo& info = record.header.info;
     const Protocol protocol = ProtocolOf(association, record.payload, info);
-    if (is_owner()) uplink_->unanswered().OnRead(ErrandOf(protocol, record.payload));
+    const Errand errand = ErrandOf(protocol, record.payload);
+    if (is_owner()) uplink_->unanswered().OnRead(errand);
+    association.unanswered.OnRead(errand);
     association.dues.transcript_changed |= association.transcript.Observe(protocol, Party::kPeer, record.payload,
                                                                           ntohl(info.sinfo_ppid), info.sinfo_stream);
   }

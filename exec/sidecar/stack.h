@@ -141,6 +141,7 @@ class Stack {
   void Pause();
   uint32_t CountThreadsAtWork();
   uint32_t CountLastReads();
+  uint64_t CountStillOwed() const;
   void PassAnswers();
   bool CutOffCongested();
   Instant StepDraining();

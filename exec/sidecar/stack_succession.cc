@@ -201,6 +201,15 @@ uint32_t Stack::CountLastReads() {
   return last_reads_.Count(in_doubt ? last_reads_.latest() : now_);
 }
 
+// The reads without an answer, on the associations that could still take one.
+uint64_t Stack::CountStillOwed() const {
+  uint64_t count = 0;
+  for (const auto& [id, each] : associations_) {
+    if (each->socket && each->is_up() && !each->shut_down_here && !each->cut_off) count += each->unanswered.opaque();
+  }
+  return count;
+}
+
 void Stack::Pause() {
   commons_.paused = true;
   for (const std::unique_ptr<Socket>& socket : sockets_) {

@@ -19,8 +19,12 @@ class Unanswered {
     if (errand == Errand::kOpaque && opaque_ != 0) --opaque_;
     if (errand == Errand::kAnswer && requests_ != 0) --requests_;
   }
-  void OnLateSends(uint64_t count) { opaque_ -= std::min(opaque_, count); }
+  // They are no answer to what is `still_owed` on the associations that go on.
+  void OnLateSends(uint64_t count, uint64_t still_owed) {
+    if (opaque_ > still_owed) opaque_ -= std::min(opaque_ - still_owed, count);
+  }
 
+  uint64_t opaque() const { return opaque_; }
   bool has_any() const { return opaque_ + requests_ != 0; }
   bool has_requests() const { return requests_ != 0; }
 

@@ -153,6 +153,7 @@ bool Uplink::Submit(const Batch& batch, const Will& will) {
     for (size_t count = share.writes; count > 0; --count, dues.writes.pop_front()) {
       dues.charge -= dues.writes.front().charge();
       unanswered_.OnWritten(dues.writes.front().errand);
+      association.unanswered.OnWritten(dues.writes.front().errand);
       if (dues.writes.front().receipt) commit.receipts.push_back(dues.writes.front().receipt);
     }
     // A socket that polls writable must take the next write. But one full association does not fill a one-to-many one.

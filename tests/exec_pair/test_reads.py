@@ -592,6 +592,32 @@ door.accept()
     first.stop()
 
 
+def test_a_failed_write_is_not_taken_for_the_answer_to_another_association(run, peer, port):
+    text = """
+door = listening()
+gone, ours = door.accept()[0], door.accept()[0]
+gone.recv(100)
+message = ours.recv(100)
+try:
+    gone.send(message)
+except OSError:
+    say("failed")
+select.select([ours, sys.stdin], [], [])
+ours.send(b"no route")
+ours.recv(100)
+"""
+    first = run(text, "--finish-within", 20)
+    gone, association = peer.connect(port), peer.connect(port)
+    peer.client.shutdown(gone)
+    peer.send(association, b"request")
+    first.await_saying("failed")
+    first.terminate()
+    time.sleep(0.5)
+    assert first.poll() is None
+    first.tell()
+    assert peer.await_messages(1) == [b"no route"]
+
+
 @pytest.mark.xfail(reason="Behind each answer that the relay is given lies another request, which it relays too.")
 def test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways(run, new_peer, port):
     text = """

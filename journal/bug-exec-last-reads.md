@@ -8,11 +8,13 @@ Review: B47. Status: partly mended.
 
 **Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`. In the first half of that a program with open
 Diameter requests is given answers, with whatever lies before them. An association that is still full at the end is shut down behind what was accepted,
-unless its peer still reads and nothing shows that an answer is owed. The program is not told, since it might close the socket and discard its successor's messages.
+as is one that fills in the overtime that follows. The program is not told, since it might close the socket and discard its successor's messages.
 
-**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`, `..._keeps_the_association_of_a_peer_that_is_only_slower_...`. `exec_relays` now allows no lost answer at a restart.
+**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`, `test_a_slow_peer_sees_no_hole_...`. `exec_relays` now allows no lost answer at a restart.
 
-**Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s with a stuck peer. That peer loses its association, and the answers to what the successor still reads from it.
+**Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s with a stuck or slow peer. That peer loses its association, and the answers to what the successor still reads from it.
+
+**Failed attempt.** A peer that went on reading was spared unless a read was unanswered. But an event loop's first part counts as its answer, so a slow peer got 43 parts of 1,000 and then the successor's next answer. It was undone.
 
 **Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers. To pass answers ahead of requests would break the order of a stream.
 To keep the whole answer for a stuck peer needs unbounded memory or time.
@@ -25,13 +27,14 @@ To keep the whole answer for a stuck peer needs unbounded memory or time.
 | Its machine dies after a read. | likewise; and a read that the pair has not heard of yet is repeated | |
 | A planned restart's time is up, and a read has had no answer. | has logged a message that needs none | would answer in a minute |
 | It has written as much as it has read, and is silent. | is done | has sent something unasked, or half an answer, and would go on after `--rest-for` |
-| A thread has read a message, and still writes to a full association when the time is up. That is shut down. | streams for ever after a greeting | is in the middle of a long answer |
+| It has read a message, and still writes to a full association when the time is up. That is shut down. | streams for ever after a greeting | is in the middle of a long answer |
 
 To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
 A relay whose links carry requests both ways may never run dry, and then still loses the answers that are open when half its time is up.
 An answer cannot be committed as read before the requests that lie ahead of it, so the relay is given those too.
 
-Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`.
+Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`,
+`test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`.
 
-Attacked: it broke. A program that streamed to a healthy peer lost that association at a restart, and restarts [waited in vain](bug-exec-restart-waits-in-vain.md). Both are mended.
+Attacked: twice. Restarts [waited in vain](bug-exec-restart-waits-in-vain.md), and a slow peer that had room just when the time was up saw a hole (4 runs of 20). Both are mended, and the failed attempt was undone.
 The relay's loss was run, and has its test. The three mutants were caught.

@@ -116,7 +116,6 @@ struct Association : std::enable_shared_from_this<Association> {
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   bool failed_replay = false;  // so it is being aborted
-  int reliefs = 0;             // how often room has come back for it since the program was paused for a handover
   bool cut_off = false;  // at a handover its peer has left no room for the program's writes, so it is being shut down
 };
 

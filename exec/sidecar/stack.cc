@@ -113,13 +113,9 @@ void Stack::BackUp(Socket& socket) {
 
 bool Stack::IsBackedUp(const Socket& socket) {
   return std::ranges::any_of(socket.associations, [&](const auto& entry) {
-    Association& association = *entry.second;
-    Dues& dues = association.dues;
-    if (association.cut_off || phase_ >= Phase::kSettling) dues.congested = false;
-    if (dues.congested && uplink_->client().HasRoom(association.up.association)) {
-      dues.congested = false;
-      association.reliefs += commons_.paused ? 1 : 0;
-    }
+    Dues& dues = entry.second->dues;
+    dues.congested = dues.congested && !entry.second->cut_off && phase_ < Phase::kSettling &&
+                     !uplink_->client().HasRoom(entry.second->up.association);
     return dues.congested || dues.charge >= kMostBackedUp;
   });
 }

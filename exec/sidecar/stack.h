@@ -143,7 +143,7 @@ class Stack {
   uint32_t CountLastReads();
   uint64_t CountStillOwed() const;
   void PassAnswers();
-  bool CutOffCongested();
+  void CutOffCongested();
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);
@@ -205,7 +205,8 @@ class Stack {
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;
-  bool overtime_ = false;  // kDraining has been prolonged, since a stuck peer has used up its time
+  bool sender_has_waited_ = false;  // for room, since the program was paused
+  bool overtime_ = false;           // kDraining has been prolonged, since a stuck peer has used up its time
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;

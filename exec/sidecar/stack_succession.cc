@@ -250,23 +250,16 @@ void Stack::PassAnswers() {
 
 // The rest of an answer has nowhere to wait, so the peer gets what was accepted and then the end, and no stream with a
 // hole. The program is not told: it might close its socket, and with that discard what is its successor's.
-// A peer that goes on reading is spared, unless something shows that an answer is owed. Returns whether any was cut
-// off.
-bool Stack::CutOffCongested() {
-  const bool owes = uplink_->unanswered().has_any() || CountThreadsAtWork() != 0;
-  bool any = false;
+void Stack::CutOffCongested() {
   for (const auto& [id, association] : associations_) {
     if (!association->dues.congested || !association->is_up() || uplink_->client().HasRoom(id)) continue;
-    const bool reads = association->reliefs > 1;  // The first may have been the reserve.
-    if ((reads && !owes) || std::exchange(association->cut_off, true)) continue;
-    any = true;
+    if (std::exchange(association->cut_off, true)) continue;
     Log("{} port {} leaves no room for what the program has to write. Shutting the association down.",
         association->peers.front().ToString(), association->up.peer_port);
     association->dues.ending = std::max(association->dues.ending, Ending::kShutdown);
     uplink_->Note(*association);
     last_activity_ = now_;
   }
-  return any;
 }
 
 // A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
@@ -275,8 +268,10 @@ Instant Stack::StepDraining() {
   const bool sender_waits = !settings_.write_behind && !backed_up_.empty();
   const Unanswered& unanswered = uplink_->unanswered();
   if (!commons_.paused && unanswered.has_requests()) PassAnswers();
-  if (commons_.paused && sender_waits && counters_.messages_read != 0 && (now_ >= phase_deadline_ || overtime_)) {
-    if (CutOffCongested() && !std::exchange(overtime_, true)) phase_deadline_ = now_ + settings_.finish_within / 2;
+  sender_has_waited_ |= commons_.paused && sender_waits;  // A slow peer may have room just when the time is up.
+  if (sender_has_waited_ && counters_.messages_read != 0 && (now_ >= phase_deadline_ || overtime_)) {
+    CutOffCongested();
+    if (!std::exchange(overtime_, true)) phase_deadline_ = now_ + settings_.finish_within / 2;
   }
   if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
     Pause();

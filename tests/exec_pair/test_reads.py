@@ -541,6 +541,8 @@ time.sleep(100)
     eventually(lambda: len(peer.of(hitless.Down)) == 20)
 
 
+# Not strict: on a busy machine the program may be no faster than its peer.
+@pytest.mark.xfail(reason="A stream without end looks like a long answer, which must not be cut unseen.", strict=False)
 def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port):
     text = """
 ours = listening().accept()[0]
@@ -616,6 +618,32 @@ ours.recv(100)
     assert first.poll() is None
     first.tell()
     assert peer.await_messages(1) == [b"no route"]
+
+
+def test_a_slow_peer_sees_no_hole_where_a_planned_restart_cuts_an_event_loops_answer(run, peer, port):
+    text = """
+ours, parts = listening().accept()[0], []
+while True:
+    readable, writable, _ = select.select([ours], [ours] if parts else [], [])
+    if readable:
+        parts += range(1000) if ours.recv(100) == b"request" else [-1]
+    if writable:
+        ours.send((b"%d" % parts.pop(0)).ljust(100000))
+        say("sent")
+"""
+    first = run(text)
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("sent", 10)
+    first.terminate()
+    while first.poll() is None:
+        peer.read_a_little()
+        time.sleep(0.1)
+    run(text)
+    peer.send(association, b"again")
+    eventually(lambda: peer.of(hitless.Down) or int(peer.got()[-1]) == -1)
+    got = [int(each) for each in peer.got()]
+    assert got == list(range(len(got)))
 
 
 @pytest.mark.xfail(reason="Behind each answer that the relay is given lies another request, which it relays too.")

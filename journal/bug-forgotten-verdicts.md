@@ -34,8 +34,10 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 
 **Still open.** About one `churn` seed in 10,000 fails, such as 9554, for the first of these reasons.
 - Only an established association echoes a full-size probe. A port that begins to drop large packets is not found while there is none: `StandbyWithBrokenPort.KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported`.
+- With adoption, the verdict on such a port was seen to lapse just after a trial, in which the only association lived for 70 ms: `test_churn_keeps_the_verdict_after_a_trial` (seed 2541). No fix was tried.
 - An address that has never answered a machine is not known to be one that should work.
 - While 500 of 1,000 peers were down, another that only one machine missed was reported after 12 s. With 100 of 150 it took 0.8 s.
 - Loss takes time to measure, and under about 5% is not reported.
 
 Attacked: twelve `churn` seeds of about 17,000 failed. Seven were traced, which gave the fifth row above, and one still fails. 10,000 new seeds of `ports` passed, and 1,000 of `single` and `noisy` raised no more alarms than before.
+Without that row's fixes seeds 4513 and 4554 fail, and 597 no longer does. Seed 2541 fails with them too.

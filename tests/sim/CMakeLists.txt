@@ -18,6 +18,7 @@ add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --s
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
 add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 1)
+add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --seed 4554 --seeds 1)
 add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-sim --class churn --seed 4513 --seeds 1)
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"

@@ -1,6 +1,6 @@
 # An arbiter that was reset twice could leave two primaries, or no protection for ever
 
-Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: mended.
+Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: partly mended.
 
 **How it showed.** The primary restored the record and missed the answer. The standby saw that record, and the store was reset again. The primary then restored the new store too, under the same sequence number.
 Each node held a record that the other did not count as later. They never agreed again, so the pair stayed unprotected. A test then showed worse, with the default timers: if the primary
@@ -15,6 +15,7 @@ A restoration is numbered above every swap of ours that a former store may have 
 
 **Cost.** A restoration waits for one more exchange of heartbeats, and one that has failed for a read too. No format changed.
 
-**Limits.** A store that goes back under the same identity, which the runbook forbids, can still take two tries that are both on their way.
+**Still open.** A store that is emptied again under the same identity, which the runbook forbids, can still take a first try that was held up while a second landed (`*TakesNoSecondRestoration`).
+A standby that was dropped meanwhile, and is cut off, sees just what it would if that try were the only one and the primary dead. Only a primary that never tried twice would avoid it, and one lost request would then leave the pair unprotected.
 
 Attacked: with `resets`, and by tests. A record deleted twice under one identity still gave two primaries (mended), and so did [a former store that came back](bug-former-arbiter-returns.md).

@@ -1,6 +1,6 @@
 # A node blamed its own pause on its disk, and erased its WAL
 
-Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at ee027ed). Status: mended.
+Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at ee027ed). Status: partly mended.
 
 **How it showed.** A lone primary with `wal.optional` was paused with a write under way. It woke, struck its WAL as too slow, and erased the only durable copy of SACKed messages. Its disk was sound.
 
@@ -12,7 +12,7 @@ Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at 
 
 **Cost.** A few more turns during a slow sync, and only if `wal.slow_ms` is under eight heartbeats.
 
-**Limits.** A pause still counts against an `arbiter.timeout_ms` that is under two heartbeats. That can cost a retry, or a takeover if the standby is in doubt just then.
+**Still open.** A pause still counts against an `arbiter.timeout_ms` that is under two heartbeats (`*IsNotBlamedOnTheArbiter`). That can cost a retry, or a takeover if the standby is in doubt just then.
 
 **Not chosen.** A rule that ties `wal.slow_ms` to the heartbeat: it would refuse files that are in use.
 

@@ -97,6 +97,23 @@ TEST_F(WalOnDisk, PauseOfBothMachinesWithRareHeartbeatsIsNotBlamedOnTheStandby) 
   EXPECT_EQ(changes, 0u);
 }
 
+// A read is under way when the host of both machines is frozen: journal/bug-pause-blamed-on-the-disk.md
+TEST_F(WalOnDisk, KnownBugPauseWithRareHeartbeatsIsNotBlamedOnTheArbiter) {
+  pair.configure = [](pair::Config& config) {
+    config.heartbeat_interval = 300ms;
+    config.suspect_after = 2s;
+    config.arbiter_poll = 100ms;
+  };
+  pair.Form();
+  pair.RunFor(3s);
+  pair.arbiter_away = true;
+  pair.RunFor(110ms);
+  ASSERT_TRUE(pair.node(Side::kA).status().arbiter_reachable);
+  pair.PauseBoth(700ms);
+  pair.RunFor(10ms);
+  EXPECT_TRUE(pair.node(Side::kA).status().arbiter_reachable);
+}
+
 // Segment numbers only grow, also over restarts. The rated load uses one every few seconds.
 TEST_F(WalOnDisk, ConfirmsWhateverNumberItsSegmentsHaveReached) {
   pair.wal(Side::kA)[uint64_t{1} << 48] = {};  // An empty segment, as a standby leaves one.

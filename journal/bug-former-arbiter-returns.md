@@ -15,3 +15,5 @@ The next gave up the primary and then began a lineage upon the former record, to
 **Tests.** `ArbiterThatReturns.*`, `ArbiterResetTwice.LeavesNoRestoration*`, and the simulator's class `resets`.
 
 **Cost.** If the primary dies after both have seen a reset and before it has restored the record, the lineage ends even if the former store returns. The standby cannot tell that from the case above. No format changed.
+
+Attacked: by tests and with `resets`. The mirror case, of [the primary](bug-primary-believes-the-former-store.md), gave two primaries (mended).

@@ -24,8 +24,10 @@ class Arbiter {
   void Knock();
   // The same for an arbiter that has been reset, once both nodes agree on what it should say.
   void Restore(Record replacement);
-  // The store in which the primary has our agreement to that, if any; zero if it does not say. No other is believed.
+  // The store in which the primary has tried that, or has our agreement to, if any; zero if it does not say which. No
+  // other is believed.
   void SetMayBeRestoredIn(std::optional<uint64_t> store) { restored_in_ = store; }
+  bool may_be_restored() const { return restored_in_.has_value(); }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
   // Asks for a read sooner than the routine one.

@@ -44,6 +44,9 @@ Record PrimaryRules::Desired(const Progress& progress) const {
 void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
   if (context_.arbiter.after_reset()) {
+    // Our last try binds us no longer if nobody can take over by it, or the one who could tells what it has seen.
+    if (gating_.MateCannotPromote() || (MateDisagreesAfterTry() && !cannot_restore()))
+      context_.arbiter.SetMayBeRestoredIn(std::nullopt);
     if (MateSeesSameReset() && !cannot_restore()) context_.arbiter.Restore(desired);
     if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer();
     return;
@@ -81,11 +84,19 @@ bool PrimaryRules::MateSeesSameReset() const {
          context_.mate.node_status().reading == context_.arbiter.reading();
 }
 
+// It agreed when we last tried to restore the record, so this is its later word, or that of its next process.
+bool PrimaryRules::MateDisagreesAfterTry() const {
+  const NodeStatus& mate = context_.mate.node_status();
+  return context_.arbiter.may_be_restored() && context_.mate.alive() && mate.reading.record &&
+         !(mate.arbiter_was_reset && mate.reading == context_.arbiter.reading());
+}
+
 // The lost store alone knew whether the standby took over, unless the standby is still there to ask.
 bool PrimaryRules::cannot_restore() const {
   if (gating_.MateCannotPromote()) return false;
-  return MateSeesSameReset() ? gating_mate() != context_.mate.node_status().member.incarnation
-                             : context_.mate.silence() >= context_.mate.cold_start_after();
+  return MateSeesSameReset() || MateDisagreesAfterTry()
+             ? gating_mate() != context_.mate.node_status().member.incarnation
+             : context_.mate.silence() >= context_.mate.cold_start_after();
 }
 
 bool PrimaryRules::stuck() const {

@@ -54,6 +54,7 @@ class PrimaryRules {
 
  private:
   bool MateSeesSameReset() const;
+  bool MateDisagreesAfterTry() const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;

@@ -302,6 +302,22 @@ TEST_F(ArbiterResetTwice, LeavesNoRestorationInTheSecondStoreThatTheStandbyWould
   EXPECT_EQ(RoleOf(b_), Role::kStandby) << "two primaries serve one lineage";
 }
 
+TEST_F(ArbiterResetTwice, LeavesNoRestorationInTheSecondStoreThatThePrimaryWouldBelieve) {
+  const Reading second = std::exchange(world_.store, {.arbiter = 3});
+  a_->swaps_reach_arbiter = false;
+  while (a_->delayed.back().expected.arbiter != 3) Run(1ms);
+  world_.Apply(a_->delayed.back());
+  a_->swaps_reach_arbiter = true;
+  a_->running = a_->heard = b_->heard = false;
+  Run(1s);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  world_.store = second;
+  a_->running = true;
+  Run(5s);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
 // The standby's last answer from the second store may arrive after it has agreed to restore the third.
 TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
   const Reading lost = std::exchange(world_.store, {.arbiter = 3});
@@ -354,6 +370,27 @@ TEST_F(ArbiterThatReturns, IsNotBelievedOnTheWordOfThePrimarysNextProcess) {
   EXPECT_FALSE(RoleOf(b_) == Role::kPrimary && world_.store.record->lineage == former_.record->lineage);
 }
 
+TEST_F(ArbiterThatReturns, GetsALineageFromTheStandbyToWhichThePrimaryYields) {
+  world_.Apply(a_->delayed.back());
+  b_->running = a_->heard = b_->heard = false;
+  Run(40s);
+  world_.store = former_;
+  b_->running = true;
+  Run(40s);
+  EXPECT_NE(RoleOf(a_), Role::kPrimary);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+// A standby of version c223497 is not bound by its agreement.
+TEST_F(ArbiterThatReturns, IsBelievedByThePrimaryOnceItsStandbyDoes) {
+  world_.store = former_;
+  b_->arbiter.Accept({.arbiter = 2});
+  b_->arbiter.Accept(former_);
+  Run(1s);
+  EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_EQ(world_.store.record->lineage, former_.record->lineage);
+}
+
 TEST_F(ArbiterThatReturns, IsBelievedWhenThePrimaryHasRenewedTheRecordThere) {
   world_.store = former_;
   b_->running = false;
@@ -371,6 +408,71 @@ TEST_F(ArbiterThatReturns, IsBelievedAgainOnceThePrimaryBelievesIt) {
   Run(1s);
   EXPECT_EQ(b_->membership.WhyOutOfSync(true), std::nullopt);
   EXPECT_LT(TimeTakeover(), 50ms);
+}
+
+// The restoration lands, and the primary is paused before it hears of that. The standby takes over in the new store.
+class ArbiterThatReturnsToThePrimary : public ArbiterThatReturns {
+ protected:
+  ArbiterThatReturnsToThePrimary() {
+    world_.Apply(a_->delayed.back());
+    a_->running = false;
+    Run(500ms);
+    EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+    world_.store = former_;
+  }
+  void ExpectProtectionUnder(const Machine& primary) {
+    for (const Machine* each : {a_.get(), b_.get()}) EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
+    EXPECT_EQ(world_.store.record.value().primary, primary.membership.self());
+  }
+};
+
+TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelieved) {
+  a_->heard = b_->heard = false;
+  a_->running = true;
+  Run(5s);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+
+  a_->heard = b_->heard = true;
+  Run(5s);
+  ExpectProtectionUnder(*b_);
+  EXPECT_EQ(world_.store.record->lineage, former_.record->lineage);
+}
+
+TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedOnTheWordOfTheStandbysNextProcess) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  const Member stale = a_->membership.self();
+  a_->running = true;
+  Run(40s);
+  EXPECT_NE(world_.store.record.value().primary, stale) << "what the standby served is undone";
+  ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);
+}
+
+// It has yet to agree again, and the store that has the restoration may come back once more.
+TEST_F(ArbiterThatReturns, AndGoesAgainLeavesOnePrimary) {
+  world_.Apply(a_->delayed.back());
+  const Reading restored = std::exchange(world_.store, former_);
+  b_->running = false;
+  Run(1s);
+  world_.store = restored;
+  a_->heard = b_->heard = a_->reaches_arbiter = false;
+  b_->running = true;
+  Run(5s);
+  EXPECT_TRUE(RoleOf(b_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
+// The first try is held up on its way while a second lands: journal/bug-arbiter-reset-twice.md
+TEST_F(ArbiterThatReturns, KnownBugEmptyUnderOneIdentityTakesNoSecondRestoration) {
+  const ArbiterRequest first = a_->delayed.back();
+  while (!world_.store.record) Run(1ms);
+  b_->running = a_->heard = b_->heard = false;
+  Run(1s);
+  EXPECT_FALSE(AWaitsForB());
+
+  world_.store = {.arbiter = 2};
+  world_.Apply(first);
+  b_->running = true;
+  for (int look = 0; look < 50; ++look, Run(100ms))
+    ASSERT_FALSE(RoleOf(a_) == Role::kPrimary && RoleOf(b_) == Role::kPrimary) << "two primaries serve one lineage";
 }
 
 // As `etcdctl put` does with what `etcdctl get` printed.

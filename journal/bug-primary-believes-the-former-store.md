@@ -1,0 +1,17 @@
+# A primary that had tried a restoration went on in the former store
+
+Review: new, found by an attack on [the fix for the standby](bug-former-arbiter-returns.md). Status: mended.
+
+**How it showed.** The arbiter ran on an empty folder. The primary restored the record there, and was paused before it had the answer. The standby took over. Then the arbiter ran on its own folder again.
+The primary woke, cut off from its mate, found the record that it knew, and dropped the standby. Two primaries served one lineage. An earlier try in a third store did the same.
+
+**Cause.** The agreement bound only the standby.
+
+**Fix.** From its try on, the primary too takes any other store for a reset one, and writes there only by a new agreement. That ends with the restored record, when the standby's own process says anything else,
+or when nobody can take over. If the standby has restarted, nobody knows whether it took over, so the lineage ends.
+
+**Tests.** `ArbiterThatReturnsToThePrimary.*`, `*AndGoesAgain*`, `*ThatThePrimaryWouldBelieve`, and the simulator's class `resets`.
+
+**Cost.** If the standby dies after a try of unknown fate, the lineage ends even if the former store returns. No format changed.
+
+**Limits.** A standby of c223497 is not bound, and the primary believes the former store once that standby does.

@@ -1,6 +1,6 @@
 # A primary that had tried a restoration went on in the former store
 
-Review: new, found by an attack on [the fix for the standby](bug-former-arbiter-returns.md). Status: mended.
+Review: new, found by an attack on [the fix for the standby](bug-former-arbiter-returns.md). Status: partly mended.
 
 **How it showed.** The arbiter ran on an empty folder. The primary restored the record there, and was paused before it had the answer. The standby took over. Then the arbiter ran on its own folder again.
 The primary woke, cut off from its mate, found the record that it knew, and dropped the standby. Two primaries served one lineage. An earlier try in a third store did the same.
@@ -15,3 +15,6 @@ or when nobody can take over. If the standby has restarted, nobody knows whether
 **Cost.** If the standby dies after a try of unknown fate, the lineage ends even if the former store returns. No format changed.
 
 **Limits.** A standby of c223497 is not bound, and the primary believes the former store once that standby does.
+
+**Still open.** What binds a node is in its memory. If both processes then restart, the former primary resumes its WAL by the former store's record, and what the standby served is undone
+(`*AfterBothHaveRestarted`; about one seed of `resets` in 4,000, such as 910206393). No fix was tried. The runbook demands a new identity for a store that goes back in time, which prevents all of this.

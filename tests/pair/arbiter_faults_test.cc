@@ -447,6 +447,16 @@ TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedOnTheWordOfTheStandbysNextPr
   ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);
 }
 
+// Neither new process knows that there was another store: journal/bug-primary-believes-the-former-store.md
+TEST_F(ArbiterThatReturnsToThePrimary, KnownBugIsNotBelievedAfterBothHaveRestarted) {
+  const Record& record = *former_.record;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->membership.Inherit({record.lineage, record.epoch, record.wal, true});
+  Run(5s);
+  EXPECT_NE(world_.store.record->reason, Reason::kResumed) << "what the standby served is undone";
+}
+
 // It has yet to agree again, and the store that has the restoration may come back once more.
 TEST_F(ArbiterThatReturns, AndGoesAgainLeavesOnePrimary) {
   world_.Apply(a_->delayed.back());

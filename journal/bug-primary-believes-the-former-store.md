@@ -16,5 +16,5 @@ or when nobody can take over. If the standby has restarted, nobody knows whether
 
 **Limits.** A standby of c223497 is not bound, and the primary believes the former store once that standby does.
 
-**Still open.** What binds a node is in its memory. If both processes then restart, the former primary resumes its WAL by the former store's record, and what the standby served is undone
-(`*AfterBothHaveRestarted`; about one seed of `resets` in 4,000, such as 910206393). No fix was tried. The runbook demands a new identity for a store that goes back in time, which prevents all of this.
+**Still open.** What binds a node is in its memory. If both processes then die, the former primary resumes its WAL by the former store's record, and what the standby served is undone
+(`*AfterBothHaveRestarted`; 3 of 10,000 seeds of `resets`: 910206393, 910207201, 910209614). No fix was tried. The runbook demands a new identity for a store that goes back in time, which prevents all of this.

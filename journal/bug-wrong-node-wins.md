@@ -7,15 +7,15 @@ Review: E9 of [the ledger](ledger.md). Status: partly mended.
 | it happened if | fix | test |
 | --- | --- | --- |
 | the peers were over 50 ms away, so that nobody waited for them | Every wait begins after their round trip, of up to 300 ms. | `CutOffPrimary.LosesToAStandbyWhosePeers*` |
-| a firewall stopped the stateless probe from port 9 | If four have gone unanswered, and none was ever answered, it is sent from the service's port too. Not on a live association's ports: peers that were only 25 ms away got it there, and drills failed for the strange tag. | `Probes.StatelessOneComesFromTheServicePortToo*` |
+| a firewall stopped the stateless probe from port 9 | If four have gone unanswered, and none was ever answered, it is also sent from the service's port to the peer's port 9. | `Probes.StatelessOneComesFromTheServicePortToo*` |
 | only the standby had ever heard of a peer | The node that knows none waits 40 ms. | `CutOffPrimary.ThatKnowsNoPeerLoses*` |
 
-**Cost.** Unless the mate is known to have died, a takeover waits for one round trip to distant peers too. Behind such a firewall a peer may see a SHUTDOWN ACK with a strange tag, which it answers or ignores.
+**Cost.** Unless the mate is known to have died, a takeover waits for one round trip to distant peers too.
 
 **Failed attempt.** Having every node that knows no peer wait slowed all takeovers of an empty pair, and told the two apart no better.
 
 **Still open.**
 - Neither node has ever heard of a peer. A cut of the primary's port and one of the standby's then give both nodes the same inputs, so no rule can choose rightly in both. No association exists that could suffer. `CutOffPrimary.KnownBugLosesThoughNeitherHasEverHeardOfAPeer`.
-- The peers are over 300 ms away, or the firewall has not yet shown itself.
+- The peers are over 300 ms away, or the firewall has not yet shown itself, or it fixes the ports at both ends.
 
-Attacked: 10,000 new seeds each of `splits` and `cuts`, and the outside check's `apart` and `cuts`, passed. The probe from the service's port was only read: usrsctp's source answers it as out of the blue, and Linux's drops it while the association is up. Neither aborts.
+Attacked: 10,000 new seeds each of `splits` and `cuts`, and the outside check's `apart` and `cuts`, passed. The probe from the service's port [broke promise 3](bug-probe-shows-a-new-tag.md), which is mended.

@@ -149,18 +149,12 @@ void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& d
   const VerificationTag tag = NoteQuestion({.asked_at = now, .stateless = true});
   for (const Acquaintance& known : acquaintances_) {
     if (is_established(known)) continue;
-    const auto ask_from = [&](uint16_t port) {
-      const ByteView sealed = MakeStateless(port, known.port, tag);
+    const auto ask = [&](uint16_t from_port, uint16_t to_port) {
+      const ByteView sealed = MakeStateless(from_port, to_port, tag);
       for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
     };
-    ask_from(kStatelessPort);
-    // A distant peer seems so too at first. Its live association gets heartbeats, and must see no tag but its own.
-    const auto is_in_use = [&](const Route& route) {
-      const Tcb* const tcb =
-          store.table().FindByEndpoint({route.remote, known.port, known.local_port, route.transport});
-      return tcb && TakesHeartbeats(*tcb);
-    };
-    if (SeemsFirewalled() && absl::c_none_of(known.routes, is_in_use)) ask_from(known.local_port);
+    ask(kStatelessPort, known.port);
+    if (SeemsFirewalled()) ask(known.local_port, kStatelessPort);
   }
 }
 

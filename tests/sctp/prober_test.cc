@@ -105,11 +105,17 @@ TEST_P(Probes, StatelessOneComesFromTheServicePortTooIfAFirewallStopsItsOwn) {
   EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
 }
 
-TEST_P(Probes, StatelessOneNeverTakesThePortsOfALiveAssociation) {
+// The peer would see a new tag.
+TEST_P(Probes, StatelessOneNeverHasThePortsOfAnAssociation) {
   Connect();
-  for (int unanswered = 0; unanswered < 6; ++unanswered) Ask(1, /*insist=*/true);
-  ASSERT_EQ(stateless.size(), 1u);
-  EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
+  const uint16_t service_port = gateway.standby_store().table().Find(id)->identity.local_port;
+  for (int unanswered = 0; unanswered < 12; ++unanswered) {
+    if (unanswered == 8) peer.Send(peer.Shutdown(0));
+    Ask(1, /*insist=*/true);
+    ASSERT_FALSE(stateless.empty());
+    for (const wire::CommonHeader& header : stateless)
+      EXPECT_FALSE(header.source_port == service_port && header.destination_port == peer.port);
+  }
 }
 
 TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {

@@ -38,6 +38,9 @@ void Peer::OnPacket(const IpAddress& from, ByteView bytes) {
   const auto packet = Packet::Parse(bytes);
   run_.Require(packet.has_value(), "{} got a malformed packet", name_);
   if (run_.tracing()) run_.Trace(name_, "<- {} {}", from.ToString(), packet->ToString());
+  constexpr uint16_t kDiscardPort = 9;  // Nothing listens there, and only a stateless probe may come.
+  if (packet->destination_port == kDiscardPort && packet->chunks.size() == 1 && packet->Has(ChunkType::kShutdownAck))
+    return OnOutOfTheBlue(from, *packet);
   run_.Require(packet->destination_port == profile_.port, "{} got a packet for another port", name_);
   Dispatch(from, *packet);
   Service();
@@ -104,7 +107,7 @@ void Peer::OnOutOfTheBlue(const IpAddress& from, const Packet& packet) {
     if (packet.Has(quiet)) return;
   }
   const ChunkType answer = packet.Has(ChunkType::kShutdownAck) ? ChunkType::kShutdownComplete : ChunkType::kAbort;
-  transmit_(from, {profile_.port, packet.source_port, packet.tag, {{answer, kTagReflected}}});
+  transmit_(from, {packet.destination_port, packet.source_port, packet.tag, {{answer, kTagReflected}}});
 }
 
 Terms Peer::DrawTerms() {

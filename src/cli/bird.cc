@@ -46,7 +46,6 @@ protocol bgp hitless {{
 }}
 )";
 
-// The prefixes are of RFC 2544's range, and never leave the machine.
 constexpr char kBirdBfd[] = R"(
 # The gateway is sent one route for each router whose BFD is not up.
 protocol static bfd_up {{
@@ -155,9 +154,8 @@ std::string BirdConfiguration(std::span<const host::Config> configs, const IpAdd
                   "multiplier"_a = own.bfd_multiplier, "daemon"_a = bgp::kDaemonAddress, "port"_a = own.port,
                   "as"_a = bgp::kLoopbackAs, "gateway"_a = bgp::kGatewayAddress, "hold"_a = bgp::kHoldTime.count());
   std::string up, down;
-  for (unsigned number = 0; const auto& [router, routes] : RoutesByRouter(configs)) {
-    const std::string sign = fmt::format("198.18.{}.{}/32", number / 256, number % 256);
-    ++number;
+  for (const auto& [router, routes] : RoutesByRouter(configs)) {
+    const std::string sign = bgp::SignOf(router).ToString();
     up += fmt::format("  route {} via {} bfd;\n", sign, router.ToString());
     down += fmt::format("  route {} unreachable;\n", sign);
     text +=

@@ -1,6 +1,7 @@
 """A routed site, from `hitless init` to the router's table."""
 
 import re
+import shutil
 import signal
 import sys
 import time
@@ -49,7 +50,10 @@ def test_routes_last_only_while_a_gateway_serves_and_doctor_knows_each_step(make
 
 
 def start_with_router(make_site, router):
-    site = make_site(steering="adoption", peers=ROUTED)
+    return start_routed(make_site(steering="adoption", peers=ROUTED), router)
+
+
+def start_routed(site, router):
     site.start()
     for gateway in (site.a, site.b):
         start_bird(gateway.host, gateway.config.parent)
@@ -78,6 +82,22 @@ def test_pair_is_not_protected_until_bfd_is_up(make_site):
     assert site.b.status()["flaws"] == ["standby-bfd", "primary-bfd"]
     (site.folder / "bird.conf").write_text(ROUTER)
     site.office.shell("birdc -s bird.ctl configure")
+    await_protection(site.a, site.b)
+
+
+def test_bfd_with_the_router_of_another_pair_that_the_machine_could_serve_does_not_count(make_site):
+    site = make_site(steering="adoption", peers=ROUTED)
+    text = site.a.config.read_text().replace('_dir = "', f'_dir = "{site.folder}/')
+    text += '\n[spares]\nlink_interface = "eth0"\nmanagement_interface = "eth0"\n'
+    other = re.sub(r"(?m)^pair = .*", 'pair = "other"', text).replace(f'"{OFFICE}"', '"203.0.113.77"')
+    for name, config in ("own", text), ("other", other.replace("10.9.0.", "10.9.1.")):
+        copy = shutil.copytree(site.a.config.parent, site.folder / "pairs" / name)
+        (copy / "hitless.toml").write_text(config)
+    site.a.host.shell("ip address add 198.51.100.3/24 dev eth0; ip address add 203.0.113.3/24 dev eth0")
+    bird = site.a.host.shell("hitless spare --name spare --print-bird pairs")
+    assert "203.0.113.77" in bird
+    (site.a.config.parent / "bird.conf").write_text(bird)
+    start_routed(site, ROUTER)
     await_protection(site.a, site.b)
 
 

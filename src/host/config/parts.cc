@@ -45,6 +45,7 @@ kernel::Config KernelPart(const Config& config) {
                          .fence = config.kernel.fence,
                          .shadowing = config.node.pair.shadowing,
                          .hook = config.kernel.hook,
+                         .routers = config.self().routers,
                          .bgp_port = config.bgp ? config.bgp->port : uint16_t{0},
                          .bgp_backup = config.bgp && config.node.pair.adoption};
   for (size_t side = 0; side < config.machines.size(); ++side) part.service[side] = config.machines[side].service;

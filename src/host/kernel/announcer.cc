@@ -36,6 +36,10 @@ Announcer::Routes Announcer::Wanted(Instant now) const {
   return routes;
 }
 
+bool Announcer::lacks_bfd() const {
+  return std::ranges::any_of(config_.routers, [&](const IpAddress& each) { return received_.Has(bgp::SignOf(each)); });
+}
+
 Instant Announcer::Step(Instant now) {
   if (fence_.IsOpen(now)) fence_open_at_ = now;
   const absl::Status status = Converse(now);

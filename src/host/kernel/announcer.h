@@ -28,7 +28,7 @@ class Announcer {
 
   Instant Step(Instant now);  // returns when the next is due
   // The daemon says so with a route for each such router: see `hitless bird`.
-  bool lacks_bfd() const { return !received_.empty(); }
+  bool lacks_bfd() const;
 
  private:
   using Routes = std::map<IpAddress, Rank>;

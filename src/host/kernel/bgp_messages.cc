@@ -92,6 +92,19 @@ Bytes TakePrefix(ByteView& from) {
 
 }  // namespace
 
+IpNetwork SignOf(const IpAddress& router) {
+  const Bytes address =
+      Written([&](wire::Writer& to) { to.Put32(0x0A000000 | (Crc32c(router.bytes()) & 0x00FFFFFE)); });
+  return {*IpAddress::FromBytes(address), 31};
+}
+
+bool ReceivedRoutes::Has(const IpNetwork& route) const {
+  return prefixes_.contains(Written([&](wire::Writer& to) {
+    to.Put8(route.prefix_length);
+    to.Put(route.address.bytes());
+  }));
+}
+
 void ReceivedRoutes::OnBytes(ByteView bytes) {
   Append(unread_, bytes);
   while (unread_.size() >= kHeaderSize) {

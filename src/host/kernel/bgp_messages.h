@@ -20,11 +20,15 @@ void PutKeepalive(Bytes& out);
 void PutAnnouncement(Bytes& out, const IpAddress& address, uint32_t metric);  // as MULTI_EXIT_DISC: the lowest wins
 void PutWithdrawal(Bytes& out, const IpAddress& address);
 
+// The route by which the daemon says that BFD with that router is down. A spare's daemon has other pairs' routers too.
+// It never leaves the machine, and is no host route, so that it hides no service address.
+IpNetwork SignOf(const IpAddress& router);
+
 // The IPv4 routes that the daemon has announced on one session.
 class ReceivedRoutes {
  public:
   void OnBytes(ByteView bytes);
-  bool empty() const { return prefixes_.empty(); }
+  bool Has(const IpNetwork& route) const;  // of over 24 bits
 
  private:
   void OnUpdate(ByteView body);

@@ -23,8 +23,9 @@ struct Config {
   bool shadowing = false;
   // A program and its first arguments, run with "take" or "release" and the addresses; for routed sites.
   std::vector<std::string> hook;
-  uint16_t bgp_port = 0;    // where the routing daemon listens, on loopback; zero if there is none
-  bool bgp_backup = false;  // see IsBackupFor
+  std::vector<IpAddress> routers;  // with BGP, one for each of our own service addresses
+  uint16_t bgp_port = 0;           // where the routing daemon listens, on loopback; zero if there is none
+  bool bgp_backup = false;         // see IsBackupFor
 };
 
 }  // namespace hitless::host::kernel

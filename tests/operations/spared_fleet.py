@@ -6,9 +6,11 @@ Run as a program, it has thirty pairs share three spares, and five machines die 
     HITLESS_BIN=build/bin tests/operations/spared_fleet.py
 """
 
+import base64
 import json
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -117,13 +119,20 @@ class SparedFleet:
 
     def claims(self):
         """Each spare, with every side that any revision of any record has given it."""
-        watch = ("etcdctl", "--user", "root:secret", "watch", "--rev", 1, "--prefix", "/hitless/pairs/")
-        lines = self.office.run("timeout", 1, *watch).stdout.splitlines()
+        etcdctl = ("etcdctl", "--user", "root:secret", "--write-out", "json")
+        keys = ("--prefix", "/hitless/pairs/")
+        stored = json.loads(self.office.run(*etcdctl, "get", *keys).stdout)["kvs"]
+        last = max(each["mod_revision"] for each in stored if base64.b64decode(each["key"]).endswith(b"/record"))
+        watch = self.office.start("timeout", 30, *etcdctl, "watch", "--rev", 1, *keys, stdout=subprocess.PIPE)
         claims = {}
-        for key, value in zip(lines[1::3], lines[2::3]):
-            for node, spare in json.loads(value).get("held_by", {}).items() if key.endswith("/record") else ():
-                claims.setdefault(spare, set()).add(f"{key.split('/')[3]}/{node}")
-        return claims
+        for written in (event["kv"] for line in watch.stdout for event in json.loads(line)["Events"]):
+            key, value = (base64.b64decode(written.get(part, "")) for part in ("key", "value"))
+            for node, spare in json.loads(value).get("held_by", {}).items() if key.endswith(b"/record") else ():
+                claims.setdefault(spare, set()).add(f"{key.decode().split('/')[3]}/{node}")
+            if written["mod_revision"] >= last and key.endswith(b"/record"):
+                watch.terminate()
+                return claims
+        raise AssertionError("etcd did not tell the whole history")
 
     def lose_for_good(self, places, within_s):
         """More machines die than there are spares. Returns how long each pair that got one took to be protected."""
@@ -142,7 +151,8 @@ class SparedFleet:
                     took_s[pair] = round(time.monotonic() - began, 2)
         claims = self.claims()
         assert all(len(sides) == 1 for sides in claims.values()), claims
-        assert {spare: sides.pop() for spare, sides in claims.items()} == self.spare_states()
+        states = self.spare_states()
+        assert claims == {spare: {side} for spare, side in states.items()}, (claims, states)
         for pair in survivors.keys() - took_s.keys():
             eventually(lambda: self.metric(survivors[pair], "hitless_side_vacant") == 1)
             eventually(lambda: any(f" {pair}/" in line and " no_spare: " in line for line in open(self.folder / "log")))

@@ -22,4 +22,4 @@ The heartbeat has a new field. A change of `arbiter.kind` has no test in the sui
 
 **What failed.** At first a dead mate's last heartbeat could pass for its word that its store was sound, so a pair with slow heartbeats never made its cold start after a wipe. The simulator found that.
 
-Attacked: broken three ways, each a second primary, and mended: a reload before the node had seen the record, a restart beside a mate that had yet to read its store, and the empty disk. A wipe after a move, and a move that is taken back, held. Spares and a mate of c223497 were only read.
+Attacked: broken three ways, each a second primary, and mended: a reload before the node had seen the record, a restart beside a mate that had yet to read its store, and the empty disk. A wipe after a move, and a move that is taken back, held. With real processes, a lone machine still began by itself after an upgrade from c223497, on an empty disk, or with a wiped arbiter. It waits only if its note and the record are both gone, and its status now says so. Spares during a move were only read.

@@ -179,6 +179,7 @@ def test_machine_that_restarts_with_another_arbiter_and_cannot_hear_its_mate_beg
     eventually(lambda: site.b.status().get("arbiter_reachable"))
     time.sleep(2)  # A first start waits 1.5 s for a mate.
     assert [site.a.status()["role"], site.b.status()["role"]] == ["primary", "joining"]
+    assert "begin-alone" in site.b.status()["why_unprotected"]
     if disk == "empty":
         for gateway in (site.a, site.b):
             gateway.kill()

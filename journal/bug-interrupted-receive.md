@@ -8,16 +8,18 @@ In every language, `Finish` with `auto_commit` took it that the last batch had b
 
 **Fix.** `Finish` consumes nothing, in C++, C and Python. Only `Commit`, or the next `Receive` with `auto_commit`, says that a batch is dealt with.
 In Python the count is stored where no bytecode runs, and the batch stays in the `Client` until `receive()` has returned it. The same holds for `read_spool()`. Meanwhile a commit or a release raises `InvalidRequest`.
+A handler can also raise in the caller, before it has stored the result, as in Python 3.11 after a call with `**arguments`. So a batch that was freed without a look counts as not returned.
+One that is still referred to does count, or a program that queues batches for another thread would get them twice.
 
 **Test.** `tests/client/test_interruptions.py`.
 
 **Cost.** A polite exit takes one call more. A program that does not make it, as none that was written for 1.0.0 does, leaves its last batch to its successor, flagged `maybe_seen`.
+A Python program that ignores a batch gets it three more times, and cannot commit meanwhile, unless it calls `clear()` on it.
 
 **What failed.** `finish()` first guessed, from whether a loop over the batch had reached its end. Attacks broke that three times: by a loop that had not begun, an inner loop, and a loop over a copy.
 
-**Open: receiving again after an exception.** With `auto_commit` that commits the last batch, also if a handler raised just after `receive()` had returned it, and before the caller could keep it.
-Python 3.11 does that for a call with `**arguments`. The library sees the same calls as from a program that ignores a batch on purpose, or has dealt with it, so it could only guess again.
-`test_receiving_again_after_a_signal_at_the_return_loses_nothing` shows it. A handler that only sets a flag is safe, and so is a program that finishes after the exception.
+**Open: four times in a row.** The library cannot tell such an exception from a program that ignores its batches, as one that only sends may. Without a limit that program would spin, and its peers would stall.
+So the fourth drop of one batch is taken as meant. `test_four_signals_in_a_row_at_the_return_lose_nothing` shows it. A handler that only sets a flag is safe, and so is a program that finishes after the exception.
 
 Attacked: SIGTERM and SIGINT at random instants, about 3,800 restarts for each of four programs. With a flag nothing was lost or repeated. Finishing after an exception lost nothing, and flagged each repeat.
-Receiving again lost nothing after a plain call, and 28 of 45,568 messages after one with `**arguments`. `echo.c` and the README's program had no polite exit; now `test_an_echo_neither_loses_nor_repeats_at_a_polite_restart` tries them.
+Receiving again lost 28 of 45,568 messages after a call with `**arguments`. With the rule for batches that are freed unseen, 5,802 exceptions lost none of 40,000, and repeated none. That rule has had no other attack.

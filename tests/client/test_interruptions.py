@@ -1,6 +1,7 @@
 """No signal, exception or exit consumes what a Python application has not had."""
 
 import ctypes
+import pickle
 import signal
 import sys
 import threading
@@ -53,18 +54,60 @@ def test_a_signal_during_the_wait_loses_no_message(peer, application):
     assert application.next(hitless.Message).payload == b"one"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
-def test_receiving_again_after_a_signal_at_the_return_loses_nothing(peer, application):
+def interrupt_at_the_return(call):
     def raise_at_the_return(frame, event, _):
-        if event == "return" and frame.f_code is hitless.Client.receive.__code__:
+        if event == "return" and frame.f_code is call.__code__:
             raise Interrupt  # This also ends the profiling.
 
-    peer.send(b"first")
     with pytest.raises(Interrupt):
         sys.setprofile(raise_at_the_return)
-        application.client.receive()
+        call()
+
+
+def test_receiving_again_after_a_signal_at_the_return_loses_nothing(peer, application):
+    peer.send(b"first")
+    interrupt_at_the_return(application.client.receive)
+    with pytest.raises(hitless.InvalidRequest):
+        application.client.commit()
     peer.send(b"second")
     assert application.next(hitless.Message).payload == b"first"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
+def test_four_signals_in_a_row_at_the_return_lose_nothing(peer, application):
+    peer.send(b"first")
+    for _ in range(4):
+        interrupt_at_the_return(application.client.receive)
+    peer.send(b"second")
+    assert application.next(hitless.Message).payload == b"first"
+
+
+def test_a_program_that_ignores_its_batches_gets_on(peer, application):
+    peer.send(b"ignored")
+    application.client.receive()
+    for _ in range(3):
+        application.client.receive(0)
+    assert application.client.receive(0) == []
+
+
+def test_no_batch_comes_again_that_was_kept_or_looked_at(peer, application):
+    kept = []
+    for use in (
+        kept.append,
+        bool,
+        list,
+        repr,
+        pickle.dumps,
+        lambda batch: batch[0],
+        lambda batch: [] + batch,
+        lambda batch: [] == batch,
+        lambda batch: batch.pop(),
+        lambda batch: batch.clear(),
+    ):
+        peer.send(b"once")
+        use(application.client.receive())
+        assert application.client.receive(0) == []
+    assert [each.payload for each in kept[0]] == [b"once"]
 
 
 def test_nothing_consumes_the_batch_of_an_interrupted_receive(near, peer, attach, application, interrupt):
@@ -162,6 +205,7 @@ def test_an_interrupted_read_of_a_spool_is_neither_lost_nor_released(near, attac
     interrupt(application.client.read_spool)
     with pytest.raises(hitless.InvalidRequest):
         application.client.release_spool(TIMEOUT_S)
+    interrupt_at_the_return(application.client.read_spool)
     application.client.receive(0)
     events = []
     while batch := application.client.read_spool(TIMEOUT_S):

@@ -13,3 +13,4 @@ Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md
 **Cost.** A field appended to `Position`, with the last 512 seats. A worker whose seat is older, or was cleared on a machine with the version before, may be deposed without being believed. Its sends then come back.
 
 Attacked: the first fix kept the seats in the server, so a takeover voided the proof. It also found a seat by the instance's name alone, which a liar chooses: with two seats under one name, any application could end the lineage. Both are mended.
+Then 3,000 random bids over 30 takeovers proved nothing falsely, and the seats stayed at 512 (`Vouchers.OfASoundCopy*`). Mixed versions were only read: a copy that lacks former seats believes fewer proofs, never more.

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "site.h"
 
 namespace hitless::mailbox::testing {
@@ -123,6 +125,43 @@ TEST_F(Vouchers, OfALaterGenerationProvesNothingAgainstAnEarlierSeat) {
   const uint32_t term = Latest<frame::Role>().term;
   EXPECT_FALSE(IsBelieved(frame::Attach{
       .term = term, .instance = {7}, .received = {99}, .worker = {1}, .generation = 1, .voucher = voucher}));
+}
+
+// It bids under few names, at random and over takeovers, and shows each voucher that it has ever been given.
+TEST_F(Vouchers, OfASoundCopyNeverProveAnythingAndFormerSeatsAreBounded) {
+  std::mt19937 random(1);
+  std::vector<frame::Attach> claims;
+  const auto position = [&]() -> const Position& { return a().replica->mailboxes.PositionOf("app"); };
+  const auto greet = [&] {
+    connection = a().Accept();
+    Write(frame::Hello{.application = "app"});
+    return Latest<frame::Role>().term;
+  };
+  for (uint32_t turn = 1; turn <= 3000; ++turn) {
+    const WorkerId worker{turn < 10 ? 0 : 1 + random() % (2 + turn / 15)};
+    const InstanceId instance{7 + random() % 2};
+    const uint32_t term = greet();
+    Write(frame::Attach{.term = term, .instance = instance, .incumbent = true, .worker = worker});
+    if (position().HolderOf(worker) == instance) {
+      for (int commits = random() % 4; commits > 0; --commits) {
+        Write(frame::Commit{.first = position().LastRequestOf(position().ShareOf(worker)).next(),
+                            .selection = Selection{}});
+        claims.push_back({.instance = instance,
+                          .received = {99},
+                          .worker = worker,
+                          .voucher = Latest<frame::Accepted>().voucher.value()});
+      }
+    }
+    a().server.OnClosed(connection);
+    if (turn % 100 == 0) a().Serve(now, kFirst, {1 + turn}, Bytes(a().replica->log));
+    if (claims.empty()) continue;
+    frame::Attach claim = claims[claims.size() - 1 - random() % std::min<size_t>(claims.size(), turn % 2 ? 20 : 9999)];
+    claim.term = greet();
+    ASSERT_FALSE(IsBelieved(claim)) << turn;
+    a().server.OnClosed(connection);
+  }
+  EXPECT_GT(claims.size(), 1000u);
+  EXPECT_EQ(position().former_seats.size(), kMaxFormerSeats);
 }
 
 TEST_F(Vouchers, InquiryTellsNothingOfAnothersAssociation) {

@@ -96,6 +96,25 @@ TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
   ExpectProtected(true);
 }
 
+TEST_F(Verdict, QuietTimeHoldsUpNoStopAndEndsThoughThePeerNeverAnswers) {
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  pair.RunFor(500ms);
+  pair.Start(Side::kB);
+  pair.RunFor(2s);
+  ASSERT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kQuietTime));
+  pair.Stop(Side::kA);
+  pair.RunFor(500ms);
+  EXPECT_TRUE(IsSacked(Side::kB));
+  Restart(Side::kA);
+  pair.RunFor(2s);
+  ExpectProtected(true);
+}
+
 TEST_F(Verdict, DiskThatHangsIsAFlaw) {
   pair.Form();
   pair.disk_hangs = true;

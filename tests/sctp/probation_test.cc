@@ -115,6 +115,47 @@ TEST_F(ClosingInTheQuietTime, ForgottenSendBeyondAHoleTakesNoNewSendsTsn) {
   EXPECT_EQ(inbox().failed_sends.size(), 3u);
 }
 
+TEST_F(ClosingInTheQuietTime, SuccessorGoesOnOneTsnAtATime) {
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  gateway.HandOver();
+  gateway.Flush();
+  peer.route.local = kSideB;
+  peer.Take();
+  peer.Send(peer.Shutdown(1));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 2"});
+  peer.Send(peer.Shutdown(3));  // It had a forgotten 3.
+  EXPECT_EQ(inbox().failed_sends.size(), 2u);
+}
+
+// Beyond all three, the peer has had a forgotten send with the stream sequence number of one. It acknowledges that one
+// too, but never delivers it. Every SACK that showed the gap was lost.
+TEST_F(ClosingInTheQuietTime, KnownBugSendWhoseSsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  for (uint32_t number = 1; number <= 3; ++number) peer.Send(peer.Shutdown(number));
+  peer.Send(ScriptedPeer::Plain(kShutdownComplete));
+  EXPECT_TRUE(inbox().downs.at(0).sends_may_be_missing);
+}
+
+TEST_F(OnProbation, KnownBugPeerThatClosesBeforeItHasAnsweredGetsItsSendsAndIsNotAborted) {
+  Resume({.quiet_time = kLongestPacketLife});
+  Send(1);
+  peer.Send(peer.Shutdown(0));
+  gateway.Advance(kLongestPacketLife);
+  for (int answers = 0; answers < 16; ++answers) peer.Send(peer.Shutdown(0));
+  EXPECT_EQ(peer.Take(kAbort), Lines{});
+}
+
+// A peer with carrier timers gives up a close after 0.6 s.
+TEST_F(OnProbation, KnownBugPeerThatClosesInTheQuietTimeGetsItsSendsBeforeItGivesUp) {
+  Resume({.quiet_time = kLongestPacketLife});
+  Answer(0);
+  Send(1);
+  for (int repeats = 0; repeats < 30; ++repeats) {
+    peer.Send(peer.Shutdown(0));
+    gateway.Advance(20ms);
+  }
+  EXPECT_GT(std::ranges::count(peer.Take(kData), "DATA 1"), 0);
+}
+
 // A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
 TEST_F(OnProbation, KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
   ResumeWithSendsProven();

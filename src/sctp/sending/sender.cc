@@ -20,7 +20,9 @@ Sender::Sender(Context& context, const Tcb& tcb, Paths& paths)
       paths_(paths),
       outstanding_(tcb.outbound.position().acknowledged.next(), tcb.outbound.position().horizon),
       peer_window_(tcb.peer_window),
-      position_unknown_(outstanding_.size() != 0) {}
+      position_unknown_(outstanding_.size() != 0) {
+  one_at_a_time_ = MayGoOneAtATime();
+}
 
 size_t Sender::PeerRoom() const {
   const size_t taken =

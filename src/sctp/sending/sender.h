@@ -90,6 +90,7 @@ class Sender {
   // Returns whether the acknowledgement fits what we remember.
   Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
   wire::Tsn Question() const;
+  bool MayGoOneAtATime() const;
   bool MayUseNewTsn() const { return !tcb_.probation.outbound && !(one_at_a_time_ && outstanding_.size() != 0); }
 
   Context& context_;

@@ -35,6 +35,13 @@ void Sender::AskPosition(Bundler& bundler) {
   if (destination.retransmit_at == kNever) destination.retransmit_at = context_.now + destination.rto.value();
 }
 
+// Every copy can tell this, and it holds for as long as it matters. So a successor that finds it goes one at a time
+// too.
+bool Sender::MayGoOneAtATime() const {
+  const bool was_resumed = tcb_.probation.gaps_until != Tsn{};
+  return was_resumed && tcb_.state == State::kShutdownReceived && has_unsent() && outstanding_.size() <= 1;
+}
+
 Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   const Tsn horizon = outstanding_.horizon();
   const auto is_forgotten = [&](const wire::GapBlock& gap) { return cumulative + gap.end >= horizon; };
@@ -55,8 +62,9 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   const bool enough = ++vague_answers_ >= kMostQuestions;
   // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
   // The SACK that reports them can be lost by itself, any number of times. So that word holds only for the next TSN.
-  // A successor would not know that, so it is taken only from a peer that has shown its gaps before it began to close.
-  one_at_a_time_ = !sack && enough && answered_in_quiet_time_;
+  // It says nothing of forgotten SSNs, so it is taken only from a peer that has shown its gaps before it began to
+  // close.
+  one_at_a_time_ = !sack && enough && answered_in_quiet_time_ && MayGoOneAtATime();
   if (sack ? answers || enough : !has_unsent() || one_at_a_time_) {
     context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
     return std::nullopt;

@@ -1,5 +1,7 @@
 #include "node/mate_feed.h"
 
+#include "node/stand_in.h"
+
 namespace hitless::node {
 namespace {
 
@@ -69,10 +71,12 @@ void MateFeed::EndTurn(bool gating) {
   if (const replication::Batch* batch = follower_.Seal(awake)) unsaved_.emplace_back(log_.latest(), batch->position);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
+  const Duration disk_wait = saved_.given_up ? StandIn::LongestWait(context_.config.pair) : 0s;
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,
-                                                                 .requests_wait = context_.requests_wait});
+                                                                 .requests_wait = context_.requests_wait,
+                                                                 .disk_wait = disk_wait});
 }
 
 void MateFeed::MeasureLink() {

@@ -19,6 +19,7 @@ class BackPressure {
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
     Duration requests_wait{};  // as their libraries tell
+    Duration disk_wait{};      // the most that the mate may wait for its disk before it acknowledges
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}

@@ -320,6 +320,25 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesWhatCameWithASwitchoverToItsStand
   EXPECT_GT(pair.wal(Side::kB).at(segment).size(), before.size() + 100);
 }
 
+TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInWhoseDiskIsNotTakenForAFullLink) {
+  pair.Bid(Side::kA, {1}, 64 * kMiB);
+  pair.sound_disk = Side::kB;
+  pair.sound_sync_takes = 24ms;
+  pair.disk_full = true;
+  const auto stream = [&] {
+    for (int turn = 0; turn < 125; ++turn) {
+      for (int i = 0; i < 40; ++i)
+        pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+      const mailbox::Position position = pair.node(Side::kA).copies().front()->mailboxes.PositionOf("echo");
+      pair.FromApplication(Side::kA, mailbox::frame::Consumed{position.offered});
+    }
+    return pair.node(Side::kA).counters().back_pressure;
+  };
+  const Duration at_first = stream();
+  EXPECT_EQ(Milliseconds(stream() - at_first), 0);
+  EXPECT_EQ(pair.node(Side::kA).store().inbound_bytes() / kMiB, 0u);
+}
+
 TEST_F(WalBesideItsStandby, ThatALateSwapVoidsStaysUntilTheNextIsWhole) {
   const auto named_wal = [&] { return pair.node(Side::kA).status().reading.record->wal.id; };
   const uint64_t before = named_wal();

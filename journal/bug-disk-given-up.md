@@ -12,8 +12,10 @@ If the revoked segments take the room that this needs, they go as soon as the st
 
 **Tests.** `WalThatIsGivenUp.*`, with and without the arbiter, four mutants, and `bad-disk-both`. The simulator now demands that a disk has had each confirmed message unless both disks have been hampered.
 
-**Cost.** The standby takes a snapshot at each give-up, and messages wait for its disk, for at most about 40 ms. Two link messages have one more field; a mate of c223497 writes no stand-in.
+**Cost.** The standby takes a snapshot at each give-up, and messages wait for its disk, for at most about 40 ms. One that joins a stalled primary first writes all that it holds, and may be dropped once meanwhile. Two link messages have one more field; a mate of c223497 writes no stand-in.
 A revoked WAL is spooled with what has been consumed since, flagged. If both disks are bad, it keeps its room, and a primary that then loses its standby may stall where the erasure would have made room.
 
 **Still open.** A standby whose disk is full, or over 37 ms late, acknowledges without it: `WalThatIsGivenUp.KnownBugLosesNothingWhileBothDisksAreFull`.
 To wait would close that, but then a hiccup of storage that both machines share would stop all calls, and `WalBesideItsStandby.ThatHangsIsGivenUpAndThatIsReported` demands that it does not.
+
+Attacked: the simulator, unit cases and the rig with slow disks found [a stall](bug-stand-in-taken-for-a-full-link.md) and [a loss](bug-second-standby-is-not-told.md), both mended. No resumption or false `exact` was found in a pair.

@@ -324,6 +324,8 @@ void Primary::GiveUpWal() {
 
 // The segments may take the room that the next WAL needs.
 void Primary::TendGap() {
+  // Output relies on this try alone. So if it is given up, it must be kept, and the next standby be told, as at first.
+  if (wal_ && !rules().gating_mate() && !context_.config.pair.wal_optional) gap_.reset();
   if (wal_) return;
   const bool is_over = !rules().wal() && !rules().wal_given_up();  // with memory alone
   const bool is_replaced = mate_gates() && mate_has_it_on_disk_ && mate_->follower().Holds() >= gap_->standby_told_at;

@@ -71,7 +71,7 @@ class Primary final : private sctp::PacketSink {
     bool durable = false;
   };
 
-  // From when the WAL is given up until another is whole. Its segments stay, to be spooled if both machines die.
+  // From when the WAL is given up until another is whole, or relied on. Its segments stay, for the spool.
   struct Gap {
     replication::LogIndex standby_told_at;  // Nothing is revealed until it has acknowledged this.
     bool has_segments = true;

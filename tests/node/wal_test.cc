@@ -543,6 +543,35 @@ TEST_P(WalThatIsGivenUp, KnownBugLosesNothingWhileBothDisksAreFull) {
   EXPECT_EQ(SpooledBy(Side::kA), sacked ? 4u : 2u);
 }
 
+// A lone primary's disk is full, and its stand-in will take many turns to write what has waited for it.
+class StandbyThatEndsAStall : public WalOnDisk, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WalWasGivenUpBefore, StandbyThatEndsAStall, ::testing::Bool());
+
+TEST_P(StandbyThatEndsAStall, HasItAllOnItsDiskBeforeItIsSacked) {
+  pair.wal_always = true;
+  pair.snapshot_steps_per_turn = 8;
+  pair.sound_disk = Side::kB;
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.disk_full = GetParam();
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  pair.Kill(Side::kB);
+  pair.wal(Side::kB).clear();
+  pair.RunFor(1s);
+  pair.disk_full = true;
+  for (int i = 0; i < 500; ++i)
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  const size_t before = pair.sacks;
+  pair.Start(Side::kB);
+  for (int turn = 0; turn < 1000 && pair.sacks == before; ++turn) pair.RunFor(1ms);
+  ASSERT_GT(pair.sacks, before);
+  for (const Side side : kSides) pair.Kill(side);
+  pair.Start(Side::kB);
+  pair.RunFor(20s);
+  EXPECT_EQ(pair.spooled_messages, tsn);
+}
+
 TEST_F(WalWithoutArbiter, KnownBugThatHangsStopsNothing) {
   pair.disk_hangs = true;
   EXPECT_TRUE(IsSackedWithin(5s));

@@ -21,3 +21,5 @@ Linux has the same guard: it aborted one close at 2% loss, when a chunk of ours 
 **The attempt that failed.** We answered each repeated SHUTDOWN with a COOKIE ACK, which clears usrsctp's error count. It aborted all the same.
 
 **Tests** of the two that are open. `test_promises_are_kept[two-networks-3103]` and `[holding-3101]`. They show it by chance, since a close must meet the fault, so they are not run. Seed 3103 has passed twice since the starved thread was mended.
+
+A successor never sends from the address that it has adopted. In one run of `multihomed` that was the only path that worked both ways, and a close was aborted. That has no test of its own.

@@ -8,3 +8,5 @@ Review: B80. Status: mended. The part about `exec_relays` is with the entries on
   Where no peer or application has failed, it now waits 64 s more, past RFC 9260's RTO.Max. The run fails all the same, since a longer wait alone would have let a run with a generous
   `max_stall_ms` pass. But the report now says whether the messages came. That costs a minute in a run that has failed. `tests/drill/test_drain.py` shows it.
 - **Three sentences contradicted others:** on the run of `surge` that may have lost messages, on an excuse that the judge no longer has, and on what the simulator reports of a failed dial.
+
+**Left.** In the rig of `make promises`, a script's wait that times out is only noted. So a scenario that misses its moment can pass.

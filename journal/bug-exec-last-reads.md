@@ -36,5 +36,7 @@ An answer cannot be committed as read before the requests that lie ahead of it, 
 Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`,
 `test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`.
 
+By reading, an answer to a fast peer that outlasts `--finish-within` is cut short, and its association goes on. That has no test.
+
 Attacked: twice. Restarts [waited in vain](bug-exec-restart-waits-in-vain.md), and a slow peer that had room just when the time was up saw a hole (4 runs of 20). Both are mended, and the failed attempt was undone.
 The relay's loss was run, and has its test. The three mutants were caught.

@@ -28,4 +28,6 @@ A SACK that lists the new send as a duplicate is a hint, but a network that dupl
 **Open: aborted closes.** A peer that closes before it has answered any question has never shown its gaps, and is aborted if sends wait. One that gives a close under 4 s aborts it itself.
 `OnProbation.*PeerThatCloses*` show both. The rig's `resume` with `churners=4` aborts 9 of 1,764 closes; the two that were traced were of the first kind. To send sooner would risk the losses above.
 
+By reading, a SIGTERM in the quiet time makes it longer. That has no test.
+
 Attacked: by the rig, which found "protected" said in the quiet time and 14 aborted closes, and by scripted peers, with which a takeover during such a close lost a send silently. These are mended. `quiet-time` neither stuck nor held up a stop.

@@ -18,5 +18,7 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 **Still open.** A flood of the sidecar's address delays each call by up to 0.55 s, if the program has changed its user or its root. Any other gets past it, by a socket that it reaches through the sidecar's `/proc/PID/fd`:
 `test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`.
 
+`doctor` does not see a user who is in the socket's group only by systemd's `SupplementaryGroups`, and so does not warn that an upgrade will lock it out. That has no test.
+
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. An upgrade from c223497, with an application that came in by the group, stopped safely after one machine, but nothing had warned of it.
 Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does.

@@ -30,4 +30,4 @@ A SACK that lists the new send as a duplicate is a hint, but a network that dupl
 
 By reading, a SIGTERM in the quiet time makes it longer. That has no test.
 
-Attacked: by the rig, which found "protected" said in the quiet time and 14 aborted closes, and by scripted peers, with which a takeover during such a close lost a send silently. These are mended. `quiet-time` neither stuck nor held up a stop.
+Attacked: by the rig, which found "protected" said in the quiet time and 14 aborted closes, and by scripted peers, with which a takeover during such a close lost a send silently. These are mended. `quiet-time` neither stuck nor held up a stop. Nine handovers in one such close kept to one TSN at a time.

@@ -1,6 +1,7 @@
 """No signal, exception or exit consumes what a Python application has not had."""
 
 import ctypes
+import heapq
 import pickle
 import signal
 import sys
@@ -101,6 +102,9 @@ def test_no_batch_comes_again_that_was_kept_or_looked_at(peer, application):
         lambda batch: batch[0],
         lambda batch: [] + batch,
         lambda batch: [] == batch,
+        lambda batch: batch * 1,
+        lambda batch: batch.count(None),
+        lambda batch: batch.sort(key=repr),
         lambda batch: batch.pop(),
         lambda batch: batch.clear(),
     ):
@@ -108,6 +112,22 @@ def test_no_batch_comes_again_that_was_kept_or_looked_at(peer, application):
         use(application.client.receive())
         assert application.client.receive(0) == []
     assert [each.payload for each in kept[0]] == [b"once"]
+
+
+def test_two_batches_that_are_added_do_not_come_again(peer, application):
+    peer.send(b"one")
+    events = application.client.receive()
+    peer.send(b"two")
+    events = events + application.client.receive()
+    assert [each.payload for each in events] == [b"one", b"two"]
+    assert application.client.receive(0) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
+def test_a_batch_that_only_c_code_has_read_does_not_come_again(peer, application):
+    peer.send(b"once")
+    heapq.heappop(application.client.receive())
+    assert application.client.receive(0) == []
 
 
 def test_nothing_consumes_the_batch_of_an_interrupted_receive(near, peer, attach, application, interrupt):

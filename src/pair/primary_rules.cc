@@ -85,7 +85,9 @@ bool PrimaryRules::MateSeesSameReset() const {
 }
 
 // It agreed when we last tried to restore the record, so this is its later word, or that of its next process.
+// But the store speaks first: if it holds our try, that shows whether the standby took over.
 bool PrimaryRules::MateDisagreesAfterTry() const {
+  if (context_.arbiter.reset_seen_at() == kNever) return false;
   const NodeStatus& mate = context_.mate.node_status();
   return context_.arbiter.may_be_restored() && context_.mate.alive() && mate.reading.record &&
          !(mate.arbiter_was_reset && mate.reading == context_.arbiter.reading());

@@ -410,6 +410,22 @@ TEST_F(ArbiterThatReturns, IsBelievedAgainOnceThePrimaryBelievesIt) {
   EXPECT_LT(TimeTakeover(), 50ms);
 }
 
+// One ordinary wipe. The restoration lands, and the arbiter is away for a while before it has answered.
+TEST_F(Pair, RestorationThatLandedUnheardOutlivesARestartOfTheStandby) {
+  const Member primary = a_->membership.self();
+  a_->swaps_reach_arbiter = false;
+  world_.store = {.arbiter = 2};
+  while (a_->delayed.empty() || a_->delayed.back().expected.arbiter != 2) Run(1ms);
+  world_.Apply(a_->delayed.back());
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(2s);
+  a_->swaps_reach_arbiter = a_->reaches_arbiter = b_->reaches_arbiter = true;
+  Run(5s);
+  EXPECT_EQ(world_.store.record.value().primary, primary) << "the lineage has ended";
+  EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
+}
+
 // The restoration lands, and the primary is paused before it hears of that. The standby takes over in the new store.
 class ArbiterThatReturnsToThePrimary : public ArbiterThatReturns {
  protected:
@@ -442,6 +458,18 @@ TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedOnTheWordOfTheStandbysNextPr
   b_ = std::make_unique<Machine>(world_, Side::kB);
   const Member stale = a_->membership.self();
   a_->running = true;
+  Run(40s);
+  EXPECT_NE(world_.store.record.value().primary, stale) << "what the standby served is undone";
+  ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);
+}
+
+TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedIfTheStandbysNextProcessIsHeardFirst) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  const Member stale = a_->membership.self();
+  a_->running = true;
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(2s);
+  a_->reaches_arbiter = b_->reaches_arbiter = true;
   Run(40s);
   EXPECT_NE(world_.store.record.value().primary, stale) << "what the standby served is undone";
   ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);

@@ -8,7 +8,7 @@ The primary woke, cut off from its mate, found the record that it knew, and drop
 **Cause.** The agreement bound only the standby.
 
 **Fix.** From its try on, the primary too takes any other store for a reset one, and writes there only by a new agreement. That ends with the restored record, when the standby's own process says anything else,
-or when nobody can take over. If the standby has restarted, nobody knows whether it took over, so the lineage ends.
+or when nobody can take over. If the standby has restarted and a new reading does not show the try, nobody knows whether it took over, so the lineage ends.
 
 **Tests.** `ArbiterThatReturnsToThePrimary.*`, `*AndGoesAgain*`, `*ThatThePrimaryWouldBelieve`, and the simulator's class `resets`.
 
@@ -17,4 +17,10 @@ or when nobody can take over. If the standby has restarted, nobody knows whether
 **Limits.** A standby of c223497 is not bound, and the primary believes the former store once that standby does.
 
 **Still open.** What binds a node is in its memory. If both processes then die, the former primary resumes its WAL by the former store's record, and what the standby served is undone
-(`*AfterBothHaveRestarted`; 3 of 10,000 seeds of `resets`: 910206393, 910207201, 910209614). No fix was tried. The runbook demands a new identity for a store that goes back in time, which prevents all of this.
+(`*AfterBothHaveRestarted`; 3 of 10,000 seeds of `resets`: 910206393, 910207201, 910209614). The runbook demands a new identity for a store that goes back in time, which prevents all of this.
+
+**Tried for that.** A prototype noted the store of each try, dropped the note once the node had a role and was unbound, and held a WAL unsound if the record was found in another store than the note's.
+Those three seeds and 300 others passed. But its note was a variable that outlived the simulated process. A real one must be on disk *before* the try is sent, and the host's `arbiter` note is written
+in the background, unconfirmed, and is not simulated. That part is not built.
+
+Attacked: by tests, and 1,200 random cases of one wipe or move. The fix had ended a lineage if the standby restarted while a try that had landed was unanswered (mended: `*LandedUnheard*`).

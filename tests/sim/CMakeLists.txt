@@ -44,9 +44,10 @@ add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --cla
          "disk: revoked WAL erased" "outage: WAL written again")
 add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class failsafe --seeds 150 --reach
          "event: failsafe_ended")
-add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 100 --reach
+add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 200 --reach
          "fault: former arbiter back" "fault: arbiter reset again under one identity")
 add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121)
+add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -34,8 +34,10 @@ struct Context {
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
-  uint64_t wal_tickets = 0;     // that this process has given out
-  size_t disk_room = SIZE_MAX;  // at the latest trial of the disk
+  uint64_t wal_tickets = 0;          // that this process has given out
+  size_t disk_room = SIZE_MAX;       // at the latest trial of the disk
+  WalReach mates_wal;                // as we last heard while we followed it
+  std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;
   Duration requests_wait{};  // in the libraries and their connections, before we read them
 };

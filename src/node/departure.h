@@ -41,6 +41,7 @@ class Departure {
   Step AsFollower(const Belongings& belongings);
   bool MateServesOurState() const;
   bool MateMayNotKeepIt() const;
+  bool MateMayHaveForgotten(const pair::Record& record) const;
   bool MayYetTakeOver() const;
 
   Context& context_;

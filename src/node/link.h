@@ -25,8 +25,10 @@ struct Hello {
   pair::Network network = pair::Network::kLink;
   bool empty = true;
   replication::Position position;
+  WalReach wal_synced;  // the last Synced that it has had, from any primary
   static void Fields(auto& self, auto&& visit) {
-    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position);
+    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position,
+          Appended(self.wal_synced));
   }
 };
 
@@ -96,7 +98,14 @@ struct Saved {
   static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
 };
 
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved>;
+// From any primary whose WAL is whole: see Resumptions.
+struct Synced {
+  static constexpr uint8_t kType = 10;
+  pair::WalMark mark;
+  static void Fields(auto& self, auto&& visit) { visit(self.mark); }
+};
+
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved, Synced>;
 
 }  // namespace link
 

@@ -32,6 +32,7 @@ bool MateFeed::Resume(Session session, replication::Position position) {
   session_ = session;
   sent_ = position;
   told_.reset();
+  told_synced_ = {};
   MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
@@ -55,6 +56,11 @@ void MateFeed::OnSaved(replication::LogIndex index, bool whole, bool given_up) {
   }
   saved_.whole = whole;
   saved_.given_up = given_up;
+}
+
+void MateFeed::OnSynced(pair::WalMark mark) {
+  if (session() && std::exchange(told_synced_, mark) != mark)
+    context_.link.Send(session_.connection, link::Synced{mark});
 }
 
 void MateFeed::NoteStanding(bool gating) {

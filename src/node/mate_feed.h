@@ -20,6 +20,7 @@ class MateFeed {
   void OnHoldings(const link::Holdings& piece);
   // The primary's own WAL has the log up to `index`, or there is none to wait for.
   void OnSaved(replication::LogIndex index, bool whole, bool given_up);
+  void OnSynced(pair::WalMark mark);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
@@ -51,6 +52,7 @@ class MateFeed {
       unsaved_;  // each batch, and the turn that made it
   link::Saved saved_;
   std::optional<link::Saved> told_;  // on this session
+  pair::WalMark told_synced_;
   Duration round_trip_{};
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;

@@ -181,7 +181,8 @@ Instant Node::Turn(Instant now) {
     if (former == Role::kStandby && primary()) return now;
     deadline = Flush();
   }
-  if (IsWholeStandby()) spooler_.OnWholeCopy(replica_->lineage);
+  context_.disproof = spooler_.FindDisproofOf(*replica_);
+  if (IsWholeStandby() && !context_.disproof) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
@@ -234,7 +235,9 @@ pair::Progress Node::GatherProgress() const {
   progress.whole = replica_->whole;
   progress.disk_is_slow = self_test_.disk().is_slow();
   progress.testimony = self_test_.testimony();
-  progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());
+  progress.proven_stale =
+      server_.saw_later_state() || (primary() && (primary()->engine().condemned() || primary()->disproved_by_mate() ||
+                                                  spooler_.FindDisproofOf(*replica_)));
   return progress;
 }
 

@@ -64,6 +64,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   replica.epoch = term_.epoch;
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (wal_after) {
+    replica.resumptions.Add({term_.epoch, term_.wal.id, wal_after->value});
     replica.associations.PutOnProbation();
     replica.associations.SkipForgottenIds(context_.environment);
   }
@@ -188,6 +189,15 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     return Dismiss(id, "The primary is in another epoch.");
   }
   HITLESS_RULE(PlaceIsGoodOnlyInItsEpoch, hello.epoch == term_.epoch);
+  if (log_.replica().resumptions.FellShortOf(hello.wal_synced)) {
+    // Our state must not replace the mate's copy, which may have what the WAL forgot.
+    if (!std::exchange(disproved_by_mate_, true)) {
+      context_.environment.Write(Severity::kAlarm, "wal_rolled_back",
+                                 "The mate knows that the WAL was synced beyond where it was resumed. It was put back "
+                                 "or cut short, so every association ends.");
+    }
+    return context_.link.Close(id);
+  }
   const Session offered{id, hello.network};
   if (mate_ && mate_->incarnation() == hello.follower) {
     if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
@@ -248,6 +258,7 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const bool whole = wal_ && wal_->state() == WalState::kComplete;
   if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), whole, gap_ && mate_gates());
+  if (mate_ && whole) mate_->OnSynced(wal_->progress().durable);
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
   const bool released = Release();

@@ -62,6 +62,9 @@ class Primary final : private sctp::PacketSink {
   void OnWalSynced(uint64_t ticket);
   Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
+  // The lineage was resumed from a WAL that was shorter than the mate knew it to be.
+  bool disproved_by_mate() const { return disproved_by_mate_; }
+
  private:
   // Of a WAL that has been revoked.
   struct Erasure {
@@ -121,6 +124,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<Erasure> erasure_;
   std::optional<Gap> gap_;
   bool mate_has_it_on_disk_ = false;
+  bool disproved_by_mate_ = false;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
   replication::OutputGate gate_;
   replication::Barrier barrier_;

@@ -17,7 +17,10 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   const bool whole = latest_ && latest_->replica->whole;
   const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
   // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
-  if (continues && header.name.epoch != latest_->remains.epoch) latest_->replica->associations.PutOnProbation();
+  if (continues && header.name.epoch != latest_->remains.epoch) {
+    latest_->replica->associations.PutOnProbation();
+    latest_->replica->resumptions.Add({header.name.epoch, begins_after.id, begins_after.position});
+  }
   if (!continues) {
     if (latest_) {
       latest_->remains.sound = whole && !damaged_;

@@ -31,6 +31,9 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
     const auto raw = TakeRecord(facts);
     if (!raw) return false;
     if (raw->type == SnapshotEnded::kType) {
+      auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
+      if (!ended) return false;
+      resumptions = std::move(ended->resumptions);
       whole = true;
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/store.h"
+#include "node/resumptions.h"
 #include "sctp/state/store.h"
 
 namespace hitless::node {
@@ -8,7 +9,8 @@ namespace hitless::node {
 // The node's own fact: the follower that has applied it holds everything.
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
-  static void Fields(auto&, auto&&) {}
+  Resumptions resumptions;
+  static void Fields(auto& self, auto&& visit) { visit(Appended(self.resumptions)); }
 };
 
 struct Replica;
@@ -25,6 +27,7 @@ struct Replica {
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
+  Resumptions resumptions;
   bool whole = false;  // it has had the end of a snapshot
   // Of the log that its last fact came from.
   Lineage lineage;

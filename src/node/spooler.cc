@@ -21,7 +21,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
     HITLESS_ASSERT(copy->whole || !ended.exact);
     order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
-                            ended.provisional, ended.no_successor});
+                            ended.provisional, ended.no_successor, context_.mates_wal});
     consignment.lineages.push_back(copy->lineage);
     consignment.bytes += order.copies.back().bytes();
   }
@@ -53,6 +53,14 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
     if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
     return replaced;
   });
+}
+
+std::optional<WalReach> Spooler::FindDisproofOf(const Replica& copy) const {
+  for (const spool::Status& spool : spools_) {
+    if (spool.provisional && spool.lineage == copy.lineage && copy.resumptions.FellShortOf(spool.wal_synced))
+      return spool.wal_synced;
+  }
+  return std::nullopt;
 }
 
 void Spooler::EndTurn() {

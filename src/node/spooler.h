@@ -27,6 +27,8 @@ class Spooler {
   void OnReport(const spool::Report& report);
   // The node follows that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);
+  // What a provisional spool knows of a WAL, if that copy stems from less of it.
+  std::optional<WalReach> FindDisproofOf(const Replica& copy) const;
   void EndTurn();
 
   // `held` is the lineage of the copies that the node itself still has, if it has any.

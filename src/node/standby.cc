@@ -172,7 +172,9 @@ void Standby::OnLinkOpened(ConnectionId id) {
                                      .epoch = term_.epoch,
                                      .network = session_->network,
                                      .empty = empty_,
-                                     .position = applied_});
+                                     .position = applied_,
+                                     .wal_synced = context_.disproof.value_or(context_.mates_wal)});
+  has_testified_ = context_.disproof.has_value();
   acknowledged_ = applied_;
   owes_holdings_ = true;
   // The session before this one may have taken relays with it.
@@ -192,6 +194,9 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
   std::visit(Overloaded{
                  [&](const link::Facts& batch) { sound = Apply(batch); },
                  [&](const link::Saved& saved) { OnSaved(saved); },
+                 [&](const link::Synced& synced) {
+                   context_.mates_wal = {term_.epoch, synced.mark.id, synced.mark.position};
+                 },
                  [&](const link::Emit& emit) { Forward(emit); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
@@ -292,6 +297,7 @@ void Standby::TendSession() {
   if (best != Network::kLink) link_failed_at_ = watch.awake();
   if (linked()) session_worked_at_ = watch.awake();
 
+  if (linked() && context_.disproof && !has_testified_) HangUp();  // Only a Hello says it.
   if (session_) {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =

@@ -96,6 +96,7 @@ class Standby {
   AwakeTime session_worked_at_;
   AwakeTime link_failed_at_;
   bool dismissed_ = false;
+  bool has_testified_ = false;  // see Context::disproof
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
   std::optional<link::Saved> saved_;  // nothing unless the primary has `wal.always`

@@ -5,6 +5,7 @@
 #include "mailbox/spool_contents.h"
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
+#include "spool/wal_reach.h"
 
 namespace hitless::spool {
 
@@ -20,6 +21,7 @@ struct Copy {
   // it.
   bool provisional = false;
   bool no_successor = false;  // Nobody went on from it. That holds for an exact one, and for the last primary's WAL.
+  WalReach wal_synced;        // as its primary last said. No copy that stems from less of that WAL replaces it.
 
   size_t bytes() const { return associations->inbound_bytes() + associations->outbound_bytes(); }
 };

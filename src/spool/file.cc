@@ -71,6 +71,7 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   std::visit(decoder, frame.content);
   if (auto* const block = std::get_if<mailbox::SpoolBlock>(&frame.content))
     decoder(Appended(block->checkpoint), Appended(block->fragments));
+  decoder(Appended(frame.label.wal_synced));
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -100,11 +101,11 @@ std::optional<SpoolId> IdOfFile(std::string_view name) {
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& summary) {
-  AppendChecked(out, label.id, label, Kind::kSummary, summary);
+  AppendChecked(out, label.id, label, Kind::kSummary, summary, label.wal_synced);
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
-  AppendChecked(out, label.id, label, Kind::kBlock, block, block.checkpoint, block.fragments);
+  AppendChecked(out, label.id, label, Kind::kBlock, block, block.checkpoint, block.fragments, label.wal_synced);
 }
 
 Index ReadIndex(Folder& folder, SpoolId id) {

@@ -4,6 +4,7 @@
 
 #include "mailbox/spool_contents.h"
 #include "spool/folder.h"
+#include "spool/wal_reach.h"
 
 // A spool on the disk is ID.spool, which never changes, and ID.cursor once some of it has been released.
 //
@@ -23,6 +24,7 @@ struct Label {
   Epoch epoch;
   uint32_t blocks = 0;
   bool provisional = false;  // see Copy
+  WalReach wal_synced;       // Likewise. It came later than the rest, so each frame has it at its end.
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.version, self.id, self.application, self.lineage, self.epoch, self.blocks, self.provisional);

@@ -43,7 +43,8 @@ Status StatusOf(const Index& index, State state) {
           .provisional = index.label.provisional,
           .damaged = index.damaged,
           .unreleased = index.Unreleased(),
-          .file_size = index.file_size};
+          .file_size = index.file_size,
+          .wal_synced = index.label.wal_synced};
 }
 
 void Shelf::Execute(Order order) {
@@ -62,7 +63,8 @@ void Shelf::On(Keep& keep) {
                            .lineage = copy.lineage,
                            .epoch = copy.epoch,
                            .blocks = extract->blocks(),
-                           .provisional = copy.provisional};
+                           .provisional = copy.provisional,
+                           .wal_synced = copy.wal_synced};
       spool.index.summary = extract->summary();
       for (uint32_t block = 1; block <= extract->blocks(); ++block)
         spool.index.blocks[block] = {extract->CountIn(block)};

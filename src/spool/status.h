@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/spool_contents.h"
+#include "spool/wal_reach.h"
 
 namespace hitless::spool {
 
@@ -21,6 +22,7 @@ struct Status {
   bool damaged = false;
   mailbox::SpoolCount unreleased;
   uint64_t file_size = 0;
+  WalReach wal_synced;
 };
 
 }  // namespace hitless::spool

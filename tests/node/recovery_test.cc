@@ -167,12 +167,22 @@ class WalThatWasPutBack : public ::testing::Test {
     pair.wal(Side::kA) = earlier;
     pair.Start(Side::kA);
     pair.RunFor(2s);
+    if (restarts_again) {
+      pair.Kill(Side::kA);
+      pair.Start(Side::kA);
+      pair.RunFor(2s);
+    }
     EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
     send(2, second_flags);
 
     pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // It knows of no SHUTDOWN.
     pair.RunFor(2s);
     pair.paused.reset();
+    if (standby_stops) {
+      pair.on_link = [](Bytes& bytes) { bytes.clear(); };  // before it could say what it knows
+      pair.RunFor(500ms);
+      pair.Stop(Side::kB);
+    }
     pair.RunFor(5s);
     return pair.spooled_messages + CountJoined(pair.spooled_fragments) + CountInMailbox();
   }
@@ -196,6 +206,8 @@ class WalThatWasPutBack : public ::testing::Test {
 
   fuzz::SmallPair pair;
   bool has_other_peer = false;  // Then the word of one ends only its own association.
+  bool restarts_again = false;
+  bool standby_stops = false;
 };
 
 TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
@@ -206,8 +218,53 @@ TEST_F(WalThatWasPutBack, LosesNoMessageOfWhichEachNodeHasAPart) {
   EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
 }
 
-TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageThatTheStandbyHasThoughTheLineageGoesOn) {
+TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughTheLineageGoesOn) {
   has_other_peer = true;
+  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+}
+
+TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughItIsResumedTwice) {
+  has_other_peer = restarts_again = true;
+  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+}
+
+TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughItIsStoppedAsItReturns) {
+  has_other_peer = standby_stops = true;
+  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+}
+
+TEST(HonestWal, GoesOnThoughTheStandbyHasFactsThatWereNeverSynced) {
+  fuzz::SmallPair pair;
+  pair.wal_always = pair.writes_spools = true;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(2s);
+  const Lineage lineage = pair.node(Side::kA).status().reading.record->lineage;
+
+  pair.disk_stalls = Side::kA;
+  pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
+  pair.RunFor(10ms);
+  ASSERT_GT(pair.node(Side::kB).store().inbound_bytes(), 0u);
+  pair.paused = Side::kB;
+  pair.Kill(Side::kA);
+  pair.disk_stalls.reset();
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
+  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+  pair.paused.reset();
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  EXPECT_EQ(pair.node(Side::kB).status().reading.record->lineage, lineage);
+  EXPECT_EQ(pair.spooled_messages, 0u);
+}
+
+TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageWhoseSyncTheStandbyNeverHeardOfThoughTheLineageGoesOn) {
+  has_other_peer = true;
+  pair.on_link = [](Bytes& bytes) {
+    ByteView rest = bytes;
+    const auto record = TakeRecord(rest);
+    if (record && record->type == link::Synced::kType && rest.empty()) bytes.clear();
+  };
   EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
 }
 

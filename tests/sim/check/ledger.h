@@ -86,6 +86,7 @@ class Ledger : public Witness {
   std::vector<uint32_t> ConsumedIn(TransactionNumber number) const;  // letters and notices
 
   bool IsOwed(uint32_t letter) const;  // to the application
+  bool IsOwedFromForgottenMoment(uint32_t letter) const;
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
   void OnToldOfWal() { told_of_wal_at_ = run_.now(); }
   void OnGivenUp(uint32_t letter);

@@ -302,6 +302,10 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
+  if (event == "wal_rolled_back" && message.starts_with("The mate")) {
+    run_.Count("rollback: shown by the mate");
+    run_.Require(machine_.around.circumstances.rolled_back, "the mate calls a sound WAL old");
+  }
   if (event == "role_changed") lineage_.reset();
   changed_role_ = changed_role_ || event == "role_changed";
   if (event == "role_changed") machine_.around.copies.Look(machine_);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "mailbox/fragment_joiner.h"
 #include "small_pair.h"
 
@@ -256,6 +258,51 @@ TEST(HonestWal, GoesOnThoughTheStandbyHasFactsThatWereNeverSynced) {
   EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   EXPECT_EQ(pair.node(Side::kB).status().reading.record->lineage, lineage);
   EXPECT_EQ(pair.spooled_messages, 0u);
+}
+
+// Revocations, stand-ins, new ids, switchovers and torn writes, with a mate that sleeps through each resumption.
+TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
+  size_t resumptions = 0;
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    std::mt19937 dice(seed);
+    fuzz::SmallPair pair;
+    pair.wal_always = pair.writes_spools = true;
+    pair.on_event = [&](std::string_view event) { EXPECT_NE(event, "wal_rolled_back") << "seed " << seed; };
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kA).value();
+    uint32_t tsn = 0;
+    const auto primary = [&] { return pair.node(Side::kB).role() == Role::kPrimary ? Side::kB : Side::kA; };
+    const auto talk = [&](Duration pause) {
+      pair.FromPeer(primary(), tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+      pair.RunFor(pause);
+    };
+    for (int round = 0; round < 3; ++round) {
+      for (int step = 0; step < 6; ++step) {
+        pair.sound_disk = Other(primary());
+        pair.disk_full = dice() % 4 == 0;
+        pair.sync_takes = std::array<Duration, 4>{0ms, 0ms, 5ms, 400ms}[dice() % 4];
+        pair.arbiter_away = dice() % 3 == 0;
+        if (dice() % 6 == 0) pair.Switchover(primary());
+        for (int message = 0; message < 3; ++message) talk(std::array<Duration, 3>{2ms, 50ms, 900ms}[dice() % 3]);
+      }
+      const Side victim = primary();
+      pair.disk_stalls = victim;
+      talk(3ms);
+      pair.paused = Other(victim);
+      pair.Kill(victim);
+      if (!pair.wal(victim).empty() && dice() % 2 == 0) pair.wal(victim).rbegin()->second.push_back(0x20);
+      pair.disk_stalls.reset();
+      pair.disk_full = pair.arbiter_away = false;
+      pair.sync_takes = 0s;
+      pair.Start(victim);
+      pair.RunFor(2s);
+      resumptions += pair.node(victim).role() == Role::kPrimary &&
+                     pair.node(victim).status().reading.record->reason == pair::Reason::kResumed;
+      pair.paused.reset();
+      pair.RunFor(3s);
+    }
+  }
+  EXPECT_GE(resumptions, 20u);
 }
 
 TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageWhoseSyncTheStandbyNeverHeardOfThoughTheLineageGoesOn) {

@@ -1,6 +1,6 @@
 # A standby that joined after a WAL had been given up let messages be confirmed that no disk had
 
-Review: new, found by `outage` seed 771001676. Status: mended.
+Review: new, found by `outage` seed 771001676, and again by 83000809. Status: mended.
 
 **How it showed.** The primary's disk filled, and its standby restarted. When that was admitted again, what had waited was confirmed at once. The death of both machines just then lost 486 of 502 SACKed messages in a test.
 

@@ -11,3 +11,5 @@ Review: new, found by `outage` seed 771001676, and again by 83000809. Status: me
 **Tests.** `StandbyThatEndsAStall.*`, the mutant `gap-outlasts-its-standby`, and the seed.
 
 **Cost.** One more revoked try stays for each standby that is lost, until a WAL is whole or their room is needed.
+
+Attacked: the test fails without the fix, and 600 new seeds of `outage` passed.

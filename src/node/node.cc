@@ -29,7 +29,8 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
-  const pair::Remains remains = found.back().remains;
+  pair::Remains remains = found.back().remains;
+  if (context_.config.pair.single && StandIn::Wrote(remains.mark)) remains.sound = false;
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
@@ -182,7 +183,7 @@ Instant Node::Turn(Instant now) {
     deadline = Flush();
   }
   context_.disproof = spooler_.FindDisproofOf(*replica_);
-  if (IsWholeStandby() && !context_.disproof) spooler_.OnWholeCopy(replica_->lineage);
+  if (IsWholeStandby() && !context_.disproof && !standby()->awaits_disk()) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();

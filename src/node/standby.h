@@ -46,6 +46,8 @@ class Standby {
   // True once, when a WAL that this node wrote earlier is no longer needed. The primary has fed us, and we are whole.
   // If it keeps everything on a disk, its own WAL is whole too.
   bool PollWalReplaced();
+  // The primary means to have a WAL, but neither that nor a stand-in is whole.
+  bool awaits_disk() const { return saved_ && !saved_->whole && !(stand_in_ && stand_in_->is_whole()); }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {

@@ -87,6 +87,20 @@ TEST_F(WalTest, RevokedSegmentIsRecoveredAsSuchAndIsEmptyToAnEarlierVersion) {
   EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
 }
 
+// An earlier version removed only the empty file, and its number was then used again.
+TEST_F(WalTest, KnownBugRevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
+  Live([](Wal& wal) {
+    wal.Append(1, AsBytes("stale"), 1);
+    wal.Revoke(0, 2);
+  });
+  std::filesystem::remove(SegmentPath(folder_.path(), 1));
+  folder_.Write(SegmentPath(folder_.path(), 1).filename().string(), "");
+  std::string heard;
+  Wal wal(folder_.path(), 0, log_, {});
+  EXPECT_TRUE(wal.Recover([&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); }, [] {}).ok());
+  EXPECT_EQ(heard, "");
+}
+
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), 0, log_, {});

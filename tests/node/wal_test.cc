@@ -339,6 +339,50 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInWhoseDiskIsNotTakenForAFullL
   EXPECT_EQ(pair.node(Side::kA).store().inbound_bytes() / kMiB, 0u);
 }
 
+// The primary went on alone, so to resume would undo what it has revealed since. A single gateway is side A.
+TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInThatASingleGatewaySpoolsAndDoesNotResume) {
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kStandby);
+  pair.sound_disk = Side::kA;
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(300ms));
+  pair.Kill(Side::kA);
+  pair.disk_full = false;
+  pair.RunFor(10s);
+  const size_t before = pair.sacks;
+  pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  pair.RunFor(1s);
+  ASSERT_GT(pair.sacks, before);
+  pair.Kill(Side::kB);
+  pair.configure = [](pair::Config& config) { config.single = true; };
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+  EXPECT_EQ(pair.exact_spools, 0u);
+}
+
+// The standby left a spool when it was stopped, and no other disk has those messages.
+TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesTheStandbyItsSpoolUntilTheStandInIsWhole) {
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(200ms));
+  pair.Kill(Side::kB);
+  pair.wal(Side::kB).clear();
+  pair.RunFor(1s);
+  pair.disk_stalls = Side::kB;
+  pair.spools = {{.lineage = pair.node(Side::kA).status().reading.record->lineage, .provisional = true}};
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  EXPECT_EQ(pair.spools.size(), 1u);
+  pair.disk_stalls.reset();
+  pair.RunFor(20s);
+  EXPECT_TRUE(pair.spools.empty());
+}
+
 TEST_F(WalBesideItsStandby, ThatALateSwapVoidsStaysUntilTheNextIsWhole) {
   const auto named_wal = [&] { return pair.node(Side::kA).status().reading.record->wal.id; };
   const uint64_t before = named_wal();

@@ -9,7 +9,7 @@ Review: B47. Status: partly mended.
 **Fix.** The library drops the backlog, which the successor gets. A thread is at work from its read until it waits on an SCTP socket again, and one that outstays `--finish-within` is counted.
 The end of file waits until the mailbox has been read up to the last write. Data is held until each link is claimed or aborted.
 
-**Tests.** `tests/exec_pair/test_reads.py`, and `test_writes_that_meet_the_peers_shutdown_come_back_before_the_end_of_file`.
+**Tests.** `tests/exec_pair/test_reads.py`, and `test_writes_that_meet_the_peers_close_come_back_before_the_end`.
 
 **Cost.** A restart takes the whole of `--finish-within` if a thread never comes back. A program that connects only when it has data now waits 10 s, and loses that association, though not its messages.
 An end of file takes a round trip more for a socket that subscribes to failed sends.

@@ -117,7 +117,7 @@ class Stack {
   void CatchUp(std::function<void()> then);
   void AskForMarks();
   void OnOverdue(Association& unclaimed);
-  void GiveEndOfFile(const Association& association);
+  void GiveEnd(Socket& socket, bool is_end_of_file, int error);
   Association& FindOrInvent(client::Association id);
   bool IsFull() const { return associations_.size() - unclaimed_.size() + connecting_.size() >= Commons::kSlots - 1; }
   bool OfferToListener(Association& association);

@@ -350,15 +350,19 @@ void Stack::End(Association& association, const client::Down& down, uint64_t seq
   if (socket.style != Socket::Style::kOneToMany) {
     socket.state = Socket::State::kEnded;
     // As on Linux, only the peer's shutdown is an end of file.
-    if (!graceful || association.shut_down_here) {
-      Give(socket, {.role = Record::Role::kFailure, .error = graceful ? 0 : ErrorFor(down.reason)});
-    } else if (socket.options.Wants(SCTP_SEND_FAILED) || socket.options.Wants(SCTP_SEND_FAILED_EVENT)) {
-      CatchUp([this, keep] {  // Writes that were on their way come back first.
-        if (Socket* const last = LastSocketOf(*keep)) Drain(*last);
-        GiveEndOfFile(*keep);
+    const bool is_end_of_file = graceful && !association.shut_down_here;
+    const int error = graceful ? 0 : ErrorFor(down.reason);
+    const bool wants_failures = socket.options.Wants(SCTP_SEND_FAILED) || socket.options.Wants(SCTP_SEND_FAILED_EVENT);
+    // Writes that were on their way come back first, unless there may be no gateway to ask.
+    if (wants_failures && !socket.has_no_more && down.reason != client::CloseReason::kGatewayFailed) {
+      CatchUp([this, keep, is_end_of_file, error] {
+        Socket* const last = LastSocketOf(*keep);
+        if (!last) return;
+        Drain(*last);
+        GiveEnd(*last, is_end_of_file, error);
       });
     } else {
-      GiveEndOfFile(association);
+      GiveEnd(socket, is_end_of_file, error);
     }
   }
   aftermath_.Add(now_, keep);
@@ -366,11 +370,9 @@ void Stack::End(Association& association, const client::Down& down, uint64_t seq
   Pump(association);
 }
 
-void Stack::GiveEndOfFile(const Association& association) {
-  Socket* const socket = LastSocketOf(association);
-  if (!socket) return;
-  socket->has_no_more = true;
-  Give(*socket, {Record::Role::kEnd});
+void Stack::GiveEnd(Socket& socket, bool is_end_of_file, int error) {
+  if (!is_end_of_file) return Give(socket, {.role = Record::Role::kFailure, .error = error});
+  if (!std::exchange(socket.has_no_more, true)) Give(socket, {Record::Role::kEnd});
 }
 
 void Stack::FailConnect(Association& connecting, int error) {

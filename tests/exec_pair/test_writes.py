@@ -140,7 +140,8 @@ time.sleep(100)
 
 
 @MODES
-def test_writes_that_meet_the_peers_shutdown_come_back_before_the_end_of_file(run, peer, port, mode):
+@pytest.mark.parametrize("end", ["shutdown", "abort"])
+def test_writes_that_meet_the_peers_close_come_back_before_the_end(run, peer, port, mode, end):
     text = """
 door = listening()
 door.setsockopt(socket.IPPROTO_SCTP, 11, bytes([0, 0, 0, 1]))  # SCTP_EVENTS: failed sends
@@ -155,9 +156,13 @@ try:
         written += 1
 except OSError:
     pass
-while ours.recv(2000):
-    failed += 1
-say("counted", written - failed)
+end = "shutdown"
+try:
+    while ours.recv(2000):
+        failed += 1
+except OSError:  # ECONNRESET, or ENOTCONN if a send has had that
+    end = "abort"
+say("counted", written - failed, end)
 time.sleep(100)
 """
     program = run(text, *mode)
@@ -165,12 +170,12 @@ time.sleep(100)
     association = peer.connect(port)
     program.await_saying("accepted")
     program.send_signal(signal.SIGSTOP)
-    peer.client.shutdown(association)
+    getattr(peer.client, end)(association)
     eventually(lambda: peer.of(hitless.Down))
     program.tell()
     time.sleep(0.1)
     program.send_signal(signal.SIGCONT)
-    assert program.await_saying("counted") == ["0"]
+    assert program.await_saying("counted") == [f"0 {end}"]
 
 
 def test_a_deposed_twin_keeps_no_answer_for_its_next_turn(run, peer, port):

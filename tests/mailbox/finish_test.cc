@@ -23,9 +23,7 @@ class Leaving : public Site {
   }
 };
 
-TEST_F(Leaving, CommitConsumesTheLastBatchWithAutoCommit) {
-  EXPECT_THAT(SuccessorOf({}, /*commits=*/true), IsEmpty());
-}
+TEST_F(Leaving, CommitConsumesTheLastBatchWithAutoCommit) { EXPECT_THAT(SuccessorOf({}, /*commits=*/true), IsEmpty()); }
 
 TEST_F(Leaving, FinishConsumesNothingWithout) {
   EXPECT_THAT(SuccessorOf({.auto_commit = false}, /*commits=*/false), ::testing::SizeIs(3));

@@ -21,6 +21,8 @@ A Python program that ignores a batch gets it three more times, and cannot commi
 **Open: four times in a row.** The library cannot tell such an exception from a program that ignores its batches, as one that only sends may. Without a limit that program would spin, and its peers would stall.
 So the fourth drop of one batch is taken as meant. `test_four_signals_in_a_row_at_the_return_lose_nothing` shows it. A handler that only sets a flag is safe, and so is a program that finishes after the exception.
 
+By reading, `fileno()` does not become readable for a batch that is due again. A loop that waits on it gets that batch only with the next event. That has no test.
+
 Attacked: SIGTERM and SIGINT at random instants, about 3,800 restarts for each of four programs. With a flag nothing was lost or repeated. Finishing after an exception lost nothing, and flagged each repeat.
 Receiving again lost 28 of 45,568 messages after a call with `**arguments`. With the rule for batches that are freed unseen, 5,802 exceptions lost none of 40,000, and repeated none; without it, 3,659 lost 278. Of 57 ways to use a batch, that rule missed `a + b` of two batches and some methods of `list`, and so repeated
 them unflagged. That is mended, except for `<` and for C code that reads a list directly, such as `heapq`, as the only look.

@@ -22,7 +22,7 @@ The stall now ends with the peer's next heartbeat to the primary, once the chunk
 
 **Limits.** A peer that sends no heartbeats is not cured, nor one whose heartbeats reach only the standby.
 
-`rated-holding` 81407, which had left 2,566 messages undelivered, has not been run since the fix.
+`rated-holding` 81407, which had left 2,566 messages undelivered, now leaves none. It still stalled once for 6.6 s, [under its load](bug-load-costs-the-standby.md).
 
 Attacked: Linux 6.1 discards the COOKIE ACK silently when established, in each closing state, and once closed. It is no longer sent after our SHUTDOWN ACK, when the peer may have gone.
 `slow-disk` 81407, which had left 405 messages undelivered, passed.

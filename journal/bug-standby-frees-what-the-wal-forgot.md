@@ -24,4 +24,6 @@ With an earlier version on either side there is no proof.
 **Still open.** The copy is freed if the follower had heard of none of the forgotten syncs: `KnownBug*WhoseSyncTheStandbyNeverHeardOf*`. To it and to the primary, that looks like a power cut before them.
 Output could wait until the follower has acknowledged the mark, for one more round trip on every commit. That was not built. And [a split message](bug-message-split-by-old-wal.md) is lost if its association ended first.
 
+That a provisional spool carries the mark through a restart has no test of its own.
+
 Attacked: no false accusation in 120 random honest crashes (full and slow disks, no arbiter, switchovers, torn writes), which do catch a mark that is off by one, nor in 1,200 new seeds each of `outage`, `multiple`, `medley`, `spares` and `stops`. 2,400 of `rollback` and the rig's `upgrade` from c223497 passed.

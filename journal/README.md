@@ -84,11 +84,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 ### Open
 
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
+- [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT can raise SIGPIPE.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone can cost the standby, and starved gateways lose associations.
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that times out during a change of roles stays with a primary that cannot hear it.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left can be taken for a later one.
+- [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that is restarted as a single gateway resumes its stale WAL.
 
 ### Partly mended
 

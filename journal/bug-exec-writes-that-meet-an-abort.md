@@ -12,4 +12,4 @@ Review: new, found by `make promises`; akin to B47. Status: mended.
 
 **Cost.** Such a socket gets its error one round trip later.
 
-Attacked: not yet.
+Attacked: a send within that round trip [raises SIGPIPE](bug-exec-sigpipe-before-the-error.md), which is open. The error came after a takeover, a deposition, and the restart of both gateways.

@@ -10,4 +10,4 @@ Review: new, found by attacking the stand-in. Status: mended.
 
 **Test.** `WalBesideItsStandby.*ASingleGatewaySpoolsAndDoesNotResume`, and a mutant.
 
-**Cost.** One in 2^32 of a single gateway's own WALs has such an id, and is spooled too. A former primary's WAL is still taken at its word.
+**Cost.** One in 2^32 of a single gateway's own WALs has such an id, and is spooled too. A former primary's WAL is [still taken at its word](bug-single-gateway-resumes-a-former-primary.md).

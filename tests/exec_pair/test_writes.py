@@ -372,3 +372,38 @@ time.sleep(100)
     first.await_saying("refused")
     peer.send(association, b"the end")
     assert peer.await_last(b"the end") == [b"the end"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-exec-sigpipe-before-the-error.md")
+def test_the_first_send_after_an_abort_raises_no_sigpipe(lab, run, peer, port):
+    text = """
+signal.signal(signal.SIGPIPE, lambda *_: say("sent", "SIGPIPE"))
+door = listening()
+door.setsockopt(socket.IPPROTO_SCTP, 11, bytes([0, 1, 0, 1]))  # SCTP_EVENTS: associations and failed sends
+say("ready")
+ours = door.accept()[0]
+ours.recv(2000)  # SCTP_COMM_UP
+say("accepted")
+ours.recv(2000)  # SCTP_COMM_LOST
+try:
+    ours.send(b"late")
+except OSError as error:
+    say("sent", errno.errorcode[error.errno])
+time.sleep(100)
+"""
+    program = run(text)
+    program.await_saying("ready")
+    association = peer.connect(port)
+    program.await_saying("accepted")
+    program.send_signal(signal.SIGSTOP)
+    peer.client.abort(association)
+    eventually(lambda: peer.of(hitless.Down))
+    time.sleep(0.2)
+    try:
+        for node in "ab":  # The round trip that the error waits for lasts until the program has sent.
+            lab.processes[node].send_signal(signal.SIGSTOP)
+        program.send_signal(signal.SIGCONT)
+        assert program.await_saying("sent") == ["ECONNRESET"]
+    finally:
+        for node in "ab":
+            lab.processes[node].send_signal(signal.SIGCONT)

@@ -364,6 +364,24 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInThatASingleGatewaySpoolsAndD
   EXPECT_EQ(pair.exact_spools, 0u);
 }
 
+// Its successor went on alone: journal/bug-single-gateway-resumes-a-former-primary.md
+TEST_F(WalBesideItsStandby, KnownBugOfAFormerPrimaryIsNotResumedByASingleGateway) {
+  ASSERT_TRUE(IsSackedWithin(300ms));
+  pair.Kill(Side::kA);
+  pair.RunFor(10s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  const size_t before = pair.sacks;
+  pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  pair.RunFor(1s);
+  ASSERT_GT(pair.sacks, before);
+  pair.Kill(Side::kB);
+  pair.configure = [](pair::Config& config) { config.single = true; };
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+}
+
 // The standby left a spool when it was stopped, and no other disk has those messages.
 TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesTheStandbyItsSpoolUntilTheStandInIsWhole) {
   pair.sound_disk = Side::kB;

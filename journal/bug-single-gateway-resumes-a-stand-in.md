@@ -11,3 +11,5 @@ Review: new, found by attacking the stand-in. Status: mended.
 **Test.** `WalBesideItsStandby.*ASingleGatewaySpoolsAndDoesNotResume`, and a mutant.
 
 **Cost.** One in 2^32 of a single gateway's own WALs has such an id, and is spooled too. A former primary's WAL is [still taken at its word](bug-single-gateway-resumes-a-former-primary.md).
+
+Attacked: 200 new seeds of `single` passed. The former primary's case is real, and has its test.

@@ -11,3 +11,5 @@ Review: new, found by attacking the stand-in. Status: mended.
 **Test.** `WalBesideItsStandby.*ItsSpoolUntilTheStandInIsWhole`, and a mutant.
 
 **Cost.** The spool keeps its room for longer, which the stand-in may lack. If both die meanwhile, it repeats, flagged, what has been consumed since.
+
+Attacked: 200 new seeds each of `outage`, `stops` and `rejoin` passed. Otherwise only read.

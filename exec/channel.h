@@ -126,6 +126,7 @@ struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
   ReceiptSlot ready;             // answered when the call that has made the socket is done
   std::atomic<int> error;        // SO_ERROR
+  std::atomic<int> early_error;  // for a send, while `error` waits behind what is still to be received
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
   std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait

@@ -12,4 +12,4 @@ Review: new, found by `make promises`; akin to B47. Status: mended.
 
 **Cost.** Such a socket gets its error one round trip later.
 
-Attacked: a send within that round trip [raises SIGPIPE](bug-exec-sigpipe-before-the-error.md), which is open. The error came after a takeover, a deposition, and the restart of both gateways.
+Attacked: a send within that round trip [raised SIGPIPE](bug-exec-sigpipe-before-the-error.md), which is mended. The error came after a takeover, a deposition, and the restart of both gateways.

@@ -272,6 +272,7 @@ Result Send(const Handle& handle, const msghdr& message, int flags) {
   const Result result = Submit(handle, message, flags);
   if (result == -EPIPE || result == -ESHUTDOWN) ++TheCommons().late_sends;
   if (result != -EPIPE) return result;
+  if (const int error = handle.slot().early_error.exchange(0)) return -error;
   if (const int error = handle.slot().error.exchange(0)) return -error;
   if ((flags & MSG_NOSIGNAL) == 0) raise(SIGPIPE);
   return -EPIPE;

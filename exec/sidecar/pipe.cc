@@ -86,6 +86,7 @@ bool Pipe::Transmit(Record& record) {
   if (record.role == Record::Role::kFailure && record.header.kind != Inbound::Kind::kWake) {
     record.header.kind = Inbound::Kind::kWake;
     if (record.error != 0) slot_->error = record.error;
+    slot_->early_error = 0;
     slot_->idle = true;
     if (record.error == 0 && slot_->sleepers == 0) return true;  // There is nothing for poll to report.
   }

@@ -374,7 +374,6 @@ time.sleep(100)
     assert peer.await_last(b"the end") == [b"the end"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-exec-sigpipe-before-the-error.md")
 def test_the_first_send_after_an_abort_raises_no_sigpipe(lab, run, peer, port):
     text = """
 signal.signal(signal.SIGPIPE, lambda *_: say("sent", "SIGPIPE"))

@@ -83,6 +83,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
+- [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): A message whose last copy was in a damaged spool is not delivered.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.

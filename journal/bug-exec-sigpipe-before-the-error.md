@@ -9,8 +9,8 @@ A program that has left SIGPIPE alone dies. Sending every millisecond, one had t
 
 **Fix.** `End` leaves the error for a send at once, and only a receive waits for it.
 
-**Cost.** A send and then a receive can both report the error, where Linux reports it once. While no gateway answers, a receive still waits for the error.
+**Cost.** A send within that round trip and one later call can both report the error, where Linux reports it once. `SO_ERROR` reads 0 meanwhile. While no gateway answers, a receive still waits for the error.
 
 **Test.** `test_the_first_send_after_an_abort_raises_no_sigpipe`.
 
-Attacked: the cases that showed it were run again, in all four modes and with the primary paused, and gave `ECONNRESET` and no signal. Nobody else has attacked the fix.
+Attacked: the cases that showed it were run again, in all four modes and with the primary paused, and gave `ECONNRESET` and no signal. Someone else has only read the fix, for stale errors in reused slots and peeled-off sockets, and found none.

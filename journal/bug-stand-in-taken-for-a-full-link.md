@@ -13,6 +13,6 @@ Review: new, found by attacking the stand-in. Status: mended.
 **Cost.** If the link really is the limit meanwhile, a commit may take 135 ms instead of 60.
 
 **What the rig does not show.** Its runs shared their cores with much else, and the stalls vary too much to judge by: 5 to 34 s before, 0.3 to 13 s after, and 0.3 to 17 s with no fault at all.
-Some of each kind lost associations. With the fix, requests were held back for at most 1.2 s in five runs, and for 6 s in one. Disks of 16 to 25 ms need a run on free cores.
+Some of each kind lost associations. With the fix, requests were held back for at most 1.2 s in five runs, and for 6 s in one. On free cores, one such run with syncs of 16 ms stalled for 0.3 s and lost nothing.
 
 Attacked: the test fails without the fix. Otherwise only read; the rig was not run.

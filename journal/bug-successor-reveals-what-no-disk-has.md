@@ -10,14 +10,16 @@ its successor fed it, or as soon as it had caught up, although the successor's W
 
 **Fix.** The primary tells its standby how far its WAL is synced, and whether it is whole (`link::Saved`). A successor's WAL is first given what came after that point,
 and lets no output through until it has it. A follower erases its old WAL only once the primary's is whole. A primary that hands over writes its last turn to its own WAL too.
+c223497 does not say how far it has synced. It stops reading input when 8 MiB wait for its disk, so its successor is first given the last 12 to 24 MiB of the log (`node::Unsaved`).
 
-**Tests.** `OnSomeDisk.*` in `tests/node/second_copy_test.cc`, and two mutants. The simulator now demands, with `wal.always`, that some disk has had each confirmed letter.
+**Tests.** `OnSomeDisk.*`, `BesideAnEarlierVersion.*` and `Unsaved.*` in `tests/node/second_copy_test.cc`, and three mutants. The simulator now demands, with `wal.always`, that some disk has had each confirmed letter.
 
 **Cost.** One small message on the link for each sync, and the standby reads the head of each fact once more. The first output after a takeover waits for the
-last few milliseconds of messages to be written. c223497 skips the new message and sends none, so a pair has the bug until both machines are upgraded.
+last few milliseconds of messages to be written. After c223497, or a mate with memory alone, it waits for whatever is still unread of those 24 MiB.
 While the primary's disk is given up, its standby keeps whatever old WAL it has.
 
-**Still open,** in such a pair: `OnSomeDisk.KnownBugIsWhatASuccessorInheritsFromAnEarlierVersion`. Nothing can change what c223497 reveals as a successor. As a predecessor it does not say what its disk has, or whether it writes one.
+**Still open** is what c223497 itself does: as a successor it reveals what it has inherited, and as a former primary it erases its WAL once it is fed (`BesideAnEarlierVersion.KnownBug*`).
+No later version can change that. It could only refuse to feed such a mate until its own WAL is whole, and all output waits for the mate, so each switchover would stall for as long as the backlog takes to write.
 
 **Not tried.** Waiting for the successor's whole WAL would be simpler, but a takeover would then take as long as writing the backlog.
 

@@ -233,7 +233,7 @@ bool Standby::Apply(const link::Facts& batch) {
     return false;
   }
   applied_ = batch.position;
-  if (saved_ && applied_ > saved_->position) unsaved_.emplace_back(applied_, Unreplicated::In(batch.facts));
+  if (saved_ || context_.config.pair.wal_always) unsaved_.Add(applied_, batch.facts);
   return true;
 }
 
@@ -241,17 +241,10 @@ void Standby::OnSaved(const link::Saved& saved) {
   saved_ = saved;
   if (saved.whole) stand_in_.reset();
   if (saved.given_up && replica_.whole && !stand_in_) {
-    stand_in_.emplace(context_, replica_, applied_, Unsaved());
+    stand_in_.emplace(context_, replica_, applied_, unsaved_.All());
     wal_replaced_ = false;
   }
-  while (!unsaved_.empty() && unsaved_.front().first <= saved.position) unsaved_.pop_front();
-}
-
-std::optional<Unreplicated> Standby::Unsaved() const {
-  if (unsaved_.empty()) return std::nullopt;
-  Unreplicated all;
-  for (const auto& [position, batch] : unsaved_) all.Add(batch);
-  return all;
+  unsaved_.OnSaved(saved.position);
 }
 
 bool Standby::PollWalReplaced() {
@@ -325,7 +318,7 @@ Standby::Legacy Standby::Promote() {
           last_batches_.touch_count(),
           context_.watch.now() - began_,
           fed() ? std::nullopt : std::move(unreplicated_),
-          Unsaved()};
+          unsaved_.All()};
 }
 
 }  // namespace hitless::node

@@ -9,7 +9,7 @@
 #include "node/replica.h"
 #include "node/stand_in.h"
 #include "node/tail.h"
-#include "node/unreplicated.h"
+#include "node/unsaved.h"
 
 namespace hitless::node {
 
@@ -63,7 +63,6 @@ class Standby {
  private:
   bool Apply(const link::Facts& batch);
   void OnSaved(const link::Saved& saved);
-  std::optional<Unreplicated> Unsaved() const;
   void Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
@@ -102,7 +101,7 @@ class Standby {
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
   std::optional<link::Saved> saved_;  // nothing unless the primary has `wal.always`
-  std::deque<std::pair<replication::Position, Unreplicated>> unsaved_;
+  Unsaved unsaved_;
   bool wal_replaced_ = false;
   std::optional<StandIn> stand_in_;
   bool said_on_disk_ = false;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/recovery.h"
+#include "node/unsaved.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -29,11 +30,15 @@ class SecondCopy : public ::testing::Test, EventLog {
     }
   }
 
-  // The TSNs in that machine's WAL, at the moment when the next SACK reaches the peer.
-  std::set<uint32_t> InWalAtNextSack(Side side) {
+  void RunUntilNextSack() {
     const size_t sacks = pair.sacks;
     for (int turn = 0; turn < 1000 && pair.sacks == sacks; ++turn) pair.RunFor(1ms);
     EXPECT_GT(pair.sacks, sacks);
+  }
+
+  // The TSNs in that machine's WAL, at the moment when the next SACK reaches the peer.
+  std::set<uint32_t> InWalAtNextSack(Side side) {
+    RunUntilNextSack();
     EXPECT_EQ(pair.node(side).status().wal, WalState::kFilling);
     return InWal(side);
   }
@@ -266,23 +271,6 @@ TEST_F(OnSomeDisk, IsWhatASuccessorInheritsBeforeThatIsSacked) {
   EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
 }
 
-// journal/bug-successor-reveals-what-no-disk-has.md
-TEST_F(OnSomeDisk, KnownBugIsWhatASuccessorInheritsFromAnEarlierVersion) {
-  pair.on_link = [](Bytes& bytes) {  // That version sends no link::Saved.
-    ByteView rest = bytes;
-    const auto record = TakeRecord(rest);
-    if (record && record->type == link::Saved::kType && rest.empty()) bytes.clear();
-  };
-  pair.Kill(Side::kB);
-  pair.Start(Side::kB);
-  pair.RunFor(3s);
-  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
-  SendWhatMissesTheDiskOfA();
-  pair.Kill(Side::kA);
-  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
-  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
-}
-
 TEST_F(OnSomeDisk, IsWhatIsHandedOverBeforeThatIsSacked) {
   SendWhatMissesTheDiskOfA();
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
@@ -304,6 +292,52 @@ TEST_F(OnSomeDisk, IsTheBacklogThoughTheFormerPrimaryRejoinsFasterThanItsSuccess
   while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
   pair.RunFor(50ms);
   EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
+}
+
+// c223497 neither sends link::Saved nor heeds it.
+class BesideAnEarlierVersion : public OnSomeDisk {
+ protected:
+  BesideAnEarlierVersion() {
+    pair.on_link = [](Bytes& bytes) {
+      ByteView rest = bytes;
+      const auto record = TakeRecord(rest);
+      if (record && record->type == link::Saved::kType && rest.empty()) bytes.clear();
+    };
+    pair.Kill(Side::kB);
+    pair.Start(Side::kB);
+    pair.RunFor(3s);
+    EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  }
+};
+
+TEST_F(BesideAnEarlierVersion, WhatASuccessorInheritsIsOnItsDiskBeforeThatIsSacked) {
+  SendWhatMissesTheDiskOfA();
+  pair.Kill(Side::kA);
+  RunUntilNextSack();
+  EXPECT_EQ(InWal(Side::kB).size(), kBacklog + kLast);
+}
+
+// journal/bug-successor-reveals-what-no-disk-has.md
+TEST_F(BesideAnEarlierVersion, KnownBugFormerPrimaryKeepsItsWalUntilItsSuccessorHasOne) {
+  pair.disk_stalls = Side::kB;
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
+  pair.RunFor(50ms);
+  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
+}
+
+TEST(Unsaved, OfAPrimaryThatNeverSaysIsAllThatCanWaitForItsDiskAndNotMuchMore) {
+  Bytes facts;
+  AppendRecord(facts, sctp::ChunkHeld{});
+  facts.resize(64 * kKiB, 0xff);  // The rest is no record.
+  Unsaved unsaved;
+  for (uint64_t batch = 1; batch <= 2000; ++batch) {
+    unsaved.Add({batch}, facts);
+    const size_t bytes = unsaved.All()->chunks.size() * facts.size();
+    ASSERT_GE(bytes, std::min(batch * facts.size(), 8 * kMiB));
+    ASSERT_LE(bytes, 24 * kMiB);
+  }
 }
 
 // The application consumes all that was offered, in two commits. Its association's Up is the first delivery.

@@ -65,6 +65,7 @@ PLANTED = {
     "exact_spool_lacks_message",
     "in_duplicate_from_spool",
     "name_changed",
+    "waited_in_vain",
 }
 
 
@@ -252,7 +253,7 @@ def judge(name, scenario, folder):
             f["found"]["blocked_peer_admitted"] = admissions(folder, **f["blocked"])
             f["found"]["block_ended_nothing"] = int(not f["found"]["ended_by_block"])
         if "never" in f:
-            notes.append(f"fault {i} waited in vain for {f['never']}, so it may not have done what its script means")
+            f["found"]["waited_in_vain"], f["examples"]["waited_in_vain"] = len(f["never"]), str(f["never"])
         in_wake = i and faults[i - 1]["double"] and not scenario.patient
         excused = {"stall"} if f.get("may_stall") else set()
         if f["double"] or in_wake:

@@ -54,8 +54,9 @@ def verdict(checks, runs):
     for run in runs:
         for fault in run["faults"]:
             if covering := [check for check in checks if check.covers(run, fault)]:
-                struck[run["name"]] += "end" in fault
-                broken[run["name"]] += any(check.is_broken_by(fault) for check in covering)
+                breaks = any(check.is_broken_by(fault) for check in covering)
+                struck[run["name"]] += "end" in fault and (breaks or "never" not in fault)
+                broken[run["name"]] += breaks
     if +broken:
         return "**broken**", ", ".join(f"{name} ({count} of {struck[name]})" for name, count in (+broken).items())
     if +struck:

@@ -26,7 +26,7 @@ class Clients:
 
     def caught_up(self):
         """Each answer takes the program a round trip, so a backlog would be laid on the next fault."""
-        self.site.wait(lambda: self.held() < 0.05, 10)
+        self.wait_for("the program to catch up", lambda: self.held() < 0.05, 10)
 
     def pause_application(self, length="0.03-0.6"):
         self.pause(self.rng.choice(self.site.applications()), length)
@@ -89,9 +89,9 @@ class Clients:
         site.knob("burst_size", int(size))
         site.knob("burst_bytes", int(float(megabytes) * 1e6 / site.s.associations))
         site.knob("burst_count", site.knob("burst_count") + 1)
-        site.wait(lambda: self.held() > float(megabytes) * 0.95, 20)
+        self.wait_for("the backlog", lambda: self.held() > float(megabytes) * 0.95, 20)
         sleep(0.5)
-        site.wait(site.protected, 10)
+        site.wait(site.protected, 10)  # If it is not, the fault counts as double.
         self.entry.update(held_mb=round(self.held()), protected_when_full=site.protected())
         self.entry["double"] |= not site.protected()
 
@@ -99,7 +99,7 @@ class Clients:
         self.site.knob("app_slow_us", int(pause_us))
         self.site.knob("app_deaf", 0)
         if pause_us == "0":
-            self.site.wait(lambda: self.site.primary() and self.held() < 5, 30)
+            self.wait_for("the reader", lambda: self.site.primary() and self.held() < 5, 30)
 
     def load(self, on):
         self.site.knob("load", int(on))

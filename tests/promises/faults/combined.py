@@ -11,9 +11,11 @@ class Combined:
     def during_switchover(self, fault, node):
         """The command takes a while to start, so the fault is timed from the moment at which the arbiter's data changes."""
         stamp = lambda: [e.stat().st_mtime_ns for e in os.scandir(self.site.state("arbiter"))]
-        before, command, limit = stamp(), self.site.command(self.nodes["primary"], "switchover"), now() + 0.2
+        before, command, limit = stamp(), self.site.command(self.nodes["primary"], "switchover"), now() + 5
         while stamp() == before and now() < limit:
             pass
+        if now() >= limit:
+            self.in_vain("the switchover")
         end = now() + self.draw("after", 0.00002, 0.03)
         while now() < end:
             pass
@@ -26,7 +28,7 @@ class Combined:
         began = now()
         if gap is None:
             sleep(0.03)
-            self.site.wait(self.site.protected, 90)
+            self.wait_for("protected", self.site.protected, 90)
             self.entry["unprotected_after_hiccup"] = round(now() - began, 3)
             return
         self.lasts(gap)

@@ -18,10 +18,9 @@ class Script:
     def strike(self, name):
         """`name` is a method and its arguments, such as "kill primary"; or several such steps, with ";" between them."""
         site = self.site
+        self.entry = dict(name=name)
         self.look()
-        self.entry = dict(
-            name=name, primary=self.nodes["primary"], epoch=site.epoch(), double=not site.protected(), start=now()
-        )
+        self.entry.update(primary=self.nodes["primary"], epoch=site.epoch(), double=not site.protected(), start=now())
         self.mark()
         for step in name.split(";"):
             method, *words = step.split()
@@ -33,6 +32,14 @@ class Script:
 
     def wrong(self, what, detail=""):
         self.entry.setdefault("wrong", {})[what] = detail
+
+    def in_vain(self, what):
+        """The steps that follow do not strike what the script means them to, so the run cannot pass."""
+        self.entry.setdefault("never", []).append(what)
+
+    def wait_for(self, what, condition, limit):
+        if not self.site.wait(condition, limit):
+            self.in_vain(what)
 
     def draw(self, what, low, high):
         value = math.exp(self.rng.uniform(math.log(low), math.log(high)))
@@ -56,7 +63,7 @@ class Script:
 
     def look(self):
         """Looks again at who has which role, for the steps that follow."""
-        self.site.wait(self.site.primary, 30)
+        self.wait_for("a primary", self.site.primary, 30)
         primary = self.site.primary() or "a"
         self.nodes = {"primary": primary, "standby": self.site.mate(primary)}
 
@@ -86,8 +93,7 @@ class Script:
             "spool": lambda: site.status[node].get("spools"),
         }[what]
         sleep(0.05)  # until the status has caught up
-        if not site.wait(condition, float(limit)):
-            self.entry.setdefault("never", []).append(what)
+        self.wait_for(what, condition, float(limit))
 
     def mark(self):
         self.marks = {
@@ -101,7 +107,7 @@ class Script:
             text, limit = log.read(), now() + limit
             while " ".join(words).encode() not in text:
                 if now() > limit:
-                    return self.entry.setdefault("never", []).append(" ".join(words))
+                    return self.in_vain(" ".join(words))
                 text += log.read()
                 sleep(0.0001)
 
@@ -120,7 +126,7 @@ class Script:
         while log.find(b'"sequence":%d,"standby":{' % sequence) < 0:
             sequence += log.find(b'"sequence":%d,"standby":null' % sequence) >= 0
             if now() > limit:
-                return self.entry.setdefault("never", []).append("admission")
+                return self.in_vain("admission")
 
     def if_protected(self, *then):
         """A pair that says so must survive this as one failure, even if only one of its nodes can be asked."""

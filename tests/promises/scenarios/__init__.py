@@ -9,7 +9,7 @@ SCENARIOS = {
     "selftest": Scenario(
         [
             f"backlog 20; {ALONE}; stop primary; on standby; until leads standby; plant_in_spool; cont primary; read",
-            "plant",
+            "plant; until follows primary 0.1",
         ],
         seconds=0,
         churners=0,

@@ -23,6 +23,6 @@ or when nobody can take over. If the standby has restarted and a new reading doe
 Those three seeds and 300 others passed. But its note was a variable that outlived the simulated process. A real one must be on disk *before* the try is sent, and the host's `arbiter` note is written
 in the background, unconfirmed, and is not simulated. That part is not built.
 
-One run beside c223497, with six wipes of the arbiter on a crowded host, stalled for 3.95 s when the old version's primary lost power. Nothing was lost. It was not traced, and has no test.
+One run beside c223497, with six wipes of the arbiter on a crowded host, stalled for 3.95 s. That was the host: only the three peers that shared one core stalled, and their own sends were up to 2.7 s late. Two reruns stalled for 0.13 s.
 
 Attacked: by tests, and 1,200 random cases of one wipe or move. The fix had ended a lineage if the standby restarted while a try that had landed was unanswered (mended: `*LandedUnheard*`).

@@ -26,6 +26,7 @@ def test_drill_passes(workload, seed):
     "scenario, seed",
     [
         known("load-costs-the-standby", "overload", 1),
+        known("burst-passes-for-a-fault", "rated-holding", 173105),
         known("factory-timers-without-adoption", "factory-timers", 81407),
         known("exec-catches-up-slowly", "exec-hot", 4),
         known("exec-catches-up-slowly", "exec-hurried", 2),

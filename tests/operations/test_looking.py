@@ -1,10 +1,13 @@
 """status, associations, history, capture and the monitoring endpoints."""
 
 import json
+import os
 import re
+import signal
 import struct
 import subprocess
 
+import pytest
 from rig import PEER, await_protection, eventually
 
 TUNED_LISTENER = """
@@ -101,3 +104,14 @@ def test_capture_has_both_directions_of_the_chosen_association_and_no_other(site
     assert {10000, 10001, 10002} <= {source for source, _ in sctp_ports_in(capture)}
     assert capture.stat().st_mode & 0o077 == 0
     site.a.ask("capture", "--port", 1, "--write", capture, expect=1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-command-aborts-at-a-closed-pipe.md")
+def test_a_long_listing_does_not_abort_when_its_reader_has_gone(site):
+    site.start_peer([2905] * 40)
+    site.await_associations(40, probed=False)
+    reader, writer = os.pipe()
+    os.close(reader)
+    command = site.a.host.start("hitless", "associations", site.a.config, stdout=writer)
+    os.close(writer)
+    assert command.wait() != -signal.SIGABRT

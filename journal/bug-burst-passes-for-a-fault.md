@@ -1,0 +1,13 @@
+# A burst at the rated load stalls sends, and passes for a fault
+
+Review: new, found by `make promises`. Status: open.
+
+**How it shows.** In `rated-holding` the peers send 1 GB at once, on top of the rated load, while the application does not read. Before any fault was struck, the application's sends waited for up to 6.6 s.
+The primary gave way because it "does not reach some peers", and its successor then dropped it as too slow for the log. Nothing was lost, and no association ended.
+
+**Cause.** Traced only this far: the loops of both machines were full, with turns of 10 to 28 ms. Sends took up to 4.4 s from the application to the wire. The application's own sends were also up to 3.4 s late, on cores that it shares with the 60 peers.
+So the rig may account for half of the stall, and its starved peers for the unanswered probes. The dropped standby is [known](bug-load-costs-the-standby.md).
+
+**Attempts.** None.
+
+**Test.** `test_promises_are_kept[rated-holding-173105]`. It needs ten cores, so it is not run.

@@ -7,7 +7,7 @@ Review: B47. Status: partly mended.
 **Cause.** Silence counted as done, a program was given nothing more after SIGTERM, and a `send` that failed at the handover was the program's affair.
 
 **Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`. In the first half of that a program with open
-Diameter requests is given answers, with whatever lies before them. An association that is still full at the end is shut down behind what was accepted,
+Diameter requests is [given answers](bug-exec-two-way-relay.md). An association that is still full at the end is shut down behind what was accepted,
 as is one that fills in the overtime that follows. The program is not told, since it might close the socket and discard its successor's messages.
 
 **Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`, `test_a_slow_peer_sees_no_hole_...`. `exec_relays` now allows no lost answer at a restart.
@@ -16,7 +16,7 @@ as is one that fills in the overtime that follows. The program is not told, sinc
 
 **Failed attempt.** A peer that went on reading was spared unless a read was unanswered. But an event loop's first part counts as its answer, so a slow peer got 43 parts of 1,000 and then the successor's next answer. It was undone.
 
-**Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers. To pass answers ahead of requests would break the order of a stream.
+**Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers.
 To keep the whole answer for a stuck peer needs unbounded memory or time.
 
 **What remains, and why.** In each case two programs make the same socket calls, so the sidecar must treat them alike. It loses the message in one, or repeats it in the other.
@@ -30,10 +30,8 @@ To keep the whole answer for a stuck peer needs unbounded memory or time.
 | It has read a message, and still writes to a full association when the time is up. That is shut down. | streams for ever after a greeting | is in the middle of a long answer |
 
 To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
-A relay whose links carry requests both ways may never run dry, and then still loses the answers that are open when half its time is up.
-An answer cannot be committed as read before the requests that lie ahead of it, so the relay is given those too.
 
-Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`,
+Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`,
 `test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`.
 
 By reading, an answer to a fast peer that outlasts `--finish-within` is cut short, and its association goes on. That has no test.

@@ -36,7 +36,9 @@ Transcript Transcript::Restore(ByteView saved) {
 
 Bytes Transcript::Save() const {
   Bytes saved;
-  if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_) Encoder{saved}(*this);
+  if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0) {
+    Encoder{saved}(*this);
+  }
   return saved;
 }
 

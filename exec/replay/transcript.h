@@ -56,6 +56,7 @@ class Transcript {
 
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
+  void SetAnswersReadThrough(uint64_t sequence) { answers_read_through_ = sequence; }
 
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
@@ -64,9 +65,12 @@ class Transcript {
   bool overflowed() const { return overflowed_; }
   // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.
   bool lacks_writes() const { return lacks_writes_; }
+  // The answers among the events up to this one have been read, ahead of the rest, and so could not be consumed.
+  uint64_t answers_read_through() const { return answers_read_through_; }
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_));
+    visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
+          Appended(self.answers_read_through_));
   }
 
  private:
@@ -81,6 +85,7 @@ class Transcript {
   std::vector<Step> steps_;
   Parting parting_;
   bool lacks_writes_ = false;
+  uint64_t answers_read_through_ = 0;
 };
 
 }  // namespace hitless::exec

@@ -82,6 +82,22 @@ bool Pipe::Feed() {
   return true;
 }
 
+void Pipe::FeedAhead(const std::function<bool(const Record&)>& which) {
+  for (size_t i = written_; i < records_.size(); ++i) {
+    if (!which(records_[i])) continue;
+    if (!Transmit(records_[i])) return;
+    if (i != written_) {
+      Record passing = std::move(records_[i]);
+      records_[i] = {.role = Record::Role::kSilent, .association = passing.association, .sequence = passing.sequence};
+      passing.ahead = std::max(passing.ahead, std::exchange(passing.sequence, 0));
+      ++passing.association->records;
+      records_.insert(records_.begin() + static_cast<ptrdiff_t>(written_), std::move(passing));
+      ++i;
+    }
+    ++written_;
+  }
+}
+
 bool Pipe::Transmit(Record& record) {
   if (record.role == Record::Role::kFailure && record.header.kind != Inbound::Kind::kWake) {
     record.header.kind = Inbound::Kind::kWake;

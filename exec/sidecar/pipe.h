@@ -22,6 +22,7 @@ struct Record {
   Bytes payload;
   AssociationRef association;
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
+  uint64_t ahead = 0;  // takes the place of `sequence` in an answer that has passed earlier events of its association
   bool maybe_seen = false;
   int error = 0;
 
@@ -41,6 +42,8 @@ class Pipe {
   void Push(Record record) { records_.push_back(std::move(record)); }
   // Returns whether all is written. Otherwise call it again once the descriptor is writable.
   bool Feed();
+  // Writes only those records, ahead of the others. A silent one keeps the place of each that passes another.
+  void FeedAhead(const std::function<bool(const Record&)>& which);
   // The oldest record, if the program is done with it.
   std::optional<Record> TakeRead();
   // Takes all records back. Nobody may be reading.
@@ -60,9 +63,6 @@ class Pipe {
 
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
-  bool AnyUnwritten(const auto& test) const {
-    return std::any_of(records_.begin() + static_cast<ptrdiff_t>(written_), records_.end(), test);
-  }
   bool has_unread() const { return written_ != 0; }
 
  private:

@@ -137,7 +137,8 @@ void Stack::Pump(Association& association, bool at_once) {
 
 void Stack::Deliver(Association& association, client::Event& event) {
   Socket* const socket = association.socket;
-  auto* const message = std::get_if<client::Message>(&event.what);
+  const bool was_read = event.sequence <= association.transcript.answers_read_through() && IsAnswer(association, event);
+  auto* const message = was_read ? nullptr : std::get_if<client::Message>(&event.what);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
     const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
@@ -217,6 +218,11 @@ void Stack::OnRead(Record& record) {
     association.unanswered.OnRead(errand);
     association.dues.transcript_changed |= association.transcript.Observe(protocol, Party::kPeer, record.payload,
                                                                           ntohl(info.sinfo_ppid), info.sinfo_stream);
+    if (record.ahead != 0 && !association.forgotten) {
+      association.transcript.SetAnswersReadThrough(record.ahead);
+      association.dues.transcript_changed = true;
+      uplink_->Note(association);
+    }
   }
   Consume(association, record.sequence);
   if (--association.records != 0) return;
@@ -360,6 +366,15 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   const uint32_t identifier = ntohl(info.sinfo_ppid);
   if (identifier == 0 && association.transcript.protocol() != Protocol::kNone) return association.transcript.protocol();
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
+}
+
+bool Stack::IsAnswer(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const {
+  return ErrandOf(ProtocolOf(association, payload, info), payload) == Errand::kAnswer;
+}
+
+bool Stack::IsAnswer(const Association& association, const client::Event& event) const {
+  const auto* const message = event.As<client::Message>();
+  return message && IsAnswer(association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
 }
 
 bool Stack::IsOrphaned() const {

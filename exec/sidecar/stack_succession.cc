@@ -217,22 +217,17 @@ void Stack::Pause() {
   }
 }
 
-// A relay cannot finish its requests without their answers, and its successor would drop those. Whatever lies before an
-// answer on its association goes with it, to keep the order.
+// A relay cannot finish its requests without their answers, and its successor would drop those. The answers pass the
+// requests that lie before them, each of which would need an answer in its turn. RFC 6733, 2.1.1 expects no order.
 void Stack::PassAnswers() {
-  const auto is_answer = [&](const Association& association, ByteView payload, const sctp_sndrcvinfo& info) {
-    return ErrandOf(ProtocolOf(association, payload, info), payload) == Errand::kAnswer;
-  };
   std::vector<AssociationRef> answering;
   for (const auto& [id, association] : associations_) {
     if (!association->waiting.empty() && !association->is_replaying()) answering.push_back(association);
   }
   for (const AssociationRef& association : answering) {
     const std::deque<client::Event>& waiting = association->waiting;
-    const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [&](const client::Event& event) {
-      const auto* const message = event.As<client::Message>();
-      return message && is_answer(*association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
-    });
+    const auto last = std::find_if(waiting.rbegin(), waiting.rend(),
+                                   [&](const client::Event& event) { return IsAnswer(*association, event); });
     for (auto count = waiting.rend() - last; count > 0 && association->state == Association::State::kOpen; --count) {
       client::Event event = std::move(association->waiting.front());
       association->waiting.pop_front();
@@ -240,11 +235,11 @@ void Stack::PassAnswers() {
     }
   }
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (socket && socket->pipe.AnyUnwritten([&](const Record& record) {
-          return record.is_message() && is_answer(*record.association, record.payload, record.header.info);
-        })) {
-      Feed(*socket);
-    }
+    if (!socket) continue;
+    socket->pipe.FeedAhead([&](const Record& record) {
+      return record.is_message() && IsAnswer(*record.association, record.payload, record.header.info);
+    });
+    if (socket->pipe.has_unread()) unread_.insert(socket.get());
   }
 }
 
@@ -340,6 +335,7 @@ void Stack::HandOver() {
   now_ = Now();
   if (phase_ >= Phase::kDraining) return;
   if (!is_owner()) return Leave();
+  Log("Handing over, once the program has finished what it has read.");
   phase_ = Phase::kDraining;
   patience_ends_ = now_ + settings_.finish_within / 2;
   phase_deadline_ = now_ + settings_.finish_within + settings_.rest_for;

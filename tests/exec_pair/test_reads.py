@@ -646,7 +646,6 @@ while True:
     assert got == list(range(len(got)))
 
 
-@pytest.mark.xfail(reason="Behind each answer that the relay is given lies another request, which it relays too.")
 def test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways(run, new_peer, port):
     text = """
 doors, relayed = (listening(), listening(PORT + 1)), set()
@@ -676,3 +675,50 @@ while True:
     peers[side].await_last(diameter(0xC0, number))
     peers[1 - side].send(links[1 - side], diameter(0xC0, 1 << 20))
     assert diameter(0x40, number - 1) in peers[side].await_last(diameter(0xC0, 1 << 20))
+
+
+# It says what it reads. A request from the peer is open until the program is told to answer it.
+DIAMETER_READER = """
+door = listening(kind=socket.%s)
+ours = door if door.type == socket.SOCK_SEQPACKET else door.accept()[0]
+while True:
+    if sys.stdin in select.select([ours, sys.stdin], [], [])[0]:
+        ours.sendto(bytes.fromhex(sys.stdin.readline()), sender)
+    else:
+        message, sender = ours.recvfrom(100)
+        say("read", message.hex()) if message else time.sleep(100)
+"""
+
+
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_SEQPACKET"])
+@pytest.mark.parametrize("end", ["finish", "crash", "close"])
+def test_an_answer_that_has_passed_a_request_is_read_once_and_so_is_the_request(run, peer, port, kind, end):
+    start = lambda text: run(text, "--replay", "diameter", "--finish-within", 100)
+    first, association = start(DIAMETER_READER % kind), peer.connect(port)
+    peer.send(association, diameter(0xC0, 0))
+    first.await_saying("read")
+    first.terminate()
+    eventually(lambda: "Handing over" in first.log())
+    requests, answers = ([diameter(flags, number) for number in range(1, 501)] for flags in (0xC0, 0x40))
+    for each in itertools.chain(*zip(answers, requests)):
+        peer.send(association, each)
+    assert first.await_saying("read", 501)[1:] == [each.hex() for each in answers]
+    if end == "close":
+        peer.send(association, diameter(0x40, 501))
+        first.await_saying("read", 502)
+        requests.append(diameter(0xC0, 501))
+        peer.send(association, requests[-1])
+        peer.client.shutdown(association)
+        eventually(lambda: peer.of(hitless.Down))
+    if end == "finish":
+        first.stdin.write(diameter(0x40, 0).hex().encode() + b"\n")
+        first.wait(TIMEOUT_S)
+    else:
+        first.crash()
+    if end != "close":
+        requests.append(diameter(0x40, 501))
+        peer.send(association, requests[-1])
+    idle = start("time.sleep(100)")
+    idle.await_turn()
+    idle.stop()
+    assert start(DIAMETER_READER % kind).await_saying("read", 501)[:501] == [each.hex() for each in requests]

@@ -2,39 +2,37 @@
 
 Review: B47. Status: partly mended.
 
-**How it showed.** A planned restart lost a request that an event loop had put by for more than 30 ms, the answers that a Diameter relay waited for, and the end of an answer to a stuck peer, whose stream then went on.
+**How it showed.** A planned restart lost a request that an event loop had put by for more than 30 ms, the answers that a Diameter relay waited for, and the end of a long answer, whose stream then went on.
 
 **Cause.** Silence counted as done, a program was given nothing more after SIGTERM, and a `send` that failed at the handover was the program's affair.
 
-**Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`. In the first half of that a program with open
-Diameter requests is [given answers](bug-exec-two-way-relay.md). An association that is still full at the end is shut down behind what was accepted,
-as is one that fills in the overtime that follows. The program is not told, since it might close the socket and discard its successor's messages.
+**Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`, and a Diameter program is [given answers](bug-exec-two-way-relay.md).
+A program that still has to write then gets half as long again. An association that is full in that overtime is shut down behind what was accepted. So is one that is written to in it, if the program has not
+come to rest by its end and the protocol is unknown. The program is not told, since it might close the socket and discard its successor's messages.
 
-**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`, `test_a_slow_peer_sees_no_hole_...`. `exec_relays` now allows no lost answer at a restart.
+**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._ends_the_association_of_a_stuck_peer_...`, `..._that_cuts_an_answer_keeps_the_other_associations`, `test_a_slow_peer_sees_no_hole_...`, `test_a_fast_peer_sees_no_hole_...`.
+`exec_relays` allows no lost answer at a restart.
 
-**Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s with a stuck or slow peer. That peer loses its association, and the answers to what the successor still reads from it.
+**Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s if it is still writing. A peer that is cut off loses its association, and the answers to what the successor still reads from it.
+That includes a healthy peer to which the program only streams.
 
 **Failed attempt.** A peer that went on reading was spared unless a read was unanswered. But an event loop's first part counts as its answer, so a slow peer got 43 parts of 1,000 and then the successor's next answer. It was undone.
 
-**Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers.
-To keep the whole answer for a stuck peer needs unbounded memory or time.
+**Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers. To keep the whole answer for a stuck peer needs unbounded memory or time.
 
-**What remains, and why.** In each case two programs make the same socket calls, so the sidecar must treat them alike. It loses the message in one, or repeats it in the other.
+**What remains cannot be mended.** In each case two programs make the same socket calls, for as long as any restart may wait. So the sidecar must treat them alike, and wrongs one.
 
-| case | the one | the other |
-| --- | --- | --- |
-| It is killed, or crashes, after a read. | has charged an account for the message | was about to |
-| Its machine dies after a read. | likewise; and a read that the pair has not heard of yet is repeated | |
-| A planned restart's time is up, and a read has had no answer. | has logged a message that needs none | would answer in a minute |
-| It has written as much as it has read, and is silent. | is done | has sent something unasked, or half an answer, and would go on after `--rest-for` |
-| It has read a message, and still writes to a full association when the time is up. That is shut down. | streams for ever after a greeting | is in the middle of a long answer |
+| case | the one | the other | what is done |
+| --- | --- | --- | --- |
+| It is killed, crashes or loses its machine after a read. | has charged an account for the message | was about to | It is not read again, unless the pair had not heard of the read. |
+| The time is up, and a read has had no answer. | has logged a message that needs none | would answer in a minute | It is not read again, and is counted. |
+| It has written as much as it has read, and is silent. | is done | has sent half an answer, and would go on after `--rest-for` | It is handed over. |
+| It has read a message, and still writes when the time is up. | streams for ever after a greeting | is in the middle of a long answer | The association is shut down. |
+| Likewise in M3UA, Diameter or NGAP, to a peer that has room. | has traffic of its own, as every ASP or client | answers with thousands of messages | The association is kept, or no such program could ever be restarted. |
 
 To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
 
 Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`,
-`test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`.
-
-By reading, an answer to a fast peer that outlasts `--finish-within` is cut short, and its association goes on. That has no test.
+`test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`, and `test_a_fast_peer_sees_no_hole_...` with M3UA, whose twin is `..._keeps_the_association_of_an_asp_with_traffic_of_its_own`.
 
 Attacked: twice. Restarts [waited in vain](bug-exec-restart-waits-in-vain.md), and a slow peer that had room just when the time was up saw a hole (4 runs of 20). Both are mended, and the failed attempt was undone.
-The relay's loss was run, and has its test. The three mutants were caught.

@@ -103,6 +103,7 @@ struct Association : std::enable_shared_from_this<Association> {
   client::Tuning tuning;
   bool shut_down_here = false;
   Instant last_used;
+  Instant last_part = kLongAgo;  // the last write in a protocol that we do not know, whose answers may have any length
   std::vector<uint16_t> next_ssn;
 
   Unread unread = Unread::kDiscarded;
@@ -116,7 +117,7 @@ struct Association : std::enable_shared_from_this<Association> {
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   bool failed_replay = false;  // so it is being aborted
-  bool cut_off = false;  // at a handover its peer has left no room for the program's writes, so it is being shut down
+  bool cut_off = false;        // a handover could not wait for the program's writes to it, so it is being shut down
 };
 
 using AssociationRef = std::shared_ptr<Association>;

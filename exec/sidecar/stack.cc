@@ -332,6 +332,8 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     if (association.state == Association::State::kConnecting && !may_wait) write.receipt.reset();
     write.early = !write.receipt && !settings_.write_behind;
     const Protocol protocol = ProtocolOf(association, write.payload, write.info);
+    if (protocol == Protocol::kNone && association.transcript.protocol() == Protocol::kNone)
+      association.last_part = now_;
     write.errand = ErrandOf(protocol, write.payload);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();

@@ -145,7 +145,10 @@ class Stack {
   uint32_t CountLastReads();
   uint64_t CountStillOwed() const;
   void PassAnswers();
+  void CutOff(Association& association, std::string_view why);
   void CutOffCongested();
+  std::vector<AssociationRef> FindUnfinished(Instant written_since);
+  void OnTimeUp();
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);
@@ -207,8 +210,8 @@ class Stack {
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;
-  bool sender_has_waited_ = false;  // for room, since the program was paused
-  bool overtime_ = false;           // kDraining has been prolonged, since a stuck peer has used up its time
+  bool sender_has_waited_ = false;         // for room, since the program was paused
+  std::optional<Instant> overtime_began_;  // kDraining has been prolonged, since the program still had to write
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;

@@ -245,16 +245,42 @@ void Stack::PassAnswers() {
 
 // The rest of an answer has nowhere to wait, so the peer gets what was accepted and then the end, and no stream with a
 // hole. The program is not told: it might close its socket, and with that discard what is its successor's.
+void Stack::CutOff(Association& association, std::string_view why) {
+  if (!association.is_up() || std::exchange(association.cut_off, true)) return;
+  Log("{} port {} {}. Shutting the association down.", association.peers.front().ToString(), association.up.peer_port,
+      why);
+  association.dues.ending = std::max(association.dues.ending, Ending::kShutdown);
+  uplink_->Note(association);
+  last_activity_ = now_;
+}
+
 void Stack::CutOffCongested() {
   for (const auto& [id, association] : associations_) {
     if (!association->dues.congested || !association->is_up() || uplink_->client().HasRoom(id)) continue;
-    if (std::exchange(association->cut_off, true)) continue;
-    Log("{} port {} leaves no room for what the program has to write. Shutting the association down.",
-        association->peers.front().ToString(), association->up.peer_port);
-    association->dues.ending = std::max(association->dues.ending, Ending::kShutdown);
-    uplink_->Note(*association);
-    last_activity_ = now_;
+    CutOff(*association, "leaves no room for what the program has to write");
   }
+}
+
+// Those to which the program may be in the middle of an answer.
+std::vector<AssociationRef> Stack::FindUnfinished(Instant written_since) {
+  std::vector<AssociationRef> unfinished;
+  if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && CountThreadsAtWork() == 0)) return {};
+  for (const auto& [id, association] : associations_) {
+    if (association->last_part >= written_since) unfinished.push_back(association);
+  }
+  return unfinished;
+}
+
+// An overtime lets the program go on to its other peers if one was stuck, and shows to which it is still writing.
+void Stack::OnTimeUp() {
+  if (overtime_began_) {
+    for (const AssociationRef& each : FindUnfinished(*overtime_began_)) CutOff(*each, "may lack the end of an answer");
+  } else if ((sender_has_waited_ && counters_.messages_read != 0) || !FindUnfinished(patience_ends_).empty()) {
+    overtime_began_ = now_;
+    phase_deadline_ = now_ + settings_.finish_within / 2;
+    return;
+  }
+  BeginSettling(/*cut_short=*/true);
 }
 
 // A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
@@ -264,10 +290,7 @@ Instant Stack::StepDraining() {
   const Unanswered& unanswered = uplink_->unanswered();
   if (!commons_.paused && unanswered.has_requests()) PassAnswers();
   sender_has_waited_ |= commons_.paused && sender_waits;  // A slow peer may have room just when the time is up.
-  if (sender_has_waited_ && counters_.messages_read != 0 && (now_ >= phase_deadline_ || overtime_)) {
-    CutOffCongested();
-    if (!std::exchange(overtime_, true)) phase_deadline_ = now_ + settings_.finish_within / 2;
-  }
+  if (overtime_began_) CutOffCongested();
   if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
     Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();
@@ -276,7 +299,7 @@ Instant Stack::StepDraining() {
              CountThreadsAtWork() == 0) {
     BeginSettling(/*cut_short=*/false);
   } else if (now_ >= phase_deadline_) {
-    BeginSettling(/*cut_short=*/true);
+    OnTimeUp();
   }
   return now_ + 1ms;
 }

@@ -1,5 +1,6 @@
 """What a program had not read reaches its successor, and what it had read does not."""
 
+import contextlib
 import itertools
 import os
 import struct
@@ -541,8 +542,7 @@ time.sleep(100)
     eventually(lambda: len(peer.of(hitless.Down)) == 20)
 
 
-# Not strict: on a busy machine the program may be no faster than its peer.
-@pytest.mark.xfail(reason="A stream without end looks like a long answer, which must not be cut unseen.", strict=False)
+@pytest.mark.xfail(reason="A stream without end looks like a long answer, which must not be cut unseen.")
 def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port):
     text = """
 ours = listening().accept()[0]
@@ -722,3 +722,74 @@ def test_an_answer_that_has_passed_a_request_is_read_once_and_so_is_the_request(
     idle.await_turn()
     idle.stop()
     assert start(DIAMETER_READER % kind).await_saying("read", 501)[:501] == [each.hex() for each in requests]
+
+
+# It writes in parts, which are too slow to fill its association. A thread does so, or an event loop.
+SLOW_ANSWER = """
+ours, parts = listening().accept()[0], []
+while True:
+    if not parts or (%s and select.select([ours], [], [], 0)[0]):
+        parts += range(100000) if ours.recv(100) == b"request" else [-1]
+    ours.send(b"%%d" %% parts.pop(0))
+    say("sent")
+    time.sleep(0.002)
+"""
+
+
+@pytest.mark.parametrize("loop", [False, True], ids=["thread", "loop"])
+@pytest.mark.parametrize(
+    "protocol",
+    ["none", pytest.param("m3ua", marks=pytest.mark.xfail(reason="It looks like an ASP with traffic of its own."))],
+)
+def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run, peer, port, loop, protocol):
+    first = run(SLOW_ANSWER % loop, "--replay", protocol, "--rest-for", 0.5)
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("sent", 10)
+    first.stop()
+    run(SLOW_ANSWER % loop)
+    with contextlib.suppress(hitless.NoAssociation):
+        peer.send(association, b"again")
+    eventually(lambda: peer.of(hitless.Down) or b"-1" in peer.got())
+    got = [int(each) for each in peer.got()]
+    assert got == list(range(len(got)))
+
+
+def test_a_planned_restart_that_cuts_an_answer_keeps_the_other_associations(run, new_peer, port):
+    text = """
+door = listening()
+quiet, ours = door.accept()[0], door.accept()[0]
+quiet.send(quiet.recv(100))
+ours.recv(100)
+while True:
+    ours.send(b"part")
+    time.sleep(0.002)
+"""
+    first, quiet, asker = run(text, "--rest-for", 0.5), new_peer(), new_peer()
+    association = quiet.connect(port)
+    quiet.send(association, b"first")
+    asker.send(asker.connect(port), b"request")
+    asker.await_messages(10)
+    first.stop()
+    eventually(lambda: asker.of(hitless.Down))
+    run("door = listening(kind=socket.SOCK_SEQPACKET); door.sendto(*door.recvfrom(100)); time.sleep(100)")
+    quiet.send(association, b"second")
+    assert quiet.await_messages(2) == [b"first", b"second"]
+
+
+def test_a_planned_restart_keeps_the_association_of_an_asp_with_traffic_of_its_own(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+ours.recv(100)
+while True:
+    ours.send(b"data")
+    time.sleep(0.002)
+"""
+    first = run(text, "--replay", "m3ua", "--finish-within", 0.3)
+    association = peer.connect(port)
+    peer.send(association, b"hello")
+    peer.await_messages(10)
+    first.stop()
+    run(ECHO % "")
+    peer.send(association, b"again")
+    peer.await_last(b"again")

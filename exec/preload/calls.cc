@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "preload/holds.h"
+
 namespace hitless::exec {
 namespace {
 
@@ -166,6 +168,7 @@ Result SetOption(const Handle& handle, int level, int name, const void* value, s
 
 // The sidecar sees the last descriptor go in any case. This tells it that no crash was the cause.
 Result Close(const Handle& handle) {
+  CopyForHolders(handle);
   ++handle.slot().closers;
   const Result result = Checked(syscall(SYS_close, handle.descriptor));
   Ask(handle, {Call::kClosed});

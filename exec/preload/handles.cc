@@ -7,6 +7,8 @@
 
 #include <cstdlib>
 
+#include "preload/holds.h"
+
 namespace hitless::exec {
 namespace {
 
@@ -110,7 +112,14 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
 bool HasSidecar() { return TheSidecar().address_size != 0; }
 Commons& TheCommons() { return *commons; }
 SocketSlot& Handle::slot() const { return TheCommons().sockets[index]; }
-bool Handle::IsCurrent() const { return OptionOf<uint64_t>(descriptor, SO_COOKIE) == cookie; }
+
+bool Handle::IsCurrent() const {
+  const bool was_current = OptionOf<uint64_t>(descriptor, SO_COOKIE) == cookie;
+  const int copy = HeldCopy();
+  if (copy < 0 || OptionOf<uint64_t>(copy, SO_COOKIE) != cookie) return was_current;
+  descriptor = copy;
+  return true;
+}
 
 bool Handle::IsHungUp() const {
   pollfd watch{descriptor};

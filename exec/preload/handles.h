@@ -10,12 +10,13 @@
 namespace hitless::exec {
 
 struct Handle {
-  int descriptor = -1;
+  mutable int descriptor = -1;
   uint32_t index = 0;
   uint64_t cookie = 0;
 
   SocketSlot& slot() const;
-  // Another thread may close the descriptor during a wait, and its number may be reused.
+  // Another thread may close the descriptor during a wait, and its number may be reused. The handle then turns to the
+  // copy that its call has been given, if there was a descriptor to spare.
   bool IsCurrent() const;
   bool IsHungUp() const;  // by the sidecar
 };

@@ -7,6 +7,7 @@
 #include <cstdarg>
 
 #include "preload/calls.h"
+#include "preload/holds.h"
 
 namespace {
 
@@ -18,6 +19,7 @@ auto Route(int descriptor, auto&& ours, Theirs&& theirs) -> decltype(theirs()) {
   const std::optional<Handle> handle = Find(descriptor);
   if (!handle) return theirs();
   const int saved = errno;
+  const Hold hold(*handle);
   const Result result = ours(*handle);
   errno = result < 0 ? static_cast<int>(-result) : saved;
   return result < 0 ? -1 : static_cast<decltype(theirs())>(result);
@@ -79,6 +81,12 @@ ssize_t NoteEnclosures(ssize_t result, msghdr* message) {
 
 int Copied(int from, int to) {
   NoteCopy(from, to);
+  return to;
+}
+
+// For the descriptor that dup2 is about to close.
+int Vacated(int from, int to) {
+  if (const std::optional<Handle> handle = from != to ? Find(to) : std::nullopt) CopyForHolders(*handle);
   return to;
 }
 
@@ -227,8 +235,10 @@ ssize_t splice(int from, off64_t* from_offset, int to, off64_t* to_offset, size_
 }
 
 int dup(int from) noexcept { return Copied(from, HITLESS_NEXT(dup)(from)); }
-int dup2(int from, int to) noexcept { return Copied(from, HITLESS_NEXT(dup2)(from, to)); }
-int dup3(int from, int to, int flags) noexcept { return Copied(from, HITLESS_NEXT(dup3)(from, to, flags)); }
+int dup2(int from, int to) noexcept { return Copied(from, HITLESS_NEXT(dup2)(from, Vacated(from, to))); }
+int dup3(int from, int to, int flags) noexcept {
+  return Copied(from, HITLESS_NEXT(dup3)(from, Vacated(from, to), flags));
+}
 
 int fcntl(int fd, int command, ...) {
   va_list arguments;

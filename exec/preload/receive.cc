@@ -1,4 +1,5 @@
 #include "preload/calls.h"
+#include "preload/holds.h"
 #include "preload/pieces.h"
 
 // A record is first peeked at, and removed only when the caller has had all of it. So after a short read the socket is
@@ -109,6 +110,7 @@ void Describe(const Handle& handle, const Inbound& header, bool removed, msghdr&
 Result TakeNext(const Handle& handle, msghdr& message, int flags) {
   SocketSlot& slot = handle.slot();
   const ReadingLock lock(slot);
+  if (HeldCopy() >= 0 && !handle.IsCurrent()) return -EBADF;
   for (;;) {
     Inbound header{.serial = 0};
     const size_t offset = slot.offset;
@@ -167,7 +169,8 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
     const Sleeper sleeper(slot);
     if (slot.idle) continue;
     char first = 0;
-    if (HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | (flags & MSG_DONTWAIT)) < 0) return -errno;
+    const Result woken = Checked(HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | (flags & MSG_DONTWAIT)));
+    if (woken < 0 && woken != -EBADF) return woken;
     if (!handle.IsCurrent()) return -EBADF;
   }
 }

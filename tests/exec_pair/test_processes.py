@@ -76,7 +76,6 @@ time.sleep(100)
     assert peer.await_messages(1) == [b"of the second"]
 
 
-@pytest.mark.xfail(reason="It waits by number, and a copy of the descriptor would leak into every fork.")
 def test_a_receive_that_waits_outlasts_the_close_of_its_socket(run, peer, port):
     program = run(
         """
@@ -97,6 +96,33 @@ time.sleep(100)
     program.await_saying("closed")
     peer.send(association, b"late")
     assert program.await_saying("read") == ["late"]
+
+
+@pytest.mark.parametrize("close", ["os.close(ours)", "os.dup2(0, ours)"])
+def test_a_closed_socket_ends_with_the_last_receive_that_waited_though_a_child_lives(run, peer, port, close):
+    program = run(
+        f"""
+ours = listening().accept()[0].detach()
+readers = [threading.Thread(target=lambda: say("read", os.read(ours, 100).decode())) for _ in range(2)]
+for reader in readers:
+    reader.start()
+    for _ in range(10):  # until it waits in its read
+        time.sleep(0.01)
+        while open(f"/proc/self/task/{{reader.native_id}}/stat").read().split()[2] != "S":
+            pass
+{close}
+if os.fork():
+    say("closed")
+time.sleep(100)
+"""
+    )
+    association = peer.connect(port)
+    program.await_saying("closed")
+    for count, message in enumerate(["first", "second"], 1):
+        assert peer.of(hitless.Down) == []
+        peer.send(association, message.encode())
+        assert program.await_saying("read", count)[-1] == message
+    assert eventually(lambda: peer.of(hitless.Down))[0].reason == hitless.CloseReason.SHUTDOWN
 
 
 def test_a_child_of_vfork_does_not_confuse_its_parents_descriptors(run, peer, port, tmp_path):

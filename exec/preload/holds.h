@@ -1,0 +1,22 @@
+#pragma once
+
+#include "preload/handles.h"
+
+// On Linux a call holds its socket, and goes on if another thread closes the descriptor. Ours are made of several
+// system calls, which name the socket by its number. So whoever closes it first gives each such call a copy.
+namespace hitless::exec {
+
+// Says, while it lasts, that this thread is in a call on that socket.
+class Hold {
+ public:
+  explicit Hold(const Handle& handle);
+  Hold(const Hold&) = delete;
+  ~Hold();
+};
+
+// The copy that this thread's call has been given, or -1.
+int HeldCopy();
+// Before a descriptor is closed or replaced.
+void CopyForHolders(const Handle& handle);
+
+}  // namespace hitless::exec

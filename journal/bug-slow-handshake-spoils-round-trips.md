@@ -1,6 +1,6 @@
 # An association whose handshake met one fault stalled for up to 11 s at the next
 
-Review: new, found by `make promises`; akin to B73. Status: mended.
+Review: new, found by `make promises`; akin to B73. Status: partly mended.
 
 **How it showed.** With faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stalled for 3 to 11 s, and those that were closing were aborted. With adoption, one stalled for 6.5 s in `at-once-always`.
 
@@ -18,6 +18,9 @@ Seed 831 had no stall over 1.4 s, but lost four closing associations to other bu
 The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero.
 
 **Limits.** If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it, and not at all if the peer is idle then. FreeBSD has the same layout, and gets them too.
+
+**Still open.** If the dialled address is the standby's, and that is catching up at the first heartbeat, no samples are ever given. In `close-plain` 173105 such a peer then lost one chunk, did not resend it for 1.5 s
+while we were closing, and aborted (`test_promises_are_kept[close-plain-173105]`, by chance). Left to try: give them once the standby serves.
 
 **Considered, and not built.** With a closed window usrsctp resends a chunk of any age, but only if less than a packet is in flight, and we would not know when to close it.
 

@@ -34,6 +34,7 @@ def test_drill_passes(workload, seed):
         known("trials-of-a-bad-port", "narrow-way", 1),
         known("trials-of-a-bad-port", "lossy-port", 4711),
         known("unconfirmed-survivor", "cuts-twins", 831),
+        known("slow-handshake-spoils-round-trips", "close-plain", 173105),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),
         known("closes-that-meet-a-dead-path", "holding", 3101),
     ],

@@ -1,12 +1,16 @@
-# A Linux peer behind a veth cannot connect over IP
+# A Linux peer behind a veth could not connect over IP
 
-Review: B75. Status: partly mended.
+Review: B75. Status: mended.
 
-**How it shows.** A peer in a container on the gateway's host gets no answer, and the log says `bad_checksum`.
+**How it showed.** A peer in a container on the gateway's host got no answer, and the log said `bad_checksum`.
 
-**Cause.** A veth leaves the CRC to hardware that is not there, and a raw socket is not told so.
+**Cause.** Linux leaves the CRC to hardware, which a veth does not have. It notes that on the packet, and a raw socket is not shown the note.
 
-**What was done.** The log's line and the guide name the cure, `ethtool -K IFACE tx-checksum-sctp off` on the peer. The packet is still dropped: to take a zero for a checksum would also take corrupt packets from a real wire.
-A packet socket does learn that the sum was left out, so it could be mended there. That was not tried.
+**Fix.** A packet socket is shown it, and gets each packet before the raw one. `OmittedChecksums` keeps one for each address, which takes only SCTP with a zero for its checksum. When a raw socket delivers
+such a packet, the sum is filled in if that witness has seen the same bytes with the note. A packet ring has the note itself. A zero that came by a wire is dropped as before, and the host's firewall still applies.
 
-**Test.** `HandshakeGaps.KnownBugInitWhoseChecksumWasLeftToHardwareIsAnswered`.
+**Tests.** `VethChecksums.*` send packets with and without the note through a veth and a bridge. The kernel that we test on has no SCTP, so they set the note as a virtual machine's card does.
+
+**Cost.** Directly over IP, each IP packet that the host receives passes one more short filter for each service address. Such a peer's packets each take one more system call.
+
+**Limits.** A packet with IP options or extension headers, or one that the host's own NAT has rewritten, has no witness. The NAT sets a sum only if the packet had one, so that peer still needs `ethtool -K IFACE tx-checksum-sctp off`.

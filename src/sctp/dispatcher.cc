@@ -21,13 +21,6 @@ bool ShowsAddressInUse(const wire::Chunks& chunks) {
          chunks.Find(ChunkType::kCookieAck);
 }
 
-// Linux leaves the field zero for hardware to fill in. A veth has none, and a raw socket is not told so.
-std::string_view DescribeBadChecksum(ByteView packet) {
-  const bool left_out = packet.size() >= wire::CommonHeader::kSize && wire::Load32(packet, 8) == 0;
-  return left_out ? "a packet with no checksum; behind a veth, it needs `ethtool -K IFACE tx-checksum-sctp off`"
-                  : "a packet with a wrong checksum";
-}
-
 constexpr size_t kQuotedHeaderSize = 8;  // All that ICMP must quote (RFC 792): the ports and the tag.
 
 bool QuotesInit(ByteView packet, VerificationTag initiate_tag) {
@@ -56,7 +49,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   context_.work += work::kPacket + work::kByte * datagram.packet.size();
   if (!datagram.checksum_verified && !wire::HasValidChecksum(datagram.packet)) {
     ++context_.counters.bad_checksums;
-    return context_.Complain("bad_checksum", DescribeBadChecksum(datagram.packet), datagram.route);
+    return context_.Complain("bad_checksum", "a packet with a wrong checksum", datagram.route);
   }
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet || packet->header.source_port == 0 || packet->header.destination_port == 0 ||

@@ -6,7 +6,7 @@
 namespace hitless::wire {
 namespace {
 
-constexpr size_t kChecksumOffset = 8;
+constexpr size_t kChecksumOffset = CommonHeader::kChecksumOffset;
 
 // The CRC is reflected, so it goes on the wire with its low byte first (RFC 9260, appendix A).
 static_assert(std::endian::native == std::endian::little);
@@ -37,12 +37,16 @@ Writer BeginPacket(Bytes& out, const CommonHeader& header) {
   return Writer(out);
 }
 
-ByteView SealPacket(Bytes& packet) {
+void FillInChecksum(std::span<uint8_t> packet) {
   HITLESS_ASSERT(packet.size() >= CommonHeader::kSize);
-  Writer(packet).Pad();
   std::memset(&packet[kChecksumOffset], 0, sizeof(uint32_t));
   const uint32_t checksum = Crc32c(packet);
   std::memcpy(&packet[kChecksumOffset], &checksum, sizeof checksum);
+}
+
+ByteView SealPacket(Bytes& packet) {
+  Writer(packet).Pad();
+  FillInChecksum(packet);
   return packet;
 }
 

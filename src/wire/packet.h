@@ -8,6 +8,7 @@ namespace hitless::wire {
 // RFC 9260, 3.1.
 struct CommonHeader {
   static constexpr size_t kSize = 12;
+  static constexpr size_t kChecksumOffset = 8;
 
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
@@ -30,6 +31,11 @@ struct Packet {
 
 // RFC 9260, 6.8.
 bool HasValidChecksum(ByteView packet);
+// Whether the field is zero, as Linux leaves it for hardware.
+inline bool LacksChecksum(ByteView packet) {
+  return packet.size() >= CommonHeader::kSize && Load32(packet, CommonHeader::kChecksumOffset) == 0;
+}
+void FillInChecksum(std::span<uint8_t> packet);
 
 // Empties `out` and writes the common header. Chunks follow through the writer, and then SealPacket.
 Writer BeginPacket(Bytes& out, const CommonHeader& header);

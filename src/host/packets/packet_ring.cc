@@ -113,12 +113,15 @@ size_t ReceiveRing::Receive(const PacketHandler& handler) {
     if (!(std::atomic_ref(header->tp_status).load(std::memory_order_acquire) & TP_STATUS_USER)) break;
     for (const size_t line : {0, 1, 2})
       __builtin_prefetch(reinterpret_cast<char*>(slot(count + 4)) + line * kCacheLine);
-    const ByteView frame(reinterpret_cast<const uint8_t*>(header) + header->tp_net, header->tp_snaplen);
+    const std::span frame(reinterpret_cast<uint8_t*>(header) + header->tp_net, header->tp_snaplen);
     const size_t begin = sizeof(iphdr) + (udp ? sizeof(udphdr) : 0);
     const size_t end = std::clamp<size_t>(wire::Load16(frame, offsetof(iphdr, tot_len)), begin, frame.size());
+    const std::span<uint8_t> packet = frame.subspan(begin, end - begin);
+    const bool omitted = !udp && (header->tp_status & TP_STATUS_CSUMNOTREADY) != 0;  // see OmittedChecksums
+    if (omitted && wire::LacksChecksum(packet)) wire::FillInChecksum(packet);
     datagrams[count] = {{local_, *IpAddress::FromBytes(frame.subspan(offsetof(iphdr, saddr), 4)),
                          udp ? wire::Load16(frame, sizeof(iphdr)) : uint16_t{0}, transport_},
-                        frame.subspan(begin, end - begin)};
+                        packet};
   }
   if (count == 0) {
     ClearError(descriptor());  // An interface that has been down leaves one, which would wake the loop for ever.

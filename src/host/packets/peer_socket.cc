@@ -74,7 +74,7 @@ bool IsProtocolUnreachable(msghdr& message) {
 }
 
 // A raw IPv4 socket delivers the IP header too (RFC 791, 3.1).
-ByteView AfterIpv4Header(ByteView packet) {
+std::span<uint8_t> AfterIpv4Header(std::span<uint8_t> packet) {
   return packet.empty() ? packet : packet.subspan(std::min<size_t>(packet.size(), (packet[0] & 0x0f) * 4));
 }
 
@@ -104,6 +104,7 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   if (status.ok()) status = socket.Sort();
   while (status.ok() && socket.senders_.size() < senders) status = socket.AddSender(udp_port);
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
+  if (status.ok() && transport == sctp::Transport::kIp) status = socket.WatchChecksums();
   if (!status.ok()) return status;
 
   bool roomy = true;
@@ -180,6 +181,12 @@ absl::Status PeerSocket::HeedIcmp() {
   return asks ? absl::OkStatus() : SystemError("ask for the ICMP errors of " + local_.ToString());
 }
 
+absl::Status PeerSocket::WatchChecksums() {
+  auto witness = OmittedChecksums::Watch(local_);
+  if (witness.ok()) omitted_checksums_ = *std::move(witness);
+  return witness.status();
+}
+
 void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>& on_protocol_unreachable) const {
   for (size_t count = 0; count < ReceiveSpace::kSlots; ++count) {
     std::array<uint8_t, 64> quoted;
@@ -204,9 +211,11 @@ size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler
   return filled;
 }
 
-sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, ByteView content) const {
+sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, std::span<uint8_t> content) const {
   const uint16_t port = transport_ == sctp::Transport::kUdp ? sender.port() : 0;
-  return {{local_, sender.address(), port, transport_}, has_ip_header() ? AfterIpv4Header(content) : content};
+  const std::span<uint8_t> packet = has_ip_header() ? AfterIpv4Header(content) : content;
+  if (omitted_checksums_) omitted_checksums_->FillIn(packet);
+  return {{local_, sender.address(), port, transport_}, packet};
 }
 
 }  // namespace hitless::host

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/event_log.h"
+#include "host/packets/omitted_checksums.h"
 #include "host/system/socket.h"
 #include "sctp/types/datagram.h"
 
@@ -19,7 +20,7 @@ class ReceiveSpace {
 
   // Returns how many slots were filled.
   size_t Fill(int socket);
-  ByteView content(size_t slot) const {
+  std::span<uint8_t> content(size_t slot) {
     return {static_cast<uint8_t*>(slots_[slot].iov_base), messages_[slot].msg_len};
   }
   const SocketAddress& sender(size_t slot) const { return senders_[slot]; }
@@ -69,12 +70,14 @@ class PeerSocket {
   absl::Status Sort();
   absl::Status AddSender(uint16_t udp_port);
   absl::Status HeedIcmp();
-  sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
+  absl::Status WatchChecksums();
+  sctp::Datagram Unwrap(const SocketAddress& sender, std::span<uint8_t> content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
   std::array<FileDescriptor, kQueues.size()> sockets_;  // by Queue
   std::vector<FileDescriptor> senders_;
   FileDescriptor error_taker_;
+  std::unique_ptr<OmittedChecksums> omitted_checksums_;  // only directly over IP
   IpAddress local_;
   sctp::Transport transport_;
 };

@@ -23,6 +23,8 @@ add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-si
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")
+add_test(NAME sim.serves_peers_without_quick_failover COMMAND hitless-sim --class bare --seeds 150 --reach
+         "peer: resent without quick failover")
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)

@@ -30,7 +30,7 @@ void PeerAssociation::OnPacket(const IpAddress& from, const Packet& packet) {
   }
   if (!packet.Has(ChunkType::kData)) return;
   if (sack_was_due != kNever) sack_due_ = run_.now();  // every second packet, 6.2
-  sack_path_ = paths_[path].confirmed ? path : ActivePath(paths_);
+  sack_path_ = paths_[path].confirmed ? path : ActivePath(paths_, profile_);
   if (state_ == State::kShutdownSent) shutdown_due_ = run_.now();
 }
 
@@ -96,7 +96,7 @@ void PeerAssociation::SetReading(bool reading) {
   receiver_.SetReading(reading);
   if (!reading) return;
   sack_due_ = run_.now();
-  sack_path_ = ActivePath(paths_);
+  sack_path_ = ActivePath(paths_, profile_);
 }
 
 void PeerAssociation::Shutdown() {
@@ -104,7 +104,7 @@ void PeerAssociation::Shutdown() {
 }
 
 void PeerAssociation::Abort() {
-  Send(ActivePath(paths_), {{ChunkType::kAbort}});
+  Send(ActivePath(paths_, profile_), {{ChunkType::kAbort}});
   ending_ = Ending::kByChoice;
 }
 
@@ -128,16 +128,17 @@ Instant PeerAssociation::Service() {
 }
 
 void PeerAssociation::SendData() {
-  const size_t path = ActivePath(paths_);
   std::vector<Chunk> bundle;
+  size_t path = 0;
   size_t size = 0;
-  while (auto chunk = sender_.NextChunk(path)) {
-    if (size + chunk->size() > kRoomForChunks) {
+  while (auto next = sender_.NextChunk()) {
+    if (!bundle.empty() && (next->path != path || size + next->chunk.size() > kRoomForChunks)) {
       Send(path, std::exchange(bundle, {}));
       size = 0;
     }
-    size += chunk->size();
-    bundle.push_back(std::move(*chunk));
+    path = next->path;
+    size += next->chunk.size();
+    bundle.push_back(std::move(next->chunk));
   }
   if (!bundle.empty()) Send(path, std::move(bundle));
 }
@@ -145,7 +146,7 @@ void PeerAssociation::SendData() {
 Instant PeerAssociation::ServiceHeartbeat(size_t index) {
   PeerPath& path = paths_[index];
   const auto due = [&] {
-    const bool in_doubt = path.probe_unanswered || path.errors > 0 || !path.confirmed;
+    const bool in_doubt = !path.confirmed || (profile_.quick_failover && (path.probe_unanswered || path.errors > 0));
     return path.last_probe + (in_doubt ? path.Timeout(profile_) : profile_.heartbeat_interval);
   };
   if (run_.now() < due()) return due();
@@ -161,7 +162,7 @@ Instant PeerAssociation::ServiceShutdown() {
     shutdown_due_ = run_.now();
   }
   if (run_.now() < shutdown_due_) return shutdown_due_;
-  const size_t path = (ActivePath(paths_) + shutdowns_sent_++) % paths_.size();
+  const size_t path = (ActivePath(paths_, profile_) + shutdowns_sent_++) % paths_.size();
   if (state_ == State::kShutdownSent) {
     Send(path, {{ChunkType::kShutdown, 0, Writer{}.U32(receiver_.cumulative().value).bytes}});
   } else {

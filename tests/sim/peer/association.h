@@ -45,7 +45,7 @@ class PeerAssociation {
   const std::vector<PeerPath>& paths() const { return paths_; }
   // Whether it would send, or has in flight, a packet whose path and time of sending `match`.
   bool ReliesOn(const auto& match) const {
-    return match(paths_[ActivePath(paths_)], run_.now()) || sender_.HasInFlight(match);
+    return match(paths_[ActivePath(paths_, profile_)], run_.now()) || sender_.HasInFlight(match);
   }
   size_t queued() const { return sender_.queued(); }
   std::optional<Ending> ending() const { return ending_; }

@@ -22,6 +22,7 @@ struct PeerProfile {
   Duration rto_max = 400ms;
   Duration heartbeat_interval = 1s;
   Duration give_up_after = 8s;  // of silence
+  bool quick_failover = true;   // RFC 7829
 };
 
 // One of the gateway's addresses.
@@ -35,15 +36,29 @@ struct PeerPath {
   Duration Timeout(const PeerProfile& profile) const {
     return std::min(profile.rto_max, profile.rto_min * (1 << std::min(errors, 8u)));
   }
+  // The errors that count against its use. Without quick failover it is either active or not (RFC 9260, 8.2).
+  unsigned Demerits(const PeerProfile& profile) const {
+    constexpr unsigned kPathMaxRetransmissions = 5;
+    return profile.quick_failover || errors > kPathMaxRetransmissions ? errors : 0;
+  }
 };
 
-// Quick failover (RFC 7829): the confirmed path with the fewest errors, and of those the primary, which comes first.
-inline size_t ActivePath(const std::vector<PeerPath>& paths) {
+// The confirmed path with the fewest demerits, and of those the primary, which comes first.
+inline size_t ActivePath(const std::vector<PeerPath>& paths, const PeerProfile& profile) {
   size_t best = 0;
   for (size_t path = 1; path < paths.size(); ++path) {
-    if (paths[path].confirmed && paths[path].errors < paths[best].errors) best = path;
+    if (paths[path].confirmed && paths[path].Demerits(profile) < paths[best].Demerits(profile)) best = path;
   }
   return best;
+}
+
+// Without quick failover, a chunk that has timed out goes to the next active path (RFC 9260, 6.4.1).
+inline size_t PathAfterTimeout(const std::vector<PeerPath>& paths, const PeerProfile& profile, size_t failed) {
+  for (size_t step = 1; !profile.quick_failover && step <= paths.size(); ++step) {
+    const size_t path = (failed + step) % paths.size();
+    if (paths[path].confirmed && paths[path].Demerits(profile) == 0) return path;
+  }
+  return ActivePath(paths, profile);
 }
 
 }  // namespace hitless::sim

@@ -84,12 +84,13 @@ void PeerSender::ExpireTimers() {
     const bool answered_probe = window_ < fragment.chunk.size() && last_sack_ > fragment.sent;
     if (!answered_probe) ++path.errors;
     for (size_t other = 0; other < sent_; ++other) {
-      if (fragments_[other].path == fragment.path) fragments_[other].in_flight = false;
+      Fragment& lost = fragments_[other];
+      if (lost.path == fragment.path) lost.timed_out |= std::exchange(lost.in_flight, false);
     }
   }
 }
 
-std::optional<Chunk> PeerSender::NextChunk(size_t path) {
+std::optional<PeerSender::Outgoing> PeerSender::NextChunk() {
   size_t chunks = 0;
   size_t bytes = 0;
   size_t next = sent_;
@@ -107,11 +108,13 @@ std::optional<Chunk> PeerSender::NextChunk(size_t path) {
   if (chunks > 0 && bytes + fragment.chunk.size() > window_) return std::nullopt;  // but for one probe, 6.1 A
 
   sent_ = std::max(sent_, next + 1);
-  fragment.path = path;
+  const bool timed_out = std::exchange(fragment.timed_out, false);
+  fragment.path = timed_out ? PathAfterTimeout(paths_, profile_, fragment.path) : ActivePath(paths_, profile_);
+  if (!profile_.quick_failover && timed_out) run_.Count("peer: resent without quick failover");
   fragment.sent = run_.now();
   fragment.in_flight = true;
   ++fragment.transmissions;
-  return fragment.chunk;
+  return Outgoing{fragment.chunk, fragment.path};
 }
 
 Instant PeerSender::deadline() const {

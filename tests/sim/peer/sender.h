@@ -16,6 +16,11 @@ using PeerTsn = Serial<struct PeerTsnTag, uint32_t>;
 // The sending half of a peer's association (RFC 9260, 6.1 to 6.3).
 class PeerSender {
  public:
+  struct Outgoing {
+    Chunk chunk;
+    size_t path = 0;
+  };
+
   PeerSender(Run& run, Witness& witness, const PeerProfile& profile, std::vector<PeerPath>& paths, PeerTsn first,
              uint32_t window);
 
@@ -24,7 +29,7 @@ class PeerSender {
   void OnCumulativeAck(PeerTsn cumulative);
 
   void ExpireTimers();
-  std::optional<Chunk> NextChunk(size_t path);
+  std::optional<Outgoing> NextChunk();
   Instant deadline() const;
   bool HasInFlight(const auto& match) const {
     return std::ranges::any_of(fragments_, [&](const Fragment& fragment) {
@@ -42,6 +47,7 @@ class PeerSender {
     unsigned transmissions = 0;
     unsigned misses = 0;
     bool in_flight = false;
+    bool timed_out = false;
     bool in_gap_block = false;
     bool ever_acknowledged = false;
   };

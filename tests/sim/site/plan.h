@@ -15,6 +15,7 @@ enum class Class : uint8_t {
   kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
   kRaces,     // drawn as kMultiple, with more faults, each aimed at the moments after the one before; only on request
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
+  kBare,      // drawn as kSingle, kNoisy or kMultiple, with peers without quick failover; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
   kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kSwitchoverTimeout = pair::kSwitchoverTimeout + kPromisedStall;
 constexpr Duration kSwitchoverPoll = 5ms;
-constexpr Duration kSelfTestTimeout = 1s;
+constexpr Duration kSelfTestTimeout = 1s + kPromisedStall;  // The peers have that long to confirm an address.
 constexpr Duration kSelfTestPoll = 25ms;
 
 // The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.

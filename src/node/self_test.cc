@@ -33,6 +33,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
+  confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || flaws().concern_all_peers());
   Report();
 }
 

@@ -2,6 +2,7 @@
 
 #include "mailbox/server.h"
 #include "node/association_needs.h"
+#include "node/confirmations.h"
 #include "node/context.h"
 #include "node/disk_trial.h"
 #include "node/route_monitor.h"
@@ -40,6 +41,7 @@ class SelfTest {
   bool IsPaired() const;  // The record names both nodes.
   // None, unless it is paired.
   pair::Flaws flaws() const;
+  bool awaits_confirmations() const { return confirmations_.are_awaited(); }
   bool gives_way() const;
   // Strikes from each association's `reaches` a machine that is known to miss its peer.
   void Amend(std::span<sctp::AssociationStatus> associations) const;
@@ -66,6 +68,7 @@ class SelfTest {
   RouteMonitor routes_{context_, prober_};
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
+  Confirmations confirmations_{context_};
   HostFaults host_;
   pair::Audience audience_{context_.watch};
 

@@ -14,6 +14,9 @@ class KeySet {
   void Add(uint32_t key) {
     for (const uint8_t bit : BitsOf(key)) bytes_[bit / 8] |= 1 << bit % 8;
   }
+  void Add(const KeySet& others) {
+    for (size_t index = 0; index < bytes_.size(); ++index) bytes_[index] |= others.bytes_[index];
+  }
   bool MayHave(uint32_t key) const {
     const auto [first, second] = BitsOf(key);
     return IsSet(first) && IsSet(second);

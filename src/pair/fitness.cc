@@ -24,6 +24,7 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "BFD is not up between the standby and a router",
     "BFD is not up between the primary and a router",
     "new sends wait for the quiet time after a resumption from the WAL",
+    "some peers have yet to confirm the address of the machine that was away",
 };
 
 }  // namespace
@@ -67,6 +68,10 @@ Flaws::Flaws(const Equipment& primary) {
   bits_[static_cast<size_t>(Flaw::kPrimaryFence)] = primary.lacks_fence;
   bits_[static_cast<size_t>(Flaw::kPrimaryAddress)] = primary.lacks_address;
   bits_[static_cast<size_t>(Flaw::kPrimaryBfd)] = primary.lacks_bfd;
+}
+
+bool Flaws::concern_all_peers() const {
+  return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyLoss) || Has(Flaw::kPrimaryPeers) || Has(Flaw::kPrimaryLoss);
 }
 
 bool Flaws::disqualify_standby() const {

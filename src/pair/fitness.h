@@ -88,13 +88,15 @@ enum class Flaw : uint8_t {
   kStandbyBfd,
   kPrimaryBfd,
   kQuietTime,
+  kUnconfirmed,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
     "primary-peers", "primary-application", "standby-some-peers", "primary-some-peers",
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
-    "limits",        "standby-bfd",         "primary-bfd",        "quiet-time"};
+    "limits",        "standby-bfd",         "primary-bfd",        "quiet-time",
+    "unconfirmed"};
 
 class Flaws {
  public:
@@ -104,6 +106,9 @@ class Flaws {
   explicit Flaws(const Equipment& primary);
 
   bool Has(Flaw flaw) const { return bits_[static_cast<size_t>(flaw)]; }
+  void Add(Flaw flaw) { bits_[static_cast<size_t>(flaw)] = true; }
+  // Whether any peer's packets may fail to arrive at one of the machines.
+  bool concern_all_peers() const;
   bool any() const { return bits_.any(); }
   // Whether a switchover would put the traffic on a machine that cannot carry it.
   bool disqualify_standby() const;

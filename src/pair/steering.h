@@ -25,6 +25,7 @@ class Steering {
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }
+  bool is_plain() const { return mate_.shared().steering == SteeringMethod::kPlain; }
   bool both_adopt() const { return mate_.shared().steering == SteeringMethod::kAdoption; }
   // Whether the primary decides who has the follower's address.
   bool adopting() const;

@@ -72,6 +72,58 @@ TEST_F(Stalls, HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
   EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 1u);
 }
 
+class StandbysReturn : public Stalls {
+ protected:
+  // Returns a second after that, with the tag of an association that opened while the standby was away.
+  uint32_t OpenMeanwhile() {
+    pair.on_packet = [this](Side from, const sim::Packet& packet) {
+      if (packet.Has(ChunkType::kHeartbeat)) probes_.emplace_back(from, packet.chunks.front().value);
+    };
+    pair.Form();
+    pair.Kill(Side::kB);
+    pair.RunFor(1s);
+    tag_ = pair.Open(Side::kA).value();
+    pair.Start(Side::kB);
+    AnswerProbesFor(1s);
+    return tag_;
+  }
+  void AnswerProbesFor(Duration duration) {
+    for (; duration > 0s; duration -= 8ms) {
+      pair.RunFor(8ms);
+      for (auto& [from, info] : std::exchange(probes_, {}))
+        pair.FromPeer(from, tag_, {ChunkType::kHeartbeatAck, 0, info});
+    }
+  }
+  int NodesThatSayProtected() const {
+    return pair.node(Side::kA).status().is_protected + pair.node(Side::kB).status().is_protected;
+  }
+
+ private:
+  std::vector<std::pair<Side, Bytes>> probes_;
+  uint32_t tag_ = 0;
+};
+
+// The same file.
+TEST_F(StandbysReturn, ProtectsOnlyOnceThePeersHaveConfirmedItsAddress) {
+  const uint32_t tag = OpenMeanwhile();
+  EXPECT_EQ(NodesThatSayProtected(), 0);
+  SendHeartbeat(Side::kB, tag);
+  AnswerProbesFor(40ms);
+  EXPECT_EQ(NodesThatSayProtected(), 2);
+}
+
+TEST_F(StandbysReturn, WaitsNotForEverForAPeerThatNeverAsks) {
+  OpenMeanwhile();
+  AnswerProbesFor(3s);
+  EXPECT_EQ(NodesThatSayProtected(), 2);
+}
+
+TEST_F(StandbysReturn, ProtectsAtOnceWithAdoption) {
+  pair.adoption = true;
+  OpenMeanwhile();
+  EXPECT_EQ(NodesThatSayProtected(), 2);
+}
+
 // journal/bug-handshake-and-close.md
 TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
   pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};

@@ -1,0 +1,44 @@
+#include "node/confirmations.h"
+
+#include "base/promise.h"
+#include "pair/route_health.h"
+#include "sctp/prober.h"
+#include "sctp/types/addresses.h"
+
+namespace hitless::node {
+
+void Confirmations::Step(const sctp::Store& store, bool all_miss_a_machine) {
+  constexpr size_t kAtOnce = 1024;
+  const pair::Coverage &ours = context_.coverage, &mates = context_.mate.node_status().fitness.coverage;
+  if (all_miss_a_machine || ours.misses_peers || mates.misses_peers) {
+    if (std::exchange(done_, false)) {
+      all_missed_ = false;
+      missed_ = {};
+    }
+    all_missed_ |= all_miss_a_machine;
+    missed_.failing.Add(ours.failing);
+    missed_.failing.Add(mates.failing);
+    reachable_since_ = context_.watch.awake();
+    first_since_ = store.next_id();
+    walked_ = {};
+    return;
+  }
+  done_ |= context_.watch.AwakeSince(reachable_since_) >= kPromisedStall;
+  for (size_t visits = 0; !done_ && visits < kAtOnce; ++visits) {
+    const sctp::Tcb* const tcb = store.table().After(walked_);
+    done_ = !tcb || tcb->id >= first_since_;
+    if (done_ || IsAwaited(*tcb)) return;
+    walked_ = tcb->id;
+  }
+}
+
+bool Confirmations::IsAwaited(const sctp::Tcb& tcb) const {
+  const auto is_unconfirmed = [&](const IpAddress& address) {
+    const std::optional<Side> side = sctp::SideOf(context_.config.sctp, address);
+    return side && !tcb.steering.HasReached(*side);
+  };
+  return tcb.is_up() && std::ranges::any_of(tcb.local_addresses, is_unconfirmed) &&
+         (all_missed_ || pair::Comparison(pair::Comparison::Subject::kPeer, sctp::NameOfPeer(tcb)).fails_on(missed_));
+}
+
+}  // namespace hitless::node

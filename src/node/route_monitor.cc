@@ -304,6 +304,15 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   peer->second.comparison.OnAnswer(HealthOf(peer->second));
 }
 
+std::optional<AwakeTime> RouteMonitor::NarrowSince(const sctp::Tcb& tcb, const sctp::Route& route) const {
+  const auto peer = peers_.find(sctp::NameOfPeer(tcb));
+  if (peer == peers_.end()) return std::nullopt;
+  for (const Address& address : peer->second.addresses) {
+    if (address.route.remote == route.remote && address.route.local == route.local) return address.narrow_since;
+  }
+  return std::nullopt;
+}
+
 void RouteMonitor::WalkOn(const pair::Coverage& mate) {
   if (!survey_.last) survey_.coverage.listed.emplace(static_cast<uint32_t>(context_.environment.Next()));
   auto next = survey_.last ? peers_.upper_bound(*survey_.last) : peers_.begin();
@@ -333,6 +342,12 @@ void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
   note(peer.comparison, health);
   for (Address& address : peer.addresses) {
     if (address.is_compared) note(address.comparison, address.health.At(context_.watch));
+    const bool is_worse = (address.is_compared ? address.comparison : peer.comparison).worse();
+    if (!is_worse || !address.health.has_failed_by_size()) {
+      address.narrow_since.reset();
+    } else if (!address.narrow_since) {
+      address.narrow_since = context_.watch.awake();
+    }
     survey_.in_doubt |= address.health.has_failed_by_size() &&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
                         (address.comparison.is_losing() || peer.comparison.is_losing());

@@ -32,6 +32,8 @@ class RouteMonitor {
   void Distrust();
   bool lacks_proof() const { return in_doubt_ || context_.watch.awake() < proof_due_at_; }
   void OnAnswer(const sctp::Prober::Answer& answer);
+  // Since when it has been certain that this way, unlike the mate's, passes only small packets.
+  std::optional<AwakeTime> NarrowSince(const sctp::Tcb& tcb, const sctp::Route& route) const;
 
  private:
   struct Address {
@@ -40,6 +42,7 @@ class RouteMonitor {
     AwakeTime listed_at;       // by an association
     pair::RouteHealth health;
     pair::Comparison comparison{pair::Comparison::Subject::kAddress, route.remote};
+    std::optional<AwakeTime> narrow_since;
   };
   struct Peer {
     pair::Comparison comparison;

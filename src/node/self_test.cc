@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "sctp/types/addresses.h"
+#include "wire/packet.h"
+
 namespace hitless::node {
 namespace {
 
@@ -18,6 +21,24 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
   if (!answer) return;
   if (!answer->full_size) context_.reachability.OnAnswer(answer->asked_at);
   routes_.OnAnswer(*answer);
+}
+
+// A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a
+// heartbeat does. So the way plays dead. To DATA it does so only until a peer with short timers has left: one with RFC
+// 9260's would take a minute, and may send nothing large at all.
+bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const {
+  constexpr Duration kDeadToData = 1300ms;  // three timeouts of 400 ms
+  if (!context_.coverage.misses_peers || !context_.steering.is_plain() || !IsPaired()) return false;
+  if (!context_.mate.alive() || !mate_fitness().reaches_all_peers()) return false;
+  const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram);
+  if (!tcb || !tcb->steering.HasReached(Other(context_.config.pair.side))) return false;
+  const std::optional<AwakeTime> since = routes_.NarrowSince(*tcb, datagram.route);
+  const auto packet = since ? wire::Packet::Parse(datagram.packet) : std::nullopt;
+  if (!packet) return false;
+  if (packet->chunks.Find(wire::ChunkType::kData)) return context_.watch.AwakeSince(*since) < kDeadToData;
+  const wire::ChunkType first = packet->chunks.front().type();
+  return packet->chunks.has_just_one() &&
+         (first == wire::ChunkType::kHeartbeat || first == wire::ChunkType::kHeartbeatAck);
 }
 
 void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {

@@ -28,6 +28,8 @@ class SelfTest {
       : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
 
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
+  // Whether to ignore the packet, so that its peer turns to the mate's address.
+  bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 

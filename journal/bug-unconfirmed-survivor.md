@@ -4,23 +4,23 @@ Review: B71 (its second half), and what B64 leaves. Status: partly mended.
 
 **How it shows.** Plain multihoming, and a peer without ASCONF. An association opens while the standby is down, and the primary dies just after the standby is back. In such a drill, one or two of 60 associations are aborted by their peers.
 
-**Cause.** A peer sends DATA and SHUTDOWN only to addresses that its own heartbeat has confirmed (RFC 9260, 5.4), and usrsctp asks about once a second. It can use up its retransmissions on the dead address before it asks again.
+**Cause.** A peer sends DATA and SHUTDOWN only to addresses that its own heartbeat has confirmed (RFC 9260, 5.4), and usrsctp asks about once a second. The pair said "protected" before it had.
 
 **Fix.**
+- The pair has the flaw `unconfirmed` until those peers have asked, for at most 3 s (`node::Confirmations`). A peer that takes longer is listed as exposed.
 - A successor sends three COOKIE ACKs, 0.4 s apart, to a peer that has never written to it. Each [clears usrsctp's error count](bug-peer-never-resends.md), so the peer lasts until its next heartbeat.
 - A node that has just started keeps the peers' first heartbeats for 0.2 s, and has them answered once it is the standby.
 - The primary repeats the standby's answer to usrsctp's first heartbeat from its own address. In `cuts-twins`, a standby that could not send had left its address unconfirmed.
 
-**Tests.** `RoundTripSamples.StandbysAnswerIsRepeatedFromOurOwnAddress`, `RealUsrsctp.PeerThatHasNotReachedTheSurvivorIsGivenTimeTo` and `Stalls.HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`.
+**Tests.** `StandbysReturn.*`, `RoundTripSamples.StandbysAnswerIsRepeatedFromOurOwnAddress`, `RealUsrsctp.PeerThatHasNotReachedTheSurvivorIsGivenTimeTo` and `Stalls.HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`.
+`cuts-twins` strikes only a protected pair. With seed 831 it had lost four associations, and now passes.
 
-**Cost.** Three packets for each such association at a takeover.
+**Cost.** Without adoption, "protected" returns about a second later under churn, and 3 s later if some peer never probes one machine. The commands that stop a primary wait for it. Three packets for each such association at a takeover.
 
-**Still open: a peer that closes in that second.** The drill still failed with three seeds of four, as it did before. In the four aborts that we read, the peer's last heartbeat had come 59 ms or more before the standby served. Its process needs about 26 ms for that.
-Three of the peers were closing, and the fourth fits that. A closing usrsctp sends no more heartbeats, so it never confirms the address, and it [aborts after five times RTO.Max](bug-closes-that-meet-a-dead-path.md) whatever it is sent.
-A plain endpoint whose second address had been down would fare the same. The remedy is adoption, which `hitless init` chooses.
-In `cuts-twins` seed 831, three of the four aborted closes were of peers whose heartbeats to the other address had all gone unanswered. The fourth ran out of its 0.6 s while it tried the dead address.
-`test_drill_passes[unconfirmed-survivor-2]` and `test_promises_are_kept[cuts-twins-831]` show it, but only by chance, so they are not run.
+**What remains is the peer's: a close before then.** The ABORT itself is not prevented if the primary dies in that second. A closing usrsctp stops its heartbeats, sends each SHUTDOWN to a confirmed address, and
+[aborts after five times RTO.Max](bug-closes-that-meet-a-dead-path.md). Only an answer with the nonce of its last heartbeat, or a handshake, would confirm ours, and that heartbeat reached nobody.
 
-**Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation.
+A plain endpoint does no better. We gave `hitless-drill --baseline` the workload of `test_drill_passes[unconfirmed-survivor-2]`, with the second fault 10 ms after the first had ended. It lost one or two associations with six seeds of eight.
+The pair had lost some with three of four. The remedy is adoption, which `hitless init` chooses.
 
-Attacked: in three runs of `cuts-twins`, the only abort was each time of a closing peer whose first heartbeat had met the other machine while it was cut off. The kept heartbeats were only read.
+**Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation. Nor would we learn which of our last sends had arrived.

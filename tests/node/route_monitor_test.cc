@@ -18,6 +18,7 @@ class StandbyWithBrokenPort : public testing::Test {
     };
     pair_.Form();
     tag_ = pair_.Open(Side::kA).value();
+    pair_.FromPeer(Side::kB, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
     ASSERT_TRUE(IsEverProtected(1s));
     broken_ = true;
     IsEverProtected(2s);

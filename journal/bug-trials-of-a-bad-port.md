@@ -12,6 +12,9 @@ Review: B68. Status: partly mended.
 
 **Cost.** A port that has recovered but loses three probes by chance waits for its next trial. Each trial still costs the peers one timeout. After a short cut, protection returns up to 1.5 s later.
 
-**Still open,** and not tried. Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time. In it that peer waited for all 6 s of the fault.
+**A way that drops one peer's large packets: mended.** Without adoption that moves no role, and a busy peer stalled for as long as the fault lasted, or aborted. Its small packets and heartbeats kept it on that way.
+Once the probes have convicted the way, and while the mate reaches every peer, that machine ignores the peer's heartbeats and their answers, and for the first 1.3 s its DATA too (`SelfTest::DrivesAway`).
+`NarrowWay.*` show it. In `narrow-way` seed 1 the worst wait fell from 4.6 to 1.3 s.
+It costs that peer one more timeout, even if it sends nothing large. One with RFC 9260's timers and no quick failover stays, since it would take a minute to leave, and each of its large packets still waits for a timeout.
 
 Attacked: in one of two runs of the outside check's `lossy-port` (seed 4711), peers with factory timers waited 3.1 s behind a primary that lost 20% of its packets. That took 2.1 s to convict, and their first repeat came before. No trial was the cause, and it is not mended: `test_promises_are_kept[lossy-port-4711]`.

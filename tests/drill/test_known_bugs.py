@@ -31,7 +31,6 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hot", 4),
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408),
-        known("trials-of-a-bad-port", "narrow-way", 1),
         known("trials-of-a-bad-port", "lossy-port", 4711),
         known("slow-handshake-spoils-round-trips", "close-plain", 173105),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),

@@ -14,11 +14,11 @@ class StandbyWithBrokenPort : public testing::Test {
       for (const sim::Chunk& chunk : packet.chunks) {
         const bool dropped = mute_[Index(from)] || (broken_ && from == Side::kB && chunk.value.size() > 600);
         if (chunk.type == sim::ChunkType::kHeartbeat && !dropped) questions_.emplace_back(from, chunk.value);
+        if (chunk.type == sim::ChunkType::kHeartbeatAck && from == Side::kB) confirmed_tag_ = tag_;
       }
     };
     pair_.Form();
     tag_ = pair_.Open(Side::kA).value();
-    pair_.FromPeer(Side::kB, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
     ASSERT_TRUE(IsEverProtected(1s));
     broken_ = true;
     IsEverProtected(2s);
@@ -30,6 +30,9 @@ class StandbyWithBrokenPort : public testing::Test {
     for (; duration > 0s; duration -= 8ms) {
       for (auto& [side, information] : std::exchange(questions_, {})) {
         if (pair_.paused != side) pair_.FromPeer(side, tag_, {sim::ChunkType::kHeartbeatAck, 0, information});
+      }
+      if (confirmed_tag_ != tag_) {  // RFC 9260, 5.4
+        pair_.FromPeer(Side::kB, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
       }
       pair_.RunFor(8ms);
       ever |= pair_.node(Side::kA).status().is_protected;
@@ -52,6 +55,7 @@ class StandbyWithBrokenPort : public testing::Test {
 
  private:
   std::vector<std::pair<Side, Bytes>> questions_;
+  uint32_t confirmed_tag_ = 0;
 };
 
 TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRejoining) {

@@ -21,12 +21,15 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580004;
+inline constexpr uint32_t kChannelVersion = 0x48580005;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
 // A path to another address, which only the sidecar's own user can follow. No stranger's calls queue there.
 inline constexpr char kPathVariable[] = "HITLESS_EXEC_PATH";
+// The SO_COOKIE of the line: a socket without an address, over which a process that cannot follow the path passes its
+// connections to the sidecar.
+inline constexpr char kLineVariable[] = "HITLESS_EXEC_LINE";
 
 inline constexpr size_t kMaxMessage = 1 << 20;
 // A record holds this much of its message. The rest of a longer one comes with it, in a memory file.
@@ -202,6 +205,7 @@ enum class Call : uint32_t {
   kGetOption,  // level, name; the argument goes both ways
   kSetOption,
   kComplain,  // a sentence, to be logged once
+  kLine,      // returns the descriptor of the line
 };
 
 using Token = std::array<char, 32>;

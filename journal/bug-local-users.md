@@ -13,10 +13,11 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 
 **Cost.** Two more system calls for each request to the sidecar. One new key and one new option. An application that came in by the socket's group now needs `user`. A machine that is only a spare has no file for the drop-in to read, and is guarded from when `hitless spare` starts.
 
-**Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.
+**A flood** of the sidecar's address delayed each call by up to 0.55 s. The program gets past it by a socket that it reaches through the sidecar's `/proc/PID/fd`. Before it changes its user or its root, which ends that,
+the library fetches a socket without an address, and then passes each connection over that. It outlasts `exec`. Under a flood, a call after `setuid` or `setpriv` took under 1 ms and not 200.
+The tests are `test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`. It costs such a process a descriptor.
 
-**Still open.** A flood of the sidecar's address delays each call by up to 0.55 s, if the program has changed its user or its root. Any other gets past it, by a socket that it reaches through the sidecar's `/proc/PID/fd`:
-`test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`.
+**Still open.** A program that closes that descriptor afterwards, or changes its user by a raw system call, is delayed as before. It has no way left to the sidecar that a stranger has not. The first test has that case, as expected to fail.
 
 `doctor` does not see a user who is in the socket's group only by systemd's `SupplementaryGroups`, and so does not warn that an upgrade will lock it out. That has no test.
 

@@ -17,12 +17,14 @@ constexpr size_t kMaxDescriptors = 1 << 20;  // fs.nr_open
 // For each descriptor its slot, plus one. The program can close one behind our back, so Find checks the cookie.
 std::array<std::atomic<uint32_t>, kMaxDescriptors> slot_of;
 std::atomic<Commons*> commons;
+std::atomic<int> line = -1;
 
 struct Sidecar {
   sockaddr_un address{.sun_family = AF_UNIX};
   socklen_t address_size = 0;  // zero if there is none
   sockaddr_un path{.sun_family = AF_UNIX};
   Token token{};
+  uint64_t line_cookie = 0;
 };
 
 // Read at start-up, since a program may clear its environment.
@@ -37,6 +39,7 @@ const Sidecar& TheSidecar() {
     found.address_size = offsetof(sockaddr_un, sun_path) + 1 + strlen(name);
     if (const char* const path = getenv(kPathVariable))
       strncpy(found.path.sun_path, path, sizeof found.path.sun_path - 1);
+    if (const char* const cookie = getenv(kLineVariable)) found.line_cookie = strtoull(cookie, nullptr, 10);
     std::memcpy(found.token.data(), token, sizeof(Token));
     return found;
   }();
@@ -74,6 +77,24 @@ Result Knock(const sockaddr_un& address, socklen_t size, Owned& connection) {
   return result < 0 ? -ENETDOWN : 0;
 }
 
+bool IsLine(int descriptor) {
+  return descriptor >= 0 && TheSidecar().line_cookie != 0 &&
+         OptionOf<uint64_t>(descriptor, SO_COOKIE) == TheSidecar().line_cookie;
+}
+
+bool ReachByLine(Owned& connection) {
+  const int descriptor = line;
+  int ends[2];
+  connection = Owned();
+  if (!IsLine(descriptor) || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return false;
+  connection = Owned(ends[0]);
+  const Owned theirs(ends[1]);
+  msghdr message{};
+  Enclosure enclosure;
+  enclosure.Enclose(message, theirs.get());
+  return RawSend(descriptor, &message, MSG_NOSIGNAL) >= 0;
+}
+
 // The path is of no use to a program that has changed its user or its root, and may be a stranger's under another
 // /proc.
 Result Reach(Owned& connection) {
@@ -82,7 +103,7 @@ Result Reach(Owned& connection) {
       OptionOf<ucred>(connection.get(), SO_PEERCRED).uid == geteuid()) {
     return 0;
   }
-  return Knock(sidecar.address, sidecar.address_size, connection);
+  return ReachByLine(connection) ? 0 : Knock(sidecar.address, sidecar.address_size, connection);
 }
 
 Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
@@ -100,7 +121,10 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
   const int saved = errno;
   if (DIR* const folder = HasSidecar() ? opendir("/proc/self/fd") : nullptr) {
     while (const dirent* const entry = readdir(folder)) {
-      if (entry->d_name[0] != '.') NoteIfOurs(atoi(entry->d_name));
+      if (entry->d_name[0] == '.') continue;
+      const int descriptor = atoi(entry->d_name);
+      if (IsLine(descriptor)) line = descriptor;
+      NoteIfOurs(descriptor);
     }
     closedir(folder);
   }
@@ -196,6 +220,16 @@ Result TakeSocket(Answer answer, int flags) {
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
   slot_of[descriptor] = answer.reply.value + 1;
   return descriptor;
+}
+
+void KeepLine() {
+  constexpr int kOutOfTheWay = 200;  // of the numbers that a program may count on
+  const int saved = errno;
+  if (HasSidecar() && !IsLine(line)) {
+    const Answer answer = Ask({}, {Call::kLine});
+    line = static_cast<int>(syscall(SYS_fcntl, answer.enclosure.get(), F_DUPFD, kOutOfTheWay));
+  }
+  errno = saved;
 }
 
 void Complain(const char* sentence) {

@@ -53,6 +53,17 @@ Door::Door(Poller& poller, Handler handler)
   }
   poller_.Watch(listener_.get(), Poller::Source::kDoor, listener_.get());
   OpenPrivately();
+  OpenLine();
+}
+
+void Door::OpenLine() {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends) != 0) return;
+  line_ = Descriptor(ends[0]);
+  programs_line_ = Descriptor(ends[1]);
+  socklen_t size = sizeof line_cookie_;
+  getsockopt(programs_line_.get(), SOL_SOCKET, SO_COOKIE, &line_cookie_, &size);
+  poller_.Watch(line_.get(), Poller::Source::kDoor, line_.get());
 }
 
 // Without a folder to begin in, the abstract address must do.
@@ -75,19 +86,35 @@ void Door::OpenPrivately() {
 std::map<std::string, std::string> Door::environment() const {
   return {{kAddressVariable, address_},
           {kTokenVariable, token_},
+          {kLineVariable, std::to_string(line_cookie_)},
           {kPathVariable, private_name_ ? fmt::format("/proc/{}/fd/{}", getpid(), private_name_.get()) : ""}};
 }
 
 Door::~Door() {
   CloseWithoutWaiting(std::move(listener_));
+  CloseWithoutWaiting(std::move(line_));
   for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
 }
 
+// What comes over the line must show the token like any other, since the program's children inherit that.
+Descriptor Door::Accept(int listener) {
+  if (listener != line_.get()) return Descriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+  if (!Descriptor(dup(listener))) return {};  // as accept would, and before the connection is lost
+  const host::Impatience impatience;
+  msghdr message{};
+  Enclosure enclosure;
+  enclosure.Expect(message);
+  if (recvmsg(listener, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return {};
+  const Descriptor surplus(Enclosure::Of(message, 1));
+  return Descriptor(Enclosure::Of(message));
+}
+
 void Door::OnKnock(int listener) {
-  Descriptor connection(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+  errno = 0;
+  Descriptor connection = Accept(listener);
   if (!connection && errno == EMFILE) {
     spare_ = Descriptor();
-    Descriptor unlucky(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+    Descriptor unlucky = Accept(listener);
     users_.contains(UserOf(unlucky)) ? Caller(std::move(unlucky)).Finish(ENFILE)
                                      : CloseWithoutWaiting(std::move(unlucky));
     spare_ = Spare();
@@ -144,6 +171,10 @@ bool Door::Hear(Descriptor& connection) {
   Descriptor programs_end(Enclosure::Of(message)), enclosed(Enclosure::Of(message, 1));
   if (request.version != kChannelVersion) {
     Log("The preloaded library is of another version. Restart the program, to finish the upgrade.");
+    return true;
+  }
+  if (request.call == Call::kLine) {
+    Caller(std::move(connection)).Give({}, {}, programs_line_.get());
     return true;
   }
   handler_({request,

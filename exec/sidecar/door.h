@@ -31,6 +31,8 @@ class Door {
   };
 
   void OpenPrivately();
+  void OpenLine();
+  Descriptor Accept(int listener);
   bool Hear(Descriptor& connection);
   void MakeRoom();
 
@@ -40,8 +42,10 @@ class Door {
   std::string token_;
   Descriptor listener_;
   Descriptor private_listener_;
-  Descriptor private_name_;  // It is in no folder, so only /proc leads there.
-  Descriptor spare_;         // so that a caller can be told when we are out of descriptors
+  Descriptor private_name_;          // It is in no folder, so only /proc leads there.
+  Descriptor line_, programs_line_;  // its two ends
+  uint64_t line_cookie_ = 0;
+  Descriptor spare_;  // so that a caller can be told when we are out of descriptors
   std::map<int, Silent> silent_;
   uint64_t arrivals_ = 0;
   std::set<uid_t> users_{geteuid()};  // ours, and those who have shown the token

@@ -105,16 +105,24 @@ def connected_sockets(process):
     with contextlib.suppress(FileNotFoundError):
         own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if int(each.name) > 2}
     rows = [row.split() for row in Path("/proc/net/unix").read_text().splitlines()]
-    return [row for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"]
+    return [row for row in rows if f"socket:[{row[6]}]" in own and row[4:6] == ["0005", "03"]]  # SOCK_SEQPACKET
 
 
-_OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to a program that has changed its root.")
+_OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to it.")
 
 
-@pytest.mark.parametrize("root", ["/", pytest.param("/usr", marks=_OUT_OF_REACH)])
-def test_the_programs_calls_do_not_queue_behind_a_strangers(run, root):
+@pytest.mark.parametrize(
+    "first",
+    [
+        "os.chroot('/')",
+        "os.chroot('/usr')",
+        "os.closerange(3, 1000); os.chroot('/usr')",
+        pytest.param("os.chroot('/usr'); os.closerange(3, 1000)", marks=_OUT_OF_REACH),
+    ],
+)
+def test_the_programs_calls_do_not_queue_behind_a_strangers(run, first):
     """The sidecar takes one call from each of its addresses in turn."""
-    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"os.chroot({root!r}); print(", 1))
+    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"{first}; print(", 1))
     sidecar.address = b"\0" + sidecar.stdout.readline().strip()
     sidecar.send_signal(signal.SIGSTOP)
     with contextlib.ExitStack() as stack:
@@ -126,6 +134,7 @@ def test_the_programs_calls_do_not_queue_behind_a_strangers(run, root):
         program = int(Path(f"/proc/{sidecar.pid}/task/{sidecar.pid}/children").read_text())
         sidecar.tell("")
         eventually(lambda: connected_sockets(program), timeout_s=5)
+    assert sidecar.stdout.readline() == b"answered\n"
 
 
 def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):

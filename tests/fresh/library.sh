@@ -12,7 +12,7 @@ c++ -std=c++20 $examples/echo.cc -o echo-cc $(pkg-config --cflags --libs hitless
 cat >CMakeLists.txt <<END
 cmake_minimum_required(VERSION 3.25)
 project(echo C CXX)
-find_package(hitless 0.1 REQUIRED)
+find_package(hitless 1.0 REQUIRED)
 link_libraries(hitless::client)
 add_executable(echo-c $examples/echo.c)
 add_executable(echo-cc $examples/echo.cc)

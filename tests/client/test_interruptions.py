@@ -3,6 +3,7 @@
 import ctypes
 import heapq
 import pickle
+import select
 import signal
 import sys
 import threading
@@ -56,7 +57,8 @@ def test_a_signal_during_the_wait_loses_no_message(peer, application):
 
 
 def interrupt_at_the_return(call):
-    def raise_at_the_return(frame, event, _):
+    def raise_at_the_return(frame, event, result):
+        del result  # A signal's handler is not given it, so its traceback does not keep it.
         if event == "return" and frame.f_code is call.__code__:
             raise Interrupt  # This also ends the profiling.
 
@@ -74,13 +76,76 @@ def test_receiving_again_after_a_signal_at_the_return_loses_nothing(peer, applic
     assert application.next(hitless.Message).payload == b"first"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
 def test_four_signals_in_a_row_at_the_return_lose_nothing(peer, application):
     peer.send(b"first")
     for _ in range(4):
         interrupt_at_the_return(application.client.receive)
     peer.send(b"second")
     assert application.next(hitless.Message).payload == b"first"
+
+
+def test_a_storm_of_real_signals_neither_loses_nor_repeats(peer, application):
+    """Python runs a handler after a call with `**arguments`, before the caller has stored the result."""
+    armed, payloads, expected = False, [], [b"%d" % number for number in range(2000)]
+
+    def raise_if_armed(*_):
+        nonlocal armed
+        if armed:
+            armed = False
+            raise Interrupt
+
+    def receive(**arguments):
+        return application.client.receive(**arguments)
+
+    for payload in expected:
+        peer.send(payload)
+    before = signal.signal(signal.SIGALRM, raise_if_armed)
+    signal.setitimer(signal.ITIMER_REAL, 0.0001, 0.000137)
+    try:
+        while expected[-1] not in payloads[-1:]:
+            try:
+                armed = True
+                batch = receive(**{"timeout": TIMEOUT_S, "limit": 1})
+                armed = False
+            except Interrupt:
+                continue
+            payloads += [each.payload for each in batch]
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, before)
+    assert payloads == expected
+
+
+def test_a_batch_that_an_exception_destroys_in_the_caller_comes_again_flagged(peer, application):
+    peer.send(b"first")
+    for _ in range(10):
+        with pytest.raises(ZeroDivisionError):
+            print(application.client.receive(TIMEOUT_S), 1 / 0)
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
+
+
+@pytest.mark.parametrize("loop", [iter, reversed, enumerate])
+def test_an_exception_in_a_loop_repeats_nothing(peer, application, loop):
+    peer.send(b"once")
+    with pytest.raises(Interrupt):
+        for _ in loop(application.client.receive()):
+            raise Interrupt
+    assert application.client.receive(0) == []
+
+
+@pytest.mark.parametrize("at_the_return", [False, True])
+def test_the_descriptor_is_readable_while_a_batch_is_kept(near, peer, attach, interrupt, at_the_return):
+    application = attach(near.socket, auto_commit=False)
+    application.next(hitless.Up)
+    client = application.client
+    client.commit()
+    descriptor = client.fileno()
+    peer.send(b"kept")
+    (interrupt_at_the_return if at_the_return else interrupt)(client.receive)
+    assert select.select([descriptor], [], [], 0)[0]
+    assert [each.payload for each in client.receive(0)] == [b"kept"]
+    assert client.receive(0) == []
+    assert not select.select([descriptor], [], [], 0.1)[0]
 
 
 def test_a_program_that_ignores_its_batches_gets_on(peer, application):
@@ -123,7 +188,6 @@ def test_two_batches_that_are_added_do_not_come_again(peer, application):
     assert application.client.receive(0) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-interrupted-receive.md")
 def test_a_batch_that_only_c_code_has_read_does_not_come_again(peer, application):
     peer.send(b"once")
     heapq.heappop(application.client.receive())

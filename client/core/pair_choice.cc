@@ -1,15 +1,13 @@
 #include "core/pair_choice.h"
 
 namespace hitless::client {
-namespace {
 
-// A Unix socket answers sooner than a machine over TLS, and must not win by that. A dead machine delays a start by
-// this.
-constexpr Duration kWaitForAllEndpoints = 100ms;
-
-}  // namespace
+PairChoice::PairChoice(const Options& options) : chosen_(options.pair), heard_(options.endpoints.size()) {
+  for (size_t endpoint = 0; endpoint < heard_.size(); ++endpoint) unheard_.insert(endpoint);
+}
 
 std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const std::string& pair) {
+  unheard_.erase(endpoint);
   if (pair.empty() || pair == chosen_) return std::nullopt;
   if (!chosen_.empty()) return "it is of the pair '" + pair + "', and not of '" + chosen_ + "'";
   heard_[endpoint] = pair;
@@ -18,13 +16,11 @@ std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const std::strin
   return "it is of the pair '" + pair + "', and another endpoint is of '" + *other + "'";
 }
 
-bool PairChoice::Settle(Instant now, std::span<const Link> links) {
+bool PairChoice::Settle() {
   if (!chosen_.empty()) return true;
   const std::string* const pair = FindOtherThan("");
   if (!pair) return true;
-  if (FindOtherThan(*pair)) return false;
-  first_heard_ = std::min(first_heard_, now);
-  if (std::ranges::any_of(links, &Link::untried) && now < first_heard_ + kWaitForAllEndpoints) return false;
+  if (!unheard_.empty() || FindOtherThan(*pair)) return false;
   chosen_ = *pair;
   return true;
 }

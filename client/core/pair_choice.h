@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/link.h"
 
 namespace hitless::client {
@@ -7,23 +9,24 @@ namespace hitless::client {
 // Keeps the library to one pair. To follow another's primary would take that pair's messages, and end this one's
 // lineage.
 //
-// The pair is the one that the options name. Otherwise it is the one on which the endpoints agree at the start, and
-// while they disagree there is none. A gateway that is too old to name its pair passes for any.
+// The pair is the one that the options name. Otherwise it is the one on which all endpoints agree at the start. There
+// is none while one has not answered, since that may be the only right one. A gateway that is too old to name its pair
+// passes for any.
 class PairChoice {
  public:
-  explicit PairChoice(const Options& options) : chosen_(options.pair), heard_(options.endpoints.size()) {}
+  explicit PairChoice(const Options& options);
 
   // Returns why that endpoint must not be used, if it must not.
   std::optional<std::string> OnHeard(size_t endpoint, const std::string& pair);
   // Returns whether the library may bid.
-  bool Settle(Instant now, std::span<const Link> links);
+  bool Settle();
 
  private:
   const std::string* FindOtherThan(const std::string& pair) const;
 
   std::string chosen_;
   std::vector<std::string> heard_;  // the latest name from each endpoint, until one is chosen
-  Instant first_heard_ = kNever;
+  std::set<size_t> unheard_;
 };
 
 }  // namespace hitless::client

@@ -48,7 +48,7 @@ def run(lab, port):
     name, started = next(_names), []
 
     def start(text, *options):
-        options = ["-a", name, "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}", *options]
+        options = ["-a", name, "--pair", "lab", "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}", *options]
         started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}"))
         return started[-1]
 

@@ -9,6 +9,11 @@ namespace {
 class TwoPairs : public Site {
  protected:
   TwoPairs() {
+    tells_the_pair = false;
+    GiveToTheOtherPair();
+  }
+  void GiveToTheOtherPair() {
+    Reboot(1);
     machines[1].gateway.emplace("other");
     b().Serve(now, {.cluster_id = 2, .first_epoch = {1}}, {1});
     b().replica->Arrive(b().replica->Open(), "not ours");
@@ -26,8 +31,10 @@ class TwoPairs : public Site {
 };
 
 TEST_F(TwoPairs, LibraryStaysWithItsOwnWhileThatIsPaused) {
+  Reboot(1);  // At first it is this pair's.
   Application& application = Start();
-  Pause(1, 300ms);
+  Run(300ms);
+  GiveToTheOtherPair();
   for (const size_t machine : {0, 1}) {
     Run(500ms);
     Pause(machine, 400ms);
@@ -51,11 +58,28 @@ TEST_F(TwoPairs, LibraryThatIsToldItsPairWaitsForThat) {
   EXPECT_THAT(application.Drain(), ElementsAre("refused: it is of the pair 'other', and not of 'site'", "resumed ''"));
 }
 
-// No fix is possible: journal/bug-mailbox-of-another-pair.md.
-TEST_F(TwoPairs, KnownBugLibraryThatIsNotToldItsPairWaitsForThat) {
+TEST_F(TwoPairs, LibraryThatIsNotToldItsPairWaitsForThat) {
   Application& application = Start();
   Pause(0, 1s);
   EXPECT_THAT(application.Drain(), ::testing::Not(::testing::Contains("not ours")));
+}
+
+using OnePair = Site;
+
+TEST_F(OnePair, LibraryThatIsNotToldItsPairSaysWhyItWaitsForASilentMachine) {
+  tells_the_pair = false;
+  machines[1].silent = true;
+  Application& application = Start();
+  Run(3s);
+  EXPECT_THAT(application.Drain(), ElementsAre(::testing::HasSubstr("the option `pair` is not set")));
+  machines[1].silent = false;
+  Run(1s);
+  EXPECT_THAT(application.Drain(), ::testing::Contains("resumed ''"));
+}
+
+TEST_F(OnePair, LibraryThatIsToldItsPairStartsWithOneMachine) {
+  machines[1].silent = true;
+  StartOwner({.pair = "site"});
 }
 
 }  // namespace

@@ -87,6 +87,7 @@ class Site : public ::testing::Test {
   Instant now{1s};
   std::array<Machine, 2> machines;
   std::list<Application> applications;
+  bool tells_the_pair = true;  // to those that it starts
 
  private:
   uint64_t started_ = 0;

@@ -14,7 +14,9 @@ def key_file(setting, name):
     path = setting.keys / f"{name}.key"
     if not path.exists():
         path.touch(0o600)
-        path.write_text(secrets.token_hex(32))
+        # As `hitless init` does, so that an application can start while a machine is down. A plan's key is of all pairs.
+        names_pair = name == "application" and not setting.plan
+        path.write_text(f"pair {setting.pair}\n" * names_pair + secrets.token_hex(32))
     return path
 
 

@@ -1,12 +1,14 @@
-# A revoked segment that an earlier version left can be taken for a later one
+# A revoked segment that an earlier version left could be taken for a later one
 
-Review: new, found by attacking the stand-in. Status: open.
+Review: new, found by attacking the stand-in. Status: mended.
 
-**How it shows.** Version c223497 removes the empty `N.wal` of a [revoked segment](bug-disk-given-up.md), but not `N.revoked`. If a later segment N is empty at a start, as after a crash just as it was made,
-the old file is read in its place. By reading, its messages are then spooled again, flagged, and a sound WAL before it is spooled and not resumed.
+**How it showed.** Version c223497 removes the empty `N.wal` of a [revoked segment](bug-disk-given-up.md), but not `N.revoked`. If a later segment N was empty at a start, as after a crash just as it was made,
+the old file was read in its place, and its messages were spooled again.
 
-**Cause.** Only the name ties the two files together.
+**Cause.** Only the name tied the two files together.
 
-**Not tried.** Removing such orphans at a start would cover all but an empty segment that the earlier version made itself. Until then, delete `*.revoked` after going back.
+**Fix.** The empty file that a revocation leaves is read-only, and only such a file stands for `N.revoked`. No version makes a segment that is read-only. The mode is there before the exchange of names, and takes no block.
 
-**Test.** `WalTest.KnownBugRevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`.
+**Test.** `WalTest.RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`.
+
+**Cost.** Whoever moves a `state_dir` must keep the files' modes: a revoked segment whose empty file has been made writable counts as erased. A file that the earlier version left takes room until its number is used again, or it is deleted by hand.

@@ -88,7 +88,7 @@ TEST_F(WalTest, RevokedSegmentIsRecoveredAsSuchAndIsEmptyToAnEarlierVersion) {
 }
 
 // An earlier version removed only the empty file, and its number was then used again.
-TEST_F(WalTest, KnownBugRevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
+TEST_F(WalTest, RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
   Live([](Wal& wal) {
     wal.Append(1, AsBytes("stale"), 1);
     wal.Revoke(0, 2);

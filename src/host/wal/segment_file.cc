@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include "host/system/errors.h"
@@ -49,14 +50,17 @@ std::filesystem::path RevokedPath(std::filesystem::path segment) { return segmen
 
 bool IsRevoked(const std::filesystem::path& segment) {
   std::error_code error;
-  return std::filesystem::is_empty(segment, error) && std::filesystem::exists(RevokedPath(segment), error);
+  struct stat file;
+  return stat(segment.c_str(), &file) == 0 && file.st_size == 0 && (file.st_mode & S_IWUSR) == 0 &&
+         std::filesystem::exists(RevokedPath(segment), error);
 }
 
 // It takes no block, so it works on a full disk.
 bool RevokeSegment(const std::filesystem::path& segment) {
   if (IsRevoked(segment)) return true;
   const std::filesystem::path revoked = RevokedPath(segment);
-  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)).valid() &&
+  unlink(revoked.c_str());
+  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0400)).valid() &&
          renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) == 0;
 }
 

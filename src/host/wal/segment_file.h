@@ -16,6 +16,7 @@ std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t 
 absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
 
 // A revoked segment has moved to another name, and left an empty file. So to an earlier version it has been erased.
+// That file is read-only, which tells it from an empty segment that any version makes later under the same number.
 std::filesystem::path RevokedPath(std::filesystem::path segment);
 bool IsRevoked(const std::filesystem::path& segment);
 bool RevokeSegment(const std::filesystem::path& segment);

@@ -21,4 +21,4 @@ With an older gateway every outcome is *unknown*, and accepted sends are forgott
 **Not done.** A replicated count of owners would find every such WAL, but a standby of the version before would drop it.
 
 Attacked: by seeds of `workers`, `crews` and `rollback`, the rig's `workers`, `twins` and `spool-twins`, the fuzzer, and each version's library against the other's gateway. No send that came back as never sent arrived.
-An inquiry tells nothing of another application's associations (`Vouchers.Inquiry*`). By reading, a program that for ever resends each `SendFailed` to the same dead association makes its library keep every copy.
+An inquiry tells nothing of another application's associations (`Vouchers.Inquiry*`). [Endless resends](bug-earlier-sends-pile-up.md) made the library keep every copy.

@@ -44,6 +44,7 @@ class Core {
   Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
   bool spool_is_last_state() const { return spools_.exact(); }      // though Spooled says so only to the last owner
   bool spool_readable() const { return spools_.readable(); }
+  size_t earlier_sends() const { return earlier_.sends().size(); }
   bool has_spool_work() const { return spools_.wants_flush(); }
 
  private:

@@ -54,6 +54,9 @@ void EarlierSends::OnSettled(const Link& link, const frame::Settled& settled, bo
   for (const auto& [id, through] : settled.sends) {
     sends_.erase(sends_.lower_bound({id, RequestNumber{}}), sends_.upper_bound({id, through}));
   }
+  for (const auto& [id, after, through] : settled.refused) {
+    if (after < through) sends_.erase(sends_.upper_bound({id, after}), sends_.upper_bound({id, through}));
+  }
 }
 
 void EarlierSends::ReturnAll() {

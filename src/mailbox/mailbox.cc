@@ -202,6 +202,12 @@ const Down* Mailbox::NextClosingAfter(AssociationId id) const {
   return next == closing_.end() ? nullptr : next->second;
 }
 
+RequestNumber Mailbox::BeforeFailedSendsOf(AssociationId id, RequestNumber through) const {
+  const auto first = failed_sends_.lower_bound({id, RequestNumber{1}});
+  if (first == failed_sends_.end() || first->first != id) return through;
+  return std::min(through, {first->second.value - 1});
+}
+
 void Mailbox::Enter(const Delivery& delivery) {
   if (associations_->inbound_bytes() > kLongBacklog) delivery.checksum();
   delivery.Visit([&](const auto& content) {
@@ -209,7 +215,7 @@ void Mailbox::Enter(const Delivery& delivery) {
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ += delivery.charge();
-                 ++failed_sends_[failed.association];
+                 failed_sends_.emplace(failed.association, failed.send.number);
                },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
@@ -230,7 +236,7 @@ void Mailbox::Leave(const Delivery& delivery) {
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
                [&](const SendFailed& failed) {
                  failed_send_bytes_ -= delivery.charge();
-                 if (--failed_sends_[failed.association] == 0) failed_sends_.erase(failed.association);
+                 failed_sends_.extract(std::pair(failed.association, failed.send.number));
                },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });

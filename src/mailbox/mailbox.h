@@ -55,7 +55,8 @@ class Mailbox {
   const absl::btree_map<AssociationId, Bytes>& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
-  bool HasFailedSendOf(AssociationId id) const { return failed_sends_.contains(id); }
+  // The highest number up to `through` that lies before every send of that association whose notice is here.
+  RequestNumber BeforeFailedSendsOf(AssociationId id, RequestNumber through) const;
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
@@ -87,7 +88,7 @@ class Mailbox {
   absl::btree_map<AssociationId, const Down*> closing_;
   std::vector<sctp::AssociationInfo> moved_downs_;
   size_t failed_send_bytes_ = 0;
-  absl::btree_map<AssociationId, size_t> failed_sends_;
+  absl::btree_multiset<std::pair<AssociationId, RequestNumber>> failed_sends_;
 };
 
 }  // namespace hitless::mailbox

@@ -391,13 +391,23 @@ struct Verified {
   static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.may_be_superseded)); }
 };
 
+struct SendsBetween {
+  AssociationId association;
+  RequestNumber after;
+  RequestNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.after, self.through); }
+};
+
 // Answers an Inquiry. Each of these sends is confirmed, or its SendFailed is committed.
 struct Settled {
   static constexpr uint8_t kType = 61;
   uint32_t term = 0;
   uint64_t wal_resumption = 0;  // as in Attached
   std::vector<SendsThrough> sends;
-  static void Fields(auto& self, auto&& visit) { visit(self.term, self.wal_resumption, self.sends); }
+  std::vector<SendsBetween> refused;  // by associations that are closing, whose earlier sends may still wait
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.wal_resumption, self.sends, Appended(self.refused));
+  }
 };
 
 using FromGateway =

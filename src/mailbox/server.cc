@@ -428,16 +428,19 @@ Instant Server::Flush(Instant now) {
   return deadline;
 }
 
-// Once an association has ended, each of its sends that was not confirmed is a notice in the mailbox.
+// Once an association has ended, each of its sends that was not confirmed is a notice in the mailbox. So is each
+// that was accepted after the last which a living one has queued.
 void Server::AnswerInquiry(Connection& connection) {
   const Mailbox* const mailbox = service_->store.Find(connection.application);
   frame::Settled settled{term_, service_->associations.first_since_wal().value};
   for (const auto& [id, through] : connection.inquiry->sends) {
     const auto sending = service_->associations.SendingOf(id);
+    const RequestNumber without_notice = mailbox ? mailbox->BeforeFailedSendsOf(id, through) : through;
     if (sending && sending->application == connection.application) {
       settled.sends.push_back({id, std::min(through, sending->last_confirmed)});
-    } else if (!mailbox || !mailbox->HasFailedSendOf(id)) {
-      settled.sends.push_back({id, through});
+      if (without_notice > sending->last_queued) settled.refused.push_back({id, sending->last_queued, without_notice});
+    } else {
+      settled.sends.push_back({id, without_notice});
     }
   }
   connection.inquiry.reset();

@@ -137,6 +137,36 @@ TEST_F(DeposedWithASend, ForgetsItOnceItsNoticeIsCommitted) {
   EXPECT_THAT(AtTheLoss(), IsEmpty());
 }
 
+// It sends a letter again whenever it comes back, so a notice always waits in the mailbox.
+class Resender : public Site {
+ protected:
+  void Resend() {
+    for (int round = 0; round < 500; ++round) {
+      first.Drain();
+      ASSERT_EQ(first.Commit({{id, "letter"}}, ""), Status::kOk);
+      Run();
+    }
+    EXPECT_THAT(first.core.earlier_sends(), ::testing::AllOf(::testing::Ge(1), ::testing::Lt(20)));
+  }
+
+  AssociationId id = a().replica->Open();
+  Application& first = StartOwner({.auto_commit = false});
+};
+
+TEST_F(Resender, ToAnAssociationThatHasEndedKeepsOnlyItsLastCopies) {
+  a().End(id);
+  Resend();
+}
+
+TEST_F(Resender, ToOneThatCannotFinishClosingKeepsOnlyItsLastCopiesAndWhatIsQueued) {
+  ASSERT_EQ(first.Send(id, "stuck"), Status::kOk);
+  ASSERT_TRUE(first.core.Close(id.value, /*abort=*/false));
+  Resend();
+  ColdStart();
+  Run(1s);
+  EXPECT_THAT(first.Drain(), ::testing::Contains("unknown stuck"));
+}
+
 // The WAL has all that this instance has received, but as offered to an earlier one.
 class WalThatHasForgottenTheOwner : public Site {
  protected:

@@ -17,4 +17,7 @@ Review: B24, X9. Status: partly mended.
 **Tried.** The gateway aborted an association that was a whole message beyond the limit. That passes the test, and aborts an honest peer at a takeover: a correct library repeats what it took under an earlier, larger limit, in the very same frames (`Sends.TakenBeforeAPeersLimitFellAreAllQueued`).
 `hitless exec` also goes beyond the limit on purpose, as its program ends. To refuse the connection would stop all the application's peers, and to return single sends would leave a gap in a stream.
 
+**Why no fix is possible.** A sealed voucher of the earlier limit would tell the honest repeat apart. But the last answers of a program under `hitless exec` would be lost if they did not pass the limit, and any application can send just what that one does.
+So the gateway can hold to the limit only an application that chooses to be held, as the library is already. It is also only that application which the limit protects.
+
 Attacked: both reproducers were run again. It held.

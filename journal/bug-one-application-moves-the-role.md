@@ -15,6 +15,6 @@ Review: B22. Status: partly mended.
 **Failed attempt.** For a while one application's word moved no role. An honest one that alone lost the primary then went unserved until an operator came. One fault must not cost that, so it was undone.
 
 **Still open.** It can still force those hitless switchovers (every two minutes if it is patient, and two that take turns every minute), and keep the pair unprotected: `RogueApplication.KnownBugForcesNoSwitchover`. That test and `HonestApplication.*` give the pair the same input, so no rule for the role passes both.
-Only a standby that relayed an application's connection could serve both, and we have not built that.
+*Left to try:* a standby that relays an application's connection to the primary would serve both. It has not been built.
 
 Attacked: twice, and it broke both times. An application that spoke to the primary again just before the swap was never counted, so the reason is now noted when the primary asks. Then the failed attempt above was undone. The doubling broke too: an honest application that had once been followed shared a rogue's ten minutes from then on. Only those followed last now wait longer. `HonestApplication.*` fails with the failed attempt put back.

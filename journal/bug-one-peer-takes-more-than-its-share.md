@@ -16,4 +16,7 @@ Review: B23. Status: partly mended.
 `ReassemblyMemory.KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent` shows it.
 
 **Tried.** The window closed on a peer with 900 unread messages, unless it was the only one. That passes the test, but stops every honest peer of the rated load within two seconds of the application's absence (`ReassemblyMemory.BusyPeerIsNotHeldUpWhileTheApplicationIsAway`).
-A fair order was not tried: deliveries are numbered as they arrive, and both the commit and the library rest on that order.
+A cap that follows the application's rate would not do either: a window that has been advertised is honoured, and the flood is no more than those windows.
+
+**Left to try.** A fair order: keep each peer's messages apart, and number them in turn only as they are offered. Deliveries are now numbered as they arrive, and the log, the snapshots, the rejoin and the spool rest on that, so it could not pair with 1.0.0.
+The 65,536 that are offered ahead would have to shrink too. The test would then move to the mailbox, since at the engine it and `BusyPeer...` have the same input. It has not been built.

@@ -22,10 +22,13 @@ A twin or a restarted process is no longer told that a spool lacks nothing.
 which `tests/client/test_spool.py` caught, so it was undone. To leave out the messages instead would lose them if a successor had gone on without the commit. The copy cannot tell the two cases apart.
 No rule can mend the rest. Take a primary that dies just after a commit, and a standby that takes over and is lost with its disk. The standby may or may not have had that commit, and the primary's WAL is the same.
 If it had, the messages must not come again; if not, they must. A standby's copy has the same two histories, with a primary that resumes from its WAL. To give both checkpoints would only pass that choice to the application.
+Writing to one copy before the other only moves the doubt to the first. So the repeat is impossible to mend, as is that of whatever the lost successor committed.
+*Left to try* is only to make the checkpoint agree with it, which is what the test demands: give the earlier checkpoint, as above, and hold back `Accepted` until both copies have freed the commit, so that no accepted one is lost.
+That adds a round trip and a sync to every acceptance, and `Attached` and `Deposed` would have to wait likewise. It has not been built.
 
 **Open: twins can both keep one message.** An owner is paused, its twin takes over and commits a message, and the lineage ends before the first hears of that. The first commits the same message, gets `kOk`, and then `Lost`.
 `KnownBugTwinsDoNotBothKeepOneMessage` shows it. No fix is possible: that instance receives the same frames as one that had no twin, and no gateway knows any more. To refuse the commit would lose the message in the second case, unless a spool survives.
-`AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.
+A lease would tell the first only that it *may* have a successor, and the successor may die before it can tell anyone. `AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.
 
 **Open: a spool repeats what the other twin, or another worker, has kept.** That one committed what its library held after the lineage had ended, so no gateway knows of it. The messages are flagged and have their names.
 `KnownBugKeepsNothingThatTheSpoolRepeats` shows it. No fix is possible while a commit returns before it is accepted. Take an owner that is cut off with its primary, commits a message and lives on, and one that dies just before that commit.

@@ -588,7 +588,7 @@ TEST_F(TwoSpools, OneThatNeverComesDoesNotHoldUpTheOtherForEver) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
 }
 
-// Of a copy that may have had a successor. No fix is possible: journal/bug-spool-leaves-out-or-repeats.md.
+// Of a copy that may have had a successor. journal/bug-spool-leaves-out-or-repeats.md.
 TEST_F(Spools, KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers) {
   Strand({"one"});
   Run();

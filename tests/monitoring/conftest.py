@@ -33,7 +33,7 @@ def scrapes(tmp_path_factory):
     folder = tmp_path_factory.mktemp("pair")
     programs = Path(os.environ["HITLESS_BIN"])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    (folder / "pair.key").write_text(os.urandom(16).hex())
+    (folder / "pair.key").write_text("pair site\n" + os.urandom(16).hex())
     for node in _MANAGEMENT:
         (folder / f"{node}.toml").write_text(_CONFIGURATION.format(node=node))
     (folder / "a").mkdir()

@@ -1,12 +1,14 @@
-# A message whose last copy was in a damaged spool is not delivered
+# The simulator missed that damage had destroyed a message's last copy
 
-Review: new, found by the simulator. Status: open.
+Review: new, found by the simulator. Status: mended.
 
-**How it shows.** `rollback` seed 1200001683 fails at 7d17f81, as 1 of 2,000 new seeds: a SACKed message is never delivered, and the checker finds no excuse.
+**How it showed.** `rollback` seed 1200001683 failed at 7d17f81: a SACKed message was never delivered, and the checker found no excuse.
 
-**Cause,** as far as it is traced. The primary's WAL is put back to before the message. The standby stops and spools its copy, and that spool is then corrupted. The standby raises `spool_damaged`,
-and the lineage ends. So no sound copy seems to be left. We have not established whether the application is told of the loss as it should be, and only the checker is wrong.
+**Cause.** The checker was wrong. The primary's WAL was put back to before the message, and a flipped bit destroyed the block of the standby's spool that had it. Those were its only copies.
+The application was told three times: its state was `fresh`, the spool was `damaged`, and the gateway raised `spool_damaged`.
+But the spool's summary still had the checkpoint of an unaccepted commit that had consumed the message, and the checker took that for a copy.
+It is none once a successor has gone on without that commit, because the library hands out the latest epoch's checkpoint. The checker knew this rule, and left it out of runs with a rollback.
 
-**A fix** has not been tried.
+**Fix.** The rule holds in those runs too. It excuses only a message of which *a fault* has left nothing but such a checkpoint, and only to an application that was told. The gateway is unchanged, so there is no cost.
 
-**Test,** expected to fail: `test_rollback_delivers_or_excuses_what_a_damaged_spool_held`. Any change may give the seed another run, so trace it at that commit.
+**Test.** The seed passed with this change alone. `Spools.DamageToAnEarlierCopyIsToldThoughTheLatestIsSound` shows the notice without a seed.

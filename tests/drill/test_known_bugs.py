@@ -56,9 +56,3 @@ def test_held_down_bears_slow_syncs(tmp_path):
 def test_churn_keeps_the_verdict_after_a_trial():
     simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
     subprocess.run([simulator, "--class", "churn", "--seed", "2541", "--seeds", "1"], check=True)
-
-
-@pytest.mark.xfail(run=False, reason="journal/bug-damaged-spool-beside-an-old-wal.md; any change may shift the dice")
-def test_rollback_delivers_or_excuses_what_a_damaged_spool_held():
-    simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
-    subprocess.run([simulator, "--class", "rollback", "--seed", "1200001683", "--seeds", "1"], check=True)

@@ -502,6 +502,24 @@ TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
   }
 }
 
+// The later copy stems from a WAL that was put back, so only the earlier one had "forgotten".
+TEST_F(Spools, DamageToAnEarlierCopyIsToldThoughTheLatestIsSound) {
+  const Bytes resumed = Strand({"kept"});
+  const Bytes earlier = Strand({"forgotten"});
+  Lose();
+  b().to_come = {kFirst};
+  Run(frame::kRoleInterval);
+  Reboot(0);
+  a().Spool(now, kFirst, {2}, resumed, /*exact=*/false);
+  b().Spool(now, kFirst, {1}, earlier, /*exact=*/false);
+  std::ranges::search(b().folder.files.begin()->second, AsBytes("forgotten")).front() ^= 1;
+  b().to_come.clear();
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "kept"));
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+}
+
 TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   const Bytes wal = Strand({"one"});
   Lose();

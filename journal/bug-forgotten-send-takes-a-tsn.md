@@ -7,27 +7,33 @@ Review: B11. Status: partly mended.
 **Cause.** The WAL was put back, and forgot a send that was still in the network. That packet outlasted the restart, and reached the peer after it had answered our question.
 The peer then took the new send under the same TSN for a duplicate, and acknowledged it.
 
-**Fix.** A quiet time, like TCP's. A resumed association uses no new TSN until its peer has answered a question that was asked 4 s or more after the resumption (`kLongestPacketLife`).
-It is also asked at once, so that most old WALs are found out as soon as before. A standby that takes over meanwhile counts the 4 s from when it began to follow.
-So the pair has the flaw `quiet-time` until then. A peer that has answered, and then begins to close, may say no more than SHUTDOWN. It gets its sends one TSN at a time, so that none takes a forgotten TSN.
-A successor does the same for any resumed association whose peer is closing, if sends wait and at most one is outstanding.
+**Fix.** Three rules.
 
-**Test.** `OnProbation.ForgottenSendThatComesInTheQuietTimeTakesNoNewSendsTsn`, `ClosingInTheQuietTime.*`, `Verdict.*QuietTime`. The simulator no longer drops such packets. It delays them by up to 3 s.
+- *A quiet time,* like TCP's. A resumed association uses no new TSN until its peer has answered a question that was asked 4 s or more after the resumption (`kLongestPacketLife`).
+  It is also asked at once, so that most old WALs are found out early. A standby that takes over meanwhile counts the 4 s from when it began to follow. So the pair has the flaw `quiet-time` until then.
+- *A peer that shows no gaps gets no new TSN.* One that is closing may answer with SHUTDOWN alone. After 16 of those it gets its SHUTDOWN ACK, in the quiet time too. The waiting sends come back, and the `Down` is `kGatewayFailed`.
+- *A duplicate of what was sent once ends the association,* for two more minutes. Its open sends come back with their outcome unknown, and the `Down` says that sends may be missing.
 
-**Cost.** After every resumption, honest or not, new sends on the resumed associations wait for 4 s. Applications whose peers want an answer sooner will see timeouts.
-An association that ends in that time says that sends may be missing. A peer that closes meanwhile, and gives a close less than 4 s, aborts it, and the waiting sends come back.
-Each new resumption begins the wait again.
+**Tests.** `OnProbation.*QuietTime*`, `ClosingInTheQuietTime.*`, `AfterTheQuietTime.*`, `Verdict.*QuietTime`, and mutants. The simulator delays such packets by up to 3 s.
 
-**Open: a packet that lives longer.** `OnProbation.KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently` shows it. Without a bound on a packet's life no fix is possible.
-Take a sound WAL, and a peer that gets the new send. Take an old one, and a peer that gets the forgotten send just before. If the SACKs of that moment are lost, the next is the same in both.
-A SACK that lists the new send as a duplicate is a hint, but a network that duplicates gives it too. To end an association on it would drop calls after honest restarts, and we did not build that.
+**Cost.** After every resumption, honest or not, new sends on the resumed associations wait for 4 s, and each new resumption begins that again. By reading, a SIGTERM in that time makes it longer.
+A usrsctp peer that closes meanwhile never gets the waiting sends. If our one SHUTDOWN ACK is lost, it gets an ABORT. On a network that duplicates packets, honest resumptions drop calls.
 
-**Open: a forgotten SSN.** A closing peer may hold a forgotten send beyond all the new ones. If every SACK that shows it is lost, a new send can have its stream sequence number, and be acknowledged but not delivered.
-`*SendWhoseSsn*` shows that such a close reports nothing. The only cure that we know is to abort these closes, honest ones too.
+**Undone.** A closing peer used to get its sends one TSN at a time. That kept them off a forgotten TSN, but not off the SSN of a forgotten send beyond a hole. Such a send was acknowledged, and never delivered.
 
-**Open: aborted closes.** A peer that closes before it has answered any question has never shown its gaps, and is aborted if sends wait. One that gives a close under 4 s aborts it itself.
-`OnProbation.*PeerThatCloses*` show both. The rig's `resume` with `churners=4` aborts 9 of 1,764 closes; the two that were traced were of the first kind. To send sooner would risk the losses above.
+**What is left cannot be mended:** a packet that outlives the quiet time, when the SACK that lists the duplicate is lost too (`AfterTheQuietTime.KnownBug*`), or comes after one that has confirmed the send.
 
-By reading, a SIGTERM in the quiet time makes it longer. That has no test.
+1. The WAL is honest. At any time later we send the next TSN, and the peer takes it. The primary dies, and so misses the SACKs of that moment.
+2. The same, but the WAL was old, and a forgotten send with that TSN reaches the peer just before ours.
 
-Attacked: by the rig, which found "protected" said in the quiet time and 14 aborted closes, and by scripted peers, with which a takeover during such a close lost a send silently. These are mended. `quiet-time` neither stuck nor held up a stop. Nine handovers in one such close kept to one TSN at a time.
+The successor has the same state in both, resends, and gets the same SACK. If it confirms the send, the second breaks promise 2. If it fails the association, the first shows the peer an ABORT for the crash of one machine, against promise 3.
+So every rule needs a bound on a packet's life, and within that bound it must either wait or fail honest associations at a lost SACK. The other ways out do not help:
+
+| idea | why not |
+| --- | --- |
+| Write ahead a bound on the TSNs that may be sent | It is put back with the WAL. And SCTP cannot skip to a bound, since the peer waits for every TSN before it |
+| Return the doubtful send, and let the association go on | The peer's stream may wait for that SSN for ever, so every later send is as doubtful |
+| Send at once, and return what is not proven | The peer could join a forgotten fragment and a new one into a message that nobody sent |
+| Keep the WAL's end in `/run` | It would spare the wait after the crash of a process. It proves nothing after a power cut, and so is no mend |
+
+Attacked: by the rig, which found "protected" said in the quiet time, and by scripted peers, which found the two losses of one TSN at a time. `quiet-time` neither stuck nor held up a stop.

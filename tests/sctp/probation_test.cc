@@ -84,86 +84,120 @@ TEST_F(OnProbation, NewSendsLeaveOnceThePeerHasAnsweredAfterTheQuietTime) {
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
 }
 
-// usrsctp answers DATA with nothing but SHUTDOWN once it is closing, unless it has a gap.
+// usrsctp answers DATA with nothing but SHUTDOWN once it is closing, unless it has a gap. It may have had a forgotten
+// send with the stream sequence number of one of the three, and every SACK that showed that gap was lost.
 class ClosingInTheQuietTime : public OnProbation {
  protected:
   ClosingInTheQuietTime() {
     Resume({.quiet_time = kLongestPacketLife});
     Answer(0);
     Send(3);
-    peer.Send(peer.Shutdown(0));
-    gateway.Advance(kLongestPacketLife);
-    for (int answers = 0; answers < 15; ++answers) peer.Send(peer.Shutdown(0));
-    peer.Take();
-    peer.Send(peer.Shutdown(0));
+  }
+  void AnswerWithShutdowns(int count, Duration every) {
+    for (; count > 0 && inbox().downs.empty(); --count, gateway.Advance(every)) peer.Send(peer.Shutdown(0));
+  }
+  void ExpectCloseIsLetGoAndSendsComeBack() {
+    const Lines chunks = peer.Take();
+    EXPECT_EQ(std::ranges::count(chunks, "DATA 1"), 0);
+    EXPECT_EQ(std::ranges::count(chunks, "SHUTDOWN-ACK"), 1);
+    peer.Send(ScriptedPeer::Plain(kShutdownComplete));
+    EXPECT_EQ(peer.Take(), Lines{});
+    EXPECT_EQ(inbox().failed_sends.size(), 3u);
+    EXPECT_EQ(inbox().downs, std::vector{(Inbox::Down{id, CloseReason::kGatewayFailed, true, true})});
   }
 };
 
-TEST_F(ClosingInTheQuietTime, PeerGetsTheSendsOneAtATimeAndIsNotAborted) {
-  for (uint32_t number = 1; number <= 3; ++number) {
-    EXPECT_EQ(peer.Take(kData), Lines{"DATA " + std::to_string(number)});
-    peer.Send(peer.Shutdown(number));
-  }
-  EXPECT_EQ(peer.Take(kShutdownAck).size(), 1u);
-  EXPECT_TRUE(inbox().failed_sends.empty());
+TEST_F(ClosingInTheQuietTime, SendWhoseSsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  AnswerWithShutdowns(1, kLongestPacketLife);
+  AnswerWithShutdowns(16, 0ms);
+  ExpectCloseIsLetGoAndSendsComeBack();
 }
 
-TEST_F(ClosingInTheQuietTime, ForgottenSendBeyondAHoleTakesNoNewSendsTsn) {
-  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
-  peer.Send(peer.Shutdown(2));
-  EXPECT_EQ(peer.Take(kData), Lines{});
-  EXPECT_EQ(inbox().failed_sends.size(), 3u);
+// A peer with carrier timers gives up a close after 0.6 s.
+TEST_F(ClosingInTheQuietTime, PeerIsLetGoBeforeItGivesUp) {
+  AnswerWithShutdowns(30, 20ms);
+  ExpectCloseIsLetGoAndSendsComeBack();
 }
 
-TEST_F(ClosingInTheQuietTime, SuccessorGoesOnOneTsnAtATime) {
-  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+TEST_F(ClosingInTheQuietTime, SuccessorUsesNoNewTsnEither) {
+  AnswerWithShutdowns(1, kLongestPacketLife);
   gateway.HandOver();
   gateway.Flush();
   peer.route.local = kSideB;
+  AnswerWithShutdowns(16, 0ms);
+  ExpectCloseIsLetGoAndSendsComeBack();
+}
+
+TEST_F(ClosingInTheQuietTime, PeerThatSacksAsWellGetsItsSendsAfterTheQuietTime) {
+  for (int repeats = 0; repeats < 20; ++repeats) {
+    AnswerWithShutdowns(1, 100ms);
+    Answer(0);
+  }
+  gateway.Advance(2s);
   peer.Take();
-  peer.Send(peer.Shutdown(1));
-  EXPECT_EQ(peer.Take(kData), Lines{"DATA 2"});
-  peer.Send(peer.Shutdown(3));  // It had a forgotten 3.
-  EXPECT_EQ(inbox().failed_sends.size(), 2u);
+  question = LastData().tsn;
+  Answer(0);
+  EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
-// Beyond all three, the peer has had a forgotten send with the stream sequence number of one. It acknowledges that one
-// too, but never delivers it. Every SACK that showed the gap was lost.
-TEST_F(ClosingInTheQuietTime, KnownBugSendWhoseSsnAForgottenOneHasTakenIsNotDroppedSilently) {
-  for (uint32_t number = 1; number <= 3; ++number) peer.Send(peer.Shutdown(number));
-  peer.Send(ScriptedPeer::Plain(kShutdownComplete));
-  EXPECT_TRUE(inbox().downs.at(0).sends_may_be_missing);
-}
-
-TEST_F(OnProbation, KnownBugPeerThatClosesBeforeItHasAnsweredGetsItsSendsAndIsNotAborted) {
+TEST_F(OnProbation, PeerThatClosesBeforeItHasAnsweredIsNotAborted) {
   Resume({.quiet_time = kLongestPacketLife});
   Send(1);
   peer.Send(peer.Shutdown(0));
   gateway.Advance(kLongestPacketLife);
-  for (int answers = 0; answers < 16; ++answers) peer.Send(peer.Shutdown(0));
+  for (int answers = 0; answers < 16 && inbox().downs.empty(); ++answers) peer.Send(peer.Shutdown(0));
   EXPECT_EQ(peer.Take(kAbort), Lines{});
-}
-
-// A peer with carrier timers gives up a close after 0.6 s.
-TEST_F(OnProbation, KnownBugPeerThatClosesInTheQuietTimeGetsItsSendsBeforeItGivesUp) {
-  Resume({.quiet_time = kLongestPacketLife});
-  Answer(0);
-  Send(1);
-  for (int repeats = 0; repeats < 30; ++repeats) {
-    peer.Send(peer.Shutdown(0));
-    gateway.Advance(20ms);
-  }
-  EXPECT_GT(std::ranges::count(peer.Take(kData), "DATA 1"), 0);
+  EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
 // A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
-TEST_F(OnProbation, KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
-  ResumeWithSendsProven();
+class AfterTheQuietTime : public OnProbation {
+ protected:
+  AfterTheQuietTime() {
+    ResumeWithSendsProven();
+    question = peer.gateway_initial_tsn;  // Answers now list the first new send as a duplicate.
+  }
+};
+
+TEST_F(AfterTheQuietTime, SendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  Send(1);
+  Answer(1);
+  EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
+  EXPECT_FALSE(condemned());
+}
+
+// To the gateway, this is what an honest WAL and one lost SACK look like.
+TEST_F(AfterTheQuietTime, KnownBugSendWhoseTsnAForgottenOneHasTakenComesBackThoughThatSackIsLost) {
+  Send(1);
+  peer.Send(peer.Sack(1));
+  EXPECT_FALSE(inbox().failed_sends.empty());
+}
+
+TEST_F(AfterTheQuietTime, DuplicateOfWhatWasResentEndsNothing) {
   Send(1);
   peer.Take();
-  question = peer.gateway_initial_tsn;  // The peer lists the new send as a duplicate.
+  gateway.Advance(3s);
+  ASSERT_FALSE(peer.Take(kData).empty());
   Answer(1);
-  EXPECT_TRUE(condemned() || !inbox().failed_sends.empty());
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterTheQuietTime, DuplicateOfWhatAPredecessorSentEndsNothing) {
+  Send(1);
+  gateway.HandOver();
+  peer.route.local = kSideB;
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterTheQuietTime, DuplicateEndsNothingOnceNoForgottenPacketCanLive) {
+  for (int seconds = 0; seconds < 120; ++seconds) {
+    gateway.Advance(1s);
+    peer.AnswerEveryHeartbeat();
+  }
+  Send(1);
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
 }
 
 TEST_F(OnProbation, PeerThatListsNoDuplicatesIsBelievedAfterManySacks) {

@@ -187,11 +187,15 @@ void AssociationTable::Enqueue(Entry& entry, AssociationId id) {
 void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   const AssertionsThrow never(false);
   const AssociationId id = tcb.id;
-  if (ending.objection && tcb.state != State::kCookieWait) {
+  if ((ending.objection || ending.lets_peer_close) && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);
     const Route route = RouteOf(tcb, association ? association->paths().Best() : Paths(context_, tcb).Best());
-    Bundler(context_, tcb)
-        .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
+    Bundler bundler(context_, tcb);
+    if (ending.objection) {
+      bundler.AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
+    } else {
+      bundler.AddChunk(route, wire::ChunkType::kShutdownAck);
+    }
   }
   Report(tcb, ending);
   context_.work += work::kOpeningOrClosing;

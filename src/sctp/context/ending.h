@@ -13,6 +13,7 @@ struct Ending {
   std::optional<Objection> objection;    // to send in an ABORT
   bool state_in_doubt = false;           // the peer may know of more than we remember
   std::optional<Objection> peers_cause;  // in the ABORT that it sent
+  bool lets_peer_close = false;          // It gets one SHUTDOWN ACK. If it has to ask again, it gets an ABORT.
 
   static Ending Aborted(const wire::Chunk& abort, std::string_view why) {
     Ending ending{CloseReason::kPeerAborted, why};

@@ -20,9 +20,7 @@ Sender::Sender(Context& context, const Tcb& tcb, Paths& paths)
       paths_(paths),
       outstanding_(tcb.outbound.position().acknowledged.next(), tcb.outbound.position().horizon),
       peer_window_(tcb.peer_window),
-      position_unknown_(outstanding_.size() != 0) {
-  one_at_a_time_ = MayGoOneAtATime();
-}
+      position_unknown_(outstanding_.size() != 0) {}
 
 size_t Sender::PeerRoom() const {
   const size_t taken =
@@ -146,8 +144,10 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   const size_t index = path.destination;
   Destination& destination = paths_.DestinationOf(path);
   if (tsn == outstanding_.horizon()) {
+    if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
     if (!timed_) timed_ = Timed{tsn, context_.now, index};
   } else {
+    sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;
     ++tcb_.account->counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)

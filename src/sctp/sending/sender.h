@@ -89,9 +89,10 @@ class Sender {
   void AskPosition(Bundler& bundler);
   // Returns whether the acknowledgement fits what we remember.
   Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
+  Outcome HearBareShutdown();
+  Outcome CheckDuplicates(const wire::Sack& sack) const;
   wire::Tsn Question() const;
-  bool MayGoOneAtATime() const;
-  bool MayUseNewTsn() const { return !tcb_.probation.outbound && !(one_at_a_time_ && outstanding_.size() != 0); }
+  bool MayUseNewTsn() const { return !tcb_.probation.outbound; }
 
   Context& context_;
   const Tcb& tcb_;
@@ -99,8 +100,8 @@ class Sender {
   Outstanding outstanding_;
   uint32_t peer_window_;
   ClosingPeer closing_;
-  bool answered_in_quiet_time_ = false;
-  bool one_at_a_time_ = false;  // the peer shows only its cumulative TSN, and may hold a forgotten one beyond a hole
+  uint8_t bare_shutdowns_ = 0;  // since the last SACK
+  uint16_t sent_once_ = 0;      // so many TSNs before the horizon have been sent once, and by us
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   bool fast_retransmit_due_ = false;

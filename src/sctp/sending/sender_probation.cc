@@ -10,6 +10,7 @@ namespace {
 // So far back that no packet under this TSN can still be about, and so it never has two contents.
 constexpr uint32_t kQuestionBehind = 1 << 24;
 constexpr uint8_t kMostQuestions = 16;
+constexpr Duration kMaximumSegmentLifetime = 120s;  // RFC 9293, 3.4.2
 
 }  // namespace
 
@@ -35,44 +36,62 @@ void Sender::AskPosition(Bundler& bundler) {
   if (destination.retransmit_at == kNever) destination.retransmit_at = context_.now + destination.rto.value();
 }
 
-// Every copy can tell this, and it holds for as long as it matters. So a successor that finds it goes one at a time
-// too.
-bool Sender::MayGoOneAtATime() const {
-  const bool was_resumed = tcb_.probation.gaps_until != Tsn{};
-  return was_resumed && tcb_.state == State::kShutdownReceived && has_unsent() && outstanding_.size() <= 1;
-}
-
 Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   const Tsn horizon = outstanding_.horizon();
   const auto is_forgotten = [&](const wire::GapBlock& gap) { return cumulative + gap.end >= horizon; };
   if (cumulative >= horizon || (sack && std::any_of(sack->gaps.begin(), sack->gaps.end(), is_forgotten))) {
     return context_.Accuse(tcb_, "has acknowledged sends that we do not remember");
   }
-  if (cumulative.next() != horizon || (!sack && tcb_.state < State::kShutdownReceived)) return std::nullopt;
-  const bool answers = sack && std::ranges::count(sack->duplicates, Question()) > 0;
+  if (cumulative.next() != horizon) return std::nullopt;
+  if (!sack) return tcb_.state < State::kShutdownReceived ? std::nullopt : HearBareShutdown();
+  bare_shutdowns_ = 0;
   const bool may_use_new_tsn = has_unsent() || tcb_.state == State::kEstablished;
   if (may_use_new_tsn && context_.now < context_.quiet_until()) {
-    answered_in_quiet_time_ |= answers;
     next_question_ = NextQuestion::kAfterQuietTime;
     return std::nullopt;
   }
 
   // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be
   // late.
-  const bool enough = ++vague_answers_ >= kMostQuestions;
-  // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
-  // The SACK that reports them can be lost by itself, any number of times. So that word holds only for the next TSN.
-  // It says nothing of forgotten SSNs, so it is taken only from a peer that has shown its gaps before it began to
-  // close.
-  one_at_a_time_ = !sack && enough && answered_in_quiet_time_ && MayGoOneAtATime();
-  if (sack ? answers || enough : !has_unsent() || one_at_a_time_) {
+  const bool answers = std::ranges::count(sack->duplicates, Question()) > 0;
+  if (answers || ++vague_answers_ >= kMostQuestions) {
     context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  } else {
+    next_question_ = NextQuestion::kNow;
+  }
+  return std::nullopt;
+}
+
+// A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2). The
+// SACK that reports them can be lost by itself, any number of times. So the peer may hold a forgotten send, with the
+// TSN or the SSN of one that waits. It has all that we have sent, so its close is let go, and the rest comes back.
+Outcome Sender::HearBareShutdown() {
+  if (!has_unsent()) {
+    context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
     return std::nullopt;
   }
   next_question_ = NextQuestion::kNow;
-  if (!enough) return std::nullopt;
-  constexpr std::string_view kWhy = "the peer does not show which TSNs it has";
-  return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)}};
+  if (++bare_shutdowns_ < kMostQuestions) return std::nullopt;
+  return Ending{.reason = CloseReason::kGatewayFailed,
+                .why = "the peer closes, and does not show which TSNs it has",
+                .lets_peer_close = true};
+}
+
+// The quiet time is no proof. If the peer has had twice what we sent once, the other may have been a forgotten send.
+// A network that duplicates looks the same, so this accuses no WAL.
+Outcome Sender::CheckDuplicates(const wire::Sack& sack) const {
+  const bool was_resumed = tcb_.id < context_.store.first_since_wal();
+  if (!was_resumed || context_.now >= context_.quiet_until() + kMaximumSegmentLifetime) return std::nullopt;
+  const auto was_sent_once = [&](wire::Tsn wrapped) {
+    const Tsn tsn = Unwrap(wrapped, outstanding_.horizon());
+    return tsn < outstanding_.horizon() && outstanding_.horizon() <= tsn + sent_once_;
+  };
+  if (std::ranges::none_of(sack.duplicates, was_sent_once)) return std::nullopt;
+  constexpr std::string_view kWhy = "a forgotten send may have taken the TSN of a new one";
+  return Ending{.reason = CloseReason::kGatewayFailed,
+                .why = kWhy,
+                .objection = Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)},
+                .state_in_doubt = true};
 }
 
 }  // namespace hitless::sctp

@@ -9,17 +9,17 @@ It takes the last fragment, and is then found out. Each node spooled its copy, a
 
 **Fix.** A spool that is not exact has blocks of fragments too, in their place among the messages. As the library merges the spools, `mailbox::FragmentJoiner` puts them together.
 It keeps up to 32 MiB of them for a spool that comes later. A release stops short of a message that it has begun.
+Where there are several peers, the first to give the WAL away loses only its association, and the lineage ends [when the standby returns](bug-standby-frees-what-the-wal-forgot.md).
+So the store keeps the fragments of a resumed association that ends in doubt (`sctp::Orphans`), through snapshots and restarts.
 
-**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `SplitSpools.*` and two mutants.
+**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and three mutants.
 
 **Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has fragments in JSON, but not in pcap.
 A copy that has nothing but fragments now makes a spool, which may turn out empty.
+The end of a snapshot has one more field, with the latest 2 MiB of orphans, of at most 256 associations. Older ones are dropped; their `Down` said that messages may be missing.
 
 **Still open.** Fragments are released with their spool, so only the instance that read them can join them with a later one: `SplitSpools.KnownBug*ThatASuccessorReads`. To keep them on the disk would keep nearly every spool
 for ever, since any crash leaves unfinished messages.
-
-Where there are several peers, the first to give the WAL away loses only its association. The lineage ends [when the standby returns](bug-standby-frees-what-the-wal-forgot.md), but a closed association has kept no fragments:
-`WalThatWasPutBack.KnownBug*ThoughTheLineageGoesOn`. The `Down` says that messages may be missing.
 
 If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
 

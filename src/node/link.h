@@ -98,7 +98,7 @@ struct Saved {
   static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
 };
 
-// From any primary whose WAL is whole: see Resumptions.
+// From any primary whose WAL could be resumed: see Resumptions. The batch after it serves as its receipt.
 struct Synced {
   static constexpr uint8_t kType = 10;
   pair::WalMark mark;

@@ -43,6 +43,7 @@ bool MateFeed::OnAcknowledged(replication::Position position) {
   const size_t before = backlog();
   if (!follower_.feed().OnAcknowledged(position, context_.watch.awake())) return false;
   back_pressure_.OnAcknowledged(context_.watch.awake(), before - backlog());
+  while (!unheard_.empty() && unheard_.front().receipt <= position) unheard_.pop_front();
   return true;
 }
 
@@ -58,9 +59,17 @@ void MateFeed::OnSaved(replication::LogIndex index, bool whole, bool given_up) {
   saved_.given_up = given_up;
 }
 
-void MateFeed::OnSynced(pair::WalMark mark) {
-  if (session() && std::exchange(told_synced_, mark) != mark)
-    context_.link.Send(session_.connection, link::Synced{mark});
+// A mate that has not heard of a sync would take a WAL that has forgotten it for an honest one, and free its own copy.
+// One that does not gate yet need not have heard, because the record that admits it has the mark.
+void MateFeed::OnSynced(pair::WalMark mark, replication::LogIndex index, bool gating) {
+  synced_ = mark;
+  if (index <= synced_index_) return;
+  if (gating) unheard_.push_back({synced_index_, follower_.feed().AskForReceipt()});
+  synced_index_ = index;
+}
+
+replication::LogIndex MateFeed::Holds() const {
+  return unheard_.empty() ? follower_.Holds() : std::min(follower_.Holds(), unheard_.front().synced_before);
 }
 
 void MateFeed::NoteStanding(bool gating) {
@@ -96,6 +105,9 @@ void MateFeed::SendUpTo(size_t backlog) {
   sent_ = std::max(sent_, feed.acknowledged());
   if (context_.config.pair.wal_always && session() && std::exchange(told_, saved_) != saved_) {
     context_.link.Send(session_.connection, saved_);
+  }
+  if (session() && std::exchange(told_synced_, synced_) != synced_) {
+    context_.link.Send(session_.connection, link::Synced{synced_});
   }
   while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
     const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];

@@ -20,12 +20,15 @@ class MateFeed {
   void OnHoldings(const link::Holdings& piece);
   // The primary's own WAL has the log up to `index`, or there is none to wait for.
   void OnSaved(replication::LogIndex index, bool whole, bool given_up);
-  void OnSynced(pair::WalMark mark);
+  // That WAL could be resumed. It is synced up to `mark`, which is the log up to `index`.
+  void OnSynced(pair::WalMark mark, replication::LogIndex index, bool gating);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
   void HandOver();
 
+  // How far output may go. The mate has those facts, and knows of the syncs that took them to our disk.
+  replication::LogIndex Holds() const;
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
@@ -37,6 +40,12 @@ class MateFeed {
   size_t backlog() const { return follower_.feed().backlog() + follower_.feed().open().size(); }
 
  private:
+  // A sync that the mate may not have heard of.
+  struct Unheard {
+    replication::LogIndex synced_before;
+    replication::Position receipt;  // the batch that follows the news
+  };
+
   void NoteStanding(bool gating);
   void MeasureLink();
   void SendUpTo(size_t backlog);
@@ -52,7 +61,10 @@ class MateFeed {
       unsaved_;  // each batch, and the turn that made it
   link::Saved saved_;
   std::optional<link::Saved> told_;  // on this session
-  pair::WalMark told_synced_;
+  pair::WalMark synced_;
+  pair::WalMark told_synced_;  // on this session
+  replication::LogIndex synced_index_;
+  std::deque<Unheard> unheard_;
   Duration round_trip_{};
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;

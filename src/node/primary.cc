@@ -258,7 +258,7 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const bool whole = wal_ && wal_->state() == WalState::kComplete;
   if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), whole, gap_ && mate_gates());
-  if (mate_ && whole) mate_->OnSynced(wal_->progress().durable);
+  if (mate_ && wal_ && wal_->has_all_revealed()) mate_->OnSynced(wal_->progress().durable, wal_->Holds(), mate_gates());
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
   const bool released = Release();
@@ -356,7 +356,7 @@ LogIndex Primary::Committed() const {
   if (erasing_wal()) return {};
   LogIndex committed = log_.latest();
   if (const auto& gating = rules().gating_mate()) {
-    committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
+    committed = mate_ && mate_->incarnation() == *gating ? mate_->Holds() : LogIndex{};
     if (gap_ && committed < gap_->standby_told_at) return {};
   }
   return wal_ ? std::min(committed, wal_->Holds()) : committed;

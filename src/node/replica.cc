@@ -34,6 +34,7 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
       if (!ended) return false;
       resumptions = std::move(ended->resumptions);
+      associations.RestateOrphans(std::move(ended->orphans));
       whole = true;
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);

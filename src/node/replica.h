@@ -10,7 +10,8 @@ namespace hitless::node {
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
   Resumptions resumptions;
-  static void Fields(auto& self, auto&& visit) { visit(Appended(self.resumptions)); }
+  sctp::Orphans orphans;
+  static void Fields(auto& self, auto&& visit) { visit(Appended(self.resumptions), Appended(self.orphans)); }
 };
 
 struct Replica;

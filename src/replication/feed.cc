@@ -5,7 +5,7 @@
 namespace hitless::replication {
 
 const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake) {
-  if (open_.empty()) return nullptr;
+  if (!std::exchange(wants_receipt_, false) && open_.empty()) return nullptr;
   sealed_ = sealed_.next();
   backlog_ += open_.size();
   pacer_.OnSent(snapshot_bytes);

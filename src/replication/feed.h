@@ -29,6 +29,11 @@ class Feed {
   // The encoded facts of the current turn, to append to.
   ByteBuffer& open() { return open_; }
   ByteView open() const { return open_; }
+  // The turn makes a batch even if it adds nothing. The follower has then had all that was sent before that batch.
+  Position AskForReceipt() {
+    wants_receipt_ = true;
+    return sealed_.next();
+  }
   // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
   const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake);
   // Returns false for a position that was never sealed.
@@ -53,6 +58,7 @@ class Feed {
   Spares<ByteBuffer> spares_;
   std::deque<Batch> unacknowledged_;
   size_t backlog_ = 0;
+  bool wants_receipt_ = false;
   Position sealed_;
   Position acknowledged_;
   Pacer pacer_;

@@ -37,6 +37,9 @@ Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(co
   for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
     if (tcb->is_up() && tcb->application == application) TakeAssociation(*tcb);
   }
+  for (const sctp::Orphans::OfAssociation& orphans : copy_.associations->orphans().all()) {
+    if (!copy_.exact && orphans.application == application) TakeOrphans(orphans);
+  }
 
   std::vector<Remnant*> by_tags;
   for (auto& [id, remnant] : remnants_) {
@@ -82,12 +85,18 @@ void Extract::TakeAssociation(const sctp::Tcb& tcb) {
     whole[extent.last] = extent.first;
     remnant.messages.push_back({extent, &assembled_.emplace_back(tcb.held.MessageAt(extent)), /*offered=*/false});
   }
-  for (const auto& held : tcb.held.chunks()) {
-    const auto next = whole.lower_bound(held.first);
-    if (!copy_.exact && (next == whole.end() || held.first < next->second)) remnant.fragments.push_back(&held);
+  for (const auto& [tsn, chunk] : tcb.held.chunks()) {
+    const auto next = whole.lower_bound(tsn);
+    if (!copy_.exact && (next == whole.end() || tsn < next->second)) remnant.fragments.push_back({tsn, &chunk});
   }
   const auto& sends = tcb.outbound.sends();
   for (size_t index = 0; index < sends.size(); ++index) remnant.sends.push_back(&sends[index].send);
+}
+
+void Extract::TakeOrphans(const sctp::Orphans::OfAssociation& orphans) {
+  Remnant& remnant = remnants_[orphans.info.id];
+  remnant.info = orphans.info;
+  for (const auto& [tsn, chunk] : orphans.fragments) remnant.fragments.push_back({tsn, &chunk});
 }
 
 // The messages are in stream order already. The order of the TSNs is one too, unless the peer has numbered a stream
@@ -111,7 +120,7 @@ void Extract::Cut(const Remnant& remnant) {
   if (!remnant.checkpoint.empty()) slices_.push_back({&remnant});
   std::span<const Message> messages = remnant.messages;
   for (Fragments rest = remnant.fragments; !rest.empty();) {
-    const auto is_later = [&](const Message& one) { return one.tsns.first > rest.front()->first; };
+    const auto is_later = [&](const Message& one) { return one.tsns.first > rest.front().tsn; };
     const auto later = std::ranges::find_if(messages, is_later);
     CutMessages(remnant, {messages.begin(), later});
     messages = {later, messages.end()};
@@ -133,9 +142,9 @@ void Extract::CutMessages(const Remnant& remnant, std::span<const Message> messa
 // Takes consecutive ones of one message off the front, up to about a block's worth.
 Extract::Fragments Extract::TakeRun(Fragments& fragments) {
   Fragments rest = fragments;
-  const Fragments some = TakeSome(rest, [](const auto* one) { return one->second.payload.size(); });
-  const auto last = std::ranges::adjacent_find(some, [](const auto* one, const auto* next) {
-    return one->second.ending || next->second.beginning || next->first != one->first.next();
+  const Fragments some = TakeSome(rest, [](const Fragment& one) { return one.chunk->payload.size(); });
+  const auto last = std::ranges::adjacent_find(some, [](const Fragment& one, const Fragment& next) {
+    return one.chunk->ending || next.chunk->beginning || next.tsn != one.tsn.next();
   });
   const size_t count = last == some.end() ? some.size() : last - some.begin() + 1;
   return std::exchange(fragments, fragments.subspan(count)).first(count);
@@ -151,7 +160,7 @@ mailbox::SpoolBlock Extract::Block(uint32_t number) const {
   mailbox::SpoolBlock block{.number = number, .association = slice.of->info};
   for (const Message& one : slice.messages) block.messages.push_back({one.tsns, one.offered, *one.message});
   for (const sctp::Send* send : slice.sends) block.sends.push_back(*send);
-  for (const auto* held : slice.fragments) block.fragments.push_back({held->first, held->second});
+  for (const Fragment& one : slice.fragments) block.fragments.push_back({one.tsn, *one.chunk});
   if (block.size() == 0) Append(block.checkpoint, slice.of->checkpoint);
   return block;
 }

@@ -47,13 +47,17 @@ class Extract {
     const sctp::Message* message;
     bool offered;
   };
-  using Fragments = std::span<const sctp::ReassemblyQueue::Chunks::value_type* const>;
+  struct Fragment {
+    sctp::Tsn tsn;
+    const sctp::HeldChunk* chunk;
+  };
+  using Fragments = std::span<const Fragment>;
   struct Remnant {
     sctp::AssociationInfo info;
     ByteView checkpoint;
     std::vector<Message> messages;
     std::vector<const sctp::Send*> sends;
-    std::vector<const sctp::ReassemblyQueue::Chunks::value_type*> fragments;  // of no whole message
+    std::vector<Fragment> fragments;  // of no whole message
   };
   // With none of the three, it stands for the checkpoint.
   struct Slice {
@@ -65,6 +69,7 @@ class Extract {
 
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
   void TakeAssociation(const sctp::Tcb& tcb);
+  void TakeOrphans(const sctp::Orphans::OfAssociation& orphans);
   static void Sort(Remnant& remnant);
   void Cut(const Remnant& remnant);
   void CutMessages(const Remnant& remnant, std::span<const Message> messages);

@@ -520,6 +520,23 @@ TEST_F(Spools, DamageToAnEarlierCopyIsToldThoughTheLatestIsSound) {
   EXPECT_EQ(status, Status::kSpoolDamaged);
 }
 
+TEST_F(Spools, ProvisionalOneKeepsTheMarkOfTheWalThroughARestart) {
+  const auto replica = std::make_shared<Replica>();
+  replica->Replay(Strand({"one"}));
+  spool::Copy copy{replica, &replica->mailboxes, &replica->associations, kFirst, {1}};
+  copy.provisional = true;
+  copy.wal_synced = {{1}, 7, 42};
+  struct : EventLog {
+    void Write(Severity, std::string_view, std::string_view) override {}
+  } silence;
+  spool::Shelf shelf(a().folder, silence);
+  shelf.Execute(spool::Keep{{1}, {1}, {copy}});
+  while (shelf.wants_step()) shelf.Step();
+  RestartWith(sim::SpoolFolder(a().folder));
+  const spool::WalReach mark = a().spools().at(0).wal_synced;
+  EXPECT_EQ(std::tuple(mark.epoch.value, mark.wal, mark.position), std::tuple(1u, 7u, 42u));
+}
+
 TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   const Bytes wal = Strand({"one"});
   Lose();

@@ -179,6 +179,11 @@ class WalThatWasPutBack : public ::testing::Test {
 
     pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // It knows of no SHUTDOWN.
     pair.RunFor(2s);
+    for (int restart = 0; restart < later_restarts; ++restart) {
+      pair.Kill(Side::kA);
+      pair.Start(Side::kA);
+      pair.RunFor(2s);
+    }
     pair.paused.reset();
     if (standby_stops) {
       pair.on_link = [](Bytes& bytes) { bytes.clear(); };  // before it could say what it knows
@@ -210,6 +215,7 @@ class WalThatWasPutBack : public ::testing::Test {
   bool has_other_peer = false;  // Then the word of one ends only its own association.
   bool restarts_again = false;
   bool standby_stops = false;
+  int later_restarts = 0;  // after it was found out
 };
 
 TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
@@ -305,18 +311,85 @@ TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
   EXPECT_GE(resumptions, 20u);
 }
 
-TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageWhoseSyncTheStandbyNeverHeardOfThoughTheLineageGoesOn) {
-  has_other_peer = true;
-  pair.on_link = [](Bytes& bytes) {
+// The link carries the message, and nothing from the news of its sync on. The primary dies just after its SACK.
+TEST(WalThatWasPutBackAtOnce, LosesNoMessageWhoseSyncTheStandbyNeverHeardOf) {
+  fuzz::SmallPair pair;
+  pair.wal_always = pair.writes_spools = true;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(1500ms);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+  bool is_cut = false;
+  pair.sync_takes = 16ms;
+  pair.on_link = [&](Bytes& bytes) {
     ByteView rest = bytes;
     const auto record = TakeRecord(rest);
-    if (record && record->type == link::Synced::kType && rest.empty()) bytes.clear();
+    is_cut = is_cut || (record && record->type == link::Synced::kType && rest.empty());
+    if (is_cut) bytes.clear();
   };
-  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+  const size_t sacks = pair.sacks;
+  for (int i = 0; i < 2; ++i) SendWhole(pair, tag, 1);
+  for (int turns = 0; turns < 1000 && pair.sacks == sacks; ++turns) pair.RunFor(1ms);
+  ASSERT_TRUE(is_cut && pair.sacks > sacks);
+
+  pair.paused = Side::kB;
+  pair.Kill(Side::kA);
+  pair.on_link = [](Bytes&) {};
+  pair.wal(Side::kA) = earlier;
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
+  pair.paused.reset();
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.spooled_messages, 1u);
 }
 
-TEST_F(WalThatWasPutBack, KnownBugLosesNoSplitMessageThoughTheLineageGoesOn) {
+// The standby has restarted, and has only its spool's word for how far the WAL was synced.
+class ProvisionalSpool : public ::testing::Test {
+ protected:
+  // Returns whether the lineage goes on.
+  bool ReturnWithMark(uint64_t beyond_resumption) {
+    pair.wal_always = pair.writes_spools = true;
+    pair.Form();
+    pair.Open(Side::kA).value();
+    pair.RunFor(1s);
+    const pair::Record record = *pair.node(Side::kA).status().reading.record;
+    for (const Side side : kSides) pair.Kill(side);
+    const pair::WalMark end = Recover(pair.wal(Side::kA)).remains.mark;
+    pair.Start(Side::kA);
+    pair.RunFor(2s);
+    EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+
+    pair.spools = {{.lineage = record.lineage,
+                    .epoch = record.epoch,
+                    .state = spool::State::kOnDisk,
+                    .provisional = true,
+                    .wal_synced = {record.epoch, end.id, end.position + beyond_resumption}}};
+    pair.Start(Side::kB);
+    pair.RunFor(5s);
+    return pair.node(Side::kA).status().reading.record->lineage == record.lineage;
+  }
+
+  fuzz::SmallPair pair;
+};
+
+TEST_F(ProvisionalSpool, EndsALineageThatFellShortOfItsMarkAndIsKept) {
+  EXPECT_FALSE(ReturnWithMark(1));
+  EXPECT_EQ(pair.spools.size(), 1u);
+}
+
+TEST_F(ProvisionalSpool, IsReplacedByALineageThatReachedItsMark) {
+  EXPECT_TRUE(ReturnWithMark(0));
+  EXPECT_TRUE(pair.spools.empty());
+}
+
+TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughTheLineageGoesOn) {
   has_other_peer = true;
+  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
+}
+
+TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughThePrimaryRestartsAfterItsAssociationHasEnded) {
+  has_other_peer = true;
+  later_restarts = 2;
   EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
 }
 

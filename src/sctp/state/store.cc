@@ -83,6 +83,7 @@ bool Store::On(const Closed& fact) {
   const Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.reason > CloseReason::kOperatorAborted) return false;
   if (tcb->is_up()) {
+    if (tcb->doubts_inbound() && !tcb->held.empty()) orphans_.Add(tcb->application, InfoOf(fact.id), tcb->held);
     const Ring<QueuedSend>& sends = tcb->outbound.sends();
     for (size_t i = 0; i < sends.size(); ++i) {
       const bool never_sent = !fact.horizon_unknown && sends[i].first_tsn >= tcb->outbound.position().horizon;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sctp/state/facts.h"
+#include "sctp/state/orphans.h"
 #include "sctp/state/tcb_table.h"
 
 namespace hitless::sctp {
@@ -20,6 +21,8 @@ class Store {
   // For a store that was recovered from a WAL, before it has a follower.
   void PutOnProbation();
   void SkipForgottenIds(Random& random);
+  // At the end of a snapshot.
+  void RestateOrphans(Orphans orphans) { orphans_ = std::move(orphans); }
 
   // These restate a range of payloads by moving them out of an earlier copy, and return false if it does not fit.
   [[nodiscard]] bool MoveSends(Store& from, AssociationId id, Extent range);
@@ -57,6 +60,7 @@ class Store {
 
   const TcbTable& table() const { return table_; }
   const Tombstones& tombstones() const { return tombstones_; }
+  const Orphans& orphans() const { return orphans_; }
   const PeerAccounts& accounts() const { return accounts_; }
   const Directives& directives() const { return directives_; }
   const StandingOrders& orders() const { return orders_; }
@@ -107,6 +111,7 @@ class Store {
   AssociationId first_since_wal_;
   TcbTable table_;
   Tombstones tombstones_;
+  Orphans orphans_;
   PeerAccounts accounts_;
   Directives directives_;
   StandingOrders orders_;

@@ -1,6 +1,6 @@
 # A message whose fragments an old WAL had split was in no spool
 
-Review: B12 (L14). Status: partly mended.
+Review: B12 (L14). Status: mended.
 
 **How it showed.** Both nodes hold a message's first fragment, which is SACKed. The standby pauses, and the primary resumes from a WAL that was put back to before that fragment.
 It takes the last fragment, and is then found out. Each node spooled its copy, and neither spool had the message. The application was told that messages may be missing.
@@ -11,15 +11,15 @@ It takes the last fragment, and is then found out. Each node spooled its copy, a
 It keeps up to 32 MiB of them for a spool that comes later. A release stops short of a message that it has begun.
 Where there are several peers, the first to give the WAL away loses only its association, and the lineage ends [when the standby returns](bug-standby-frees-what-the-wal-forgot.md).
 So the store keeps the fragments of a resumed association that ends in doubt (`sctp::Orphans`), through snapshots and restarts.
+A spool that is read without one from another machine is not removed, but cut down to its fragments. Any instance reads that *leftover* beside a later spool of its lineage.
 
-**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and three mutants.
+**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and four mutants.
 
 **Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has fragments in JSON, but not in pcap.
 A copy that has nothing but fragments now makes a spool, which may turn out empty.
 The end of a snapshot has one more field, with the latest 2 MiB of orphans, of at most 256 associations. Older ones are dropped; their `Down` said that messages may be missing.
 
-**Still open.** Fragments are released with their spool, so only the instance that read them can join them with a later one: `SplitSpools.KnownBug*ThatASuccessorReads`. To keep them on the disk would keep nearly every spool
-for ever, since any crash leaves unfinished messages.
+`Role` and `ReleaseSpool` have one more field each. Any crash leaves unfinished messages, so a machine keeps only eight leftovers, of about 4 MiB at most. A spool that is damaged, or could not be written, leaves none.
 
 If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
 

@@ -52,6 +52,7 @@ class SpoolReader {
   };
 
   void Open(Instant now, std::span<Link> links, const Lineage& current);
+  void OpenSome(Link& link, std::span<const mailbox::SpoolOffer> offers);
   void Announce(const Session& owner);
   void Close();
   void VerifyRelease(Session& owner);

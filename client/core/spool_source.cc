@@ -35,7 +35,7 @@ void SpoolSource::Flush() {
   }
   if (wants_release()) {
     requested_ = due_;
-    AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_});
+    AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_, keeps_fragments_});
   }
 }
 

@@ -61,7 +61,8 @@ Outcome SpoolList(const host::Config& config, Format format) {
   if (!ids.ok()) return ids.status();
   Json spools = Json::array();
   for (const spool::SpoolId id : *ids) {
-    spools.push_back(host::SpoolToJson(spool::StatusOf(spool::ReadIndex(folder, id), spool::State::kOnDisk)));
+    const spool::Index index = spool::ReadIndex(folder, id);
+    if (!index.is_leftover()) spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
   const Json status = config.away ? Json::object() : Pair::Around(config).nodes.front().status.value_or(Json::object());
   for (const Json& spool : status.value("spools", Json::array())) {

@@ -188,7 +188,8 @@ struct ReleaseSpool {
   static constexpr uint8_t kType = 26;
   SpoolHandle handle;
   SpoolPlace before;
-  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before); }
+  bool keeps_fragments = false;  // Another machine may yet offer the rest of their messages.
+  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before, Appended(self.keeps_fragments)); }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
@@ -244,7 +245,8 @@ struct Role {
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries));
+          Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries),
+          Appended(self.spools.leftovers));
   }
 };
 

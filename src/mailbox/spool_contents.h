@@ -87,6 +87,9 @@ struct SpoolListing {
   bool known = false;  // it has read its folder
   std::vector<SpoolOffer> offers;
   std::vector<Lineage> to_come;  // it holds a copy of these, which it offers no spool of yet
+  // The fragments of spools that have been released, to be read only beside an offer of their lineage. Role appends
+  // them.
+  std::vector<SpoolOffer> leftovers;
 
   static void Fields(auto& self, auto&& visit) { visit(self.known, self.offers, self.to_come); }
 };

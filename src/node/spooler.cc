@@ -29,7 +29,9 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
 }
 
 void Spooler::OnReport(const spool::Report& report) {
-  spools_ = report.spools;
+  spools_.clear();
+  leftovers_.clear();
+  for (const spool::Status& spool : report.spools) (spool.leftover ? leftovers_ : spools_).push_back(spool);
   listed_ = report.seen;
   incomplete_ = report.incomplete;
   for (const spool::Consignment number : report.safe) {
@@ -89,6 +91,9 @@ mailbox::SpoolListing Spooler::List(const std::string& application, std::optiona
     } else {
       listing.offers.push_back({spool.id, spool.lineage});
     }
+  }
+  for (const spool::Status& spool : leftovers_) {
+    if (spool.application == application) listing.leftovers.push_back({spool.id, spool.lineage});
   }
   return listing;
 }

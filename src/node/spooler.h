@@ -56,6 +56,7 @@ class Spooler {
   std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
   bool incomplete_ = false;                   // an error has kept it from reading all
   std::vector<spool::Status> spools_;
+  std::vector<spool::Status> leftovers_;
   std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe
   uint64_t bytes_written_ = 0;
   AwakeTime inspected_at_ = kLongAgoAwake;

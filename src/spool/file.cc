@@ -119,7 +119,7 @@ Index ReadIndex(Folder& folder, SpoolId id) {
     }
     index.label = frame->label;
     if (const auto* block = std::get_if<mailbox::SpoolBlock>(&frame->content)) {
-      index.blocks[block->number] = {{block->messages.size(), block->sends.size()}, *offset};
+      index.blocks[block->number] = {{block->messages.size(), block->sends.size()}, *offset, !block->fragments.empty()};
     } else {
       index.summary = std::get<mailbox::SpoolSummary>(frame->content);
       has_summary = true;
@@ -144,6 +144,35 @@ Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor
   AppendChecked(frame, id, cursor);
   Folder::Error error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));
+  if (error) folder.Remove(partial);
+  return error;
+}
+
+Folder::Error KeepOnlyFragments(Folder& folder, const Index& index) {
+  constexpr size_t kMostBytes = 4 * kMiB;
+  std::vector<mailbox::SpoolBlock> blocks;
+  size_t bytes = 0;
+  for (auto entry = index.blocks.begin(); entry != index.blocks.end() && bytes < kMostBytes; ++entry) {
+    if (!entry->second.has_fragments) continue;
+    std::optional<mailbox::SpoolBlock> block = ReadBlock(folder, index.label.id, entry->second.offset);
+    if (!block) return "its fragments cannot be read";
+    for (const mailbox::SpooledFragment& one : block->fragments) bytes += sctp::Charge(one.chunk.payload.size());
+    block->number = static_cast<uint32_t>(blocks.size() + 1);
+    blocks.push_back(*std::move(block));
+  }
+  // Without an epoch or a summary, it never passes for the latest copy.
+  const Label label{.id = index.label.id,
+                    .application = index.label.application,
+                    .lineage = index.label.lineage,
+                    .blocks = static_cast<uint32_t>(blocks.size())};
+  Bytes frames;
+  AppendFrame(frames, label, mailbox::SpoolSummary{});
+  for (const mailbox::SpoolBlock& block : blocks) AppendFrame(frames, label, block);
+
+  const std::string partial = PartialName(FileName(label.id));
+  Folder::Error error = WriteCursor(folder, label.id, index.cursor);
+  if (!error) error = folder.Append(partial, frames);
+  if (!error) error = folder.Rename(partial, FileName(label.id));
   if (error) folder.Remove(partial);
   return error;
 }

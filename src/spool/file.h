@@ -36,6 +36,7 @@ struct Index {
   struct Entry {
     mailbox::SpoolCount count;
     uint64_t offset = 0;  // of its frame
+    bool has_fragments = false;
   };
 
   Label label;
@@ -46,6 +47,8 @@ struct Index {
   bool damaged = false;
 
   mailbox::SpoolCount Unreleased() const;
+  // It has been released, and stays only for its fragments.
+  bool is_leftover() const { return cursor.block > label.blocks && !damaged; }
 };
 
 std::string ToString(SpoolId id);
@@ -63,6 +66,8 @@ Index ReadIndex(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);
+// Of a spool that has been released to its end: cuts it down to its fragments, and makes it a leftover.
+Folder::Error KeepOnlyFragments(Folder& folder, const Index& index);
 // Renames it to ID.damaged, which nothing reads or removes.
 Folder::Error SetAside(Folder& folder, SpoolId id);
 

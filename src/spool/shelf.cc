@@ -16,6 +16,7 @@ constexpr size_t kReadPerAnswer = 512 * kKiB;
 constexpr int kMostDoublingsOfRest = 6;
 // A bad sector must not hide the rest of its spool for ever. So an error that lasts for this many seconds is damage.
 constexpr uint64_t kInspectionsForErrorToPass = 60;
+constexpr size_t kMostLeftovers = 8;
 
 size_t SizeOf(const mailbox::SpoolBlock& block) {
   size_t size = sctp::Charge(block.checkpoint.size());
@@ -44,7 +45,8 @@ Status StatusOf(const Index& index, State state) {
           .damaged = index.damaged,
           .unreleased = index.Unreleased(),
           .file_size = index.file_size,
-          .wal_synced = index.label.wal_synced};
+          .wal_synced = index.label.wal_synced,
+          .leftover = index.is_leftover()};
 }
 
 void Shelf::Execute(Order order) {
@@ -152,8 +154,10 @@ Folder::Error Shelf::WriteSome(Spool& spool) {
   Bytes frames;
   if (index.file_size == 0) AppendFrame(frames, index.label, index.summary);
   while (draft.written < index.label.blocks && frames.size() < kWrittenPerStep) {
-    index.blocks[++draft.written].offset = index.file_size + frames.size();
-    AppendFrame(frames, index.label, draft.extract->Block(draft.written));
+    const mailbox::SpoolBlock block = draft.extract->Block(++draft.written);
+    index.blocks[block.number].offset = index.file_size + frames.size();
+    index.blocks[block.number].has_fragments = !block.fragments.empty();
+    AppendFrame(frames, index.label, block);
   }
   index.file_size += frames.size();
   if (Folder::Error error = folder_.Append(PartialName(name), frames)) return error;
@@ -219,7 +223,7 @@ void Shelf::Serve(Spool& spool, const frame::OpenSpool& open, Bytes& answer) {
   AppendRecord(answer, frame::SpoolOpened{.handle = open.handle,
                                           .epoch = index.label.epoch,
                                           .summary = index.summary,
-                                          .cursor = index.cursor,
+                                          .cursor = index.is_leftover() ? mailbox::SpoolPlace{} : index.cursor,
                                           .blocks = index.label.blocks,
                                           .unreleased = index.Unreleased(),
                                           .damaged = index.damaged});
@@ -258,7 +262,12 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
   const bool moves = release.before > spool.index.cursor;
   if (moves) spool.index.cursor = release.before;
   Folder::Error error;
-  if (release.before.block > spool.index.label.blocks) {
+  const bool is_end = release.before.block > spool.index.label.blocks;
+  if (is_end)
+    log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been read to its end.", ToString(id)));
+  if (is_end && release.keeps_fragments && KeepFragments(spool)) {
+    LimitLeftovers();
+  } else if (is_end) {
     if (spool.draft) {
       error = folder_.Remove(PartialName(FileName(id)));
       DropDraft(spool);
@@ -267,7 +276,6 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
     }
     failing_since_.erase(id);
     spools_.erase(id);
-    log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been read to its end.", ToString(id)));
   } else if (moves && !spool.draft) {
     error = WriteCursor(folder_, id, release.before);
   }
@@ -277,6 +285,28 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
                            ToString(id), *error));
   }
   AppendRecord(answer, frame::SpoolReleased{release.handle, release.before});
+}
+
+// A WAL that was put back can leave the rest of a message on a machine that is away, until after this reader has gone.
+bool Shelf::KeepFragments(Spool& spool) {
+  const auto has_fragments = [](const auto& entry) { return entry.second.has_fragments; };
+  if (spool.draft || spool.index.damaged || std::ranges::none_of(spool.index.blocks, has_fragments)) return false;
+  if (KeepOnlyFragments(folder_, spool.index)) return false;
+  Index index = ReadIndex(folder_, spool.index.label.id);
+  if (!index.is_leftover()) return false;
+  spool.index = std::move(index);
+  return true;
+}
+
+// Most are of messages that a crash left unfinished, and no spool with the rest will ever come.
+void Shelf::LimitLeftovers() {
+  std::vector<std::pair<uint64_t, SpoolId>> by_lineage;
+  for (const auto& [id, spool] : spools_) {
+    if (spool.index.is_leftover()) by_lineage.emplace_back(spool.index.label.lineage.number(), id);
+  }
+  if (by_lineage.size() <= kMostLeftovers) return;
+  const SpoolId oldest = std::ranges::min(by_lineage).second;
+  if (!RemoveFiles(folder_, oldest)) spools_.erase(oldest);
 }
 
 Report Shelf::TakeReport() {

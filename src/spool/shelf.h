@@ -52,6 +52,8 @@ class Shelf {
   void DropDraft(Spool& spool);
   void NoteIfSafe(Consignment consignment);
   void NoteDamage(Spool& spool);
+  bool KeepFragments(Spool& spool);  // false if it has none, or they cannot be kept
+  void LimitLeftovers();
 
   // Each appends the answer.
   void Serve(Spool& spool, const mailbox::frame::OpenSpool& open, Bytes& answer);

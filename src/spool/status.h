@@ -23,6 +23,7 @@ struct Status {
   mailbox::SpoolCount unreleased;
   uint64_t file_size = 0;
   WalReach wal_synced;
+  bool leftover = false;  // see Index
 };
 
 }  // namespace hitless::spool

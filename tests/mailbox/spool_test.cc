@@ -320,7 +320,7 @@ TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
 }
 
-TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatASuccessorReads) {
+TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatASuccessorReads) {
   const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
   Lose();
   ComeBack(first, /*exact=*/false);
@@ -331,6 +331,39 @@ TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatASuccessorReads) {
   Succeed();
   application->Receive();
   EXPECT_THAT(Read(), Contains("ab"));
+}
+
+TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
+  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "whole"));
+  Release();
+  RestartWith(sim::SpoolFolder(a().folder));
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab", "unknown accepted"));
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST_F(SplitSpools, LeftoversAreLimited) {
+  const Bytes copy = CopyWith({{2, "a", true}});
+  Lose();
+  Reboot(0);
+  for (int spools = 0; spools < 10; ++spools) {
+    a().Spool(now, kFirst, {1}, copy, /*exact=*/false);
+    Run(600ms);
+    application->Receive();
+    Read();
+    Release();
+  }
+  EXPECT_THAT(a().spools(), SizeIs(8));
 }
 
 TEST_F(SplitSpools, MessageThatASpoolHadWholeIsNotJoinedAgainFromLaterOnes) {

@@ -1,6 +1,6 @@
 # After an old WAL, things vanished without a word
 
-Review: B11. Status: partly mended.
+Review: B11. Status: mended.
 
 A WAL that has lost its last second looks like one whose machine lost power a second earlier. What it forgot cannot be brought back. But we claimed more than we knew, in five ways.
 
@@ -16,12 +16,15 @@ A WAL that has lost its last second looks like one whose machine lost power a se
 The simulator no longer excuses a false `exact`, and no longer waits for old packets to be gone. It excuses a forgotten message, send or flag only once the application has been told.
 
 **Cost.** The commonest spool is no longer exact, so its messages are flagged, and a stale standby's copy is read with it. A lineage that was once resumed flags a few more deliveries after later takeovers.
-The first new send may wait one more round trip, or 16 for a peer that lists no duplicates. A closing peer that never SACKs is aborted if sends are waiting. A resumed association takes the slower path for its first 8,192 TSNs.
+The first new send may wait one more round trip, or 16 for a peer that lists no duplicates. A closing peer that never SACKs does not get the sends that are waiting. A resumed association takes the slower path for its first 8,192 TSNs.
 `Attached` has one more field; an older library ignores it, and so tells nobody.
 
-**What nobody can know.** The notice cannot say *what* is missing, and it comes after honest restarts too. A forgotten message that its peer sends again is still not flagged by itself.
+**What cannot be mended.** Take a lone primary that confirms something, and whose WAL is then put back. Take another that lost power just before it would have confirmed that.
+The disk, the record and a restarted application are the same in both, and so is a peer that has no cause to speak. So the notice cannot say *what* is missing, and it comes after honest restarts too.
+[failures.md](../docs/failures.md#what-cannot-be-detected) lists what follows from that. An application that has not restarted knows better, but only once it reaches the gateway:
+in `rollback` seed 1400006330 at 36d93bf9 it was cut off, and a send that it had seen fail as *never sent* arrived meanwhile.
 
-A forgotten send that is still in the network is [a bug of its own](bug-forgotten-send-takes-a-tsn.md).
+What a second copy has is [kept](bug-standby-frees-what-the-wal-forgot.md), [even in parts](bug-message-split-by-old-wal.md). A forgotten send that is still in the network is [a bug of its own](bug-forgotten-send-takes-a-tsn.md).
 
 Attacked: each version resumed the other's WAL in turn, under either library. The Python package of c223497 failed on the new event with this library (`KeyError: 14`), and lost that batch of events.
 Now a program whose `hitless_options` is of the earlier size does not get it: `test_a_program_that_was_built_before_the_notice_does_not_get_it`.

@@ -17,9 +17,11 @@ The peer then took the new send under the same TSN for a duplicate, and acknowle
 **Tests.** `OnProbation.*QuietTime*`, `ClosingInTheQuietTime.*`, `AfterTheQuietTime.*`, `Verdict.*QuietTime`, and mutants. The simulator delays such packets by up to 3 s.
 
 **Cost.** After every resumption, honest or not, new sends on the resumed associations wait for 4 s, and each new resumption begins that again. By reading, a SIGTERM in that time makes it longer.
-A usrsctp peer that closes meanwhile never gets the waiting sends. If our one SHUTDOWN ACK is lost, it gets an ABORT. On a network that duplicates packets, honest resumptions drop calls.
+A usrsctp peer that closes meanwhile never gets the waiting sends. In the rig's `resume` with `churners=4`, 55 associations failed so, beside 1,550 graceful closes; with one TSN at a time, 9 of 1,764 were aborted. Nothing was lost in either.
+If our one SHUTDOWN ACK is lost, it gets an ABORT. On a network that duplicates packets, honest resumptions drop calls.
 
 **Undone.** A closing peer used to get its sends one TSN at a time. That kept them off a forgotten TSN, but not off the SSN of a forgotten send beyond a hole. Such a send was acknowledged, and never delivered.
+No rule can both deliver and vouch (`OnProbation.KnownBugPeerThatCloses*`): a peer with no gap, and one whose SACKs of a gap are lost, send the same SHUTDOWNs.
 
 **What is left cannot be mended:** a packet that outlives the quiet time, when the SACK that lists the duplicate is lost too (`AfterTheQuietTime.KnownBug*`), or comes after one that has confirmed the send.
 

@@ -150,6 +150,17 @@ TEST_F(OnProbation, PeerThatClosesBeforeItHasAnsweredIsNotAborted) {
   EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
+TEST_F(OnProbation, KnownBugPeerThatClosesInTheQuietTimeGetsItsSendsBeforeItGivesUp) {
+  Resume({.quiet_time = kLongestPacketLife});
+  Answer(0);
+  Send(1);
+  for (int repeats = 0; repeats < 30; ++repeats) {
+    peer.Send(peer.Shutdown(0));
+    gateway.Advance(20ms);
+  }
+  EXPECT_GT(std::ranges::count(peer.Take(kData), "DATA 1"), 0);
+}
+
 // A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
 class AfterTheQuietTime : public OnProbation {
  protected:

@@ -29,6 +29,10 @@ inline constexpr Duration kLongestArbiterRequest = 2s;
 inline constexpr Duration kAddressMove = 300ms;
 // A healthy standby may be this late: back-pressure lets a backlog build up, and a loss on the link adds to it.
 inline constexpr Duration kOrdinaryLateness = 150ms;
+// A primary that is knocked on drops a standby that has missed so many heartbeats. No setting makes that take longer
+// than the second limit, so the answer to a later knock shows that the standby lives.
+inline constexpr int kHeartbeatsMissedAtKnock = 3;
+inline constexpr Duration kLongestSilenceAtKnock = kHeartbeatsMissedAtKnock * kLoneLease / 2;
 // A switchover that has not begun by then is called off.
 inline constexpr Duration kSwitchoverTimeout = 2s;
 

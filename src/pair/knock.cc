@@ -13,7 +13,10 @@ bool Knock::NamesAnybody() const {
 void Knock::Listen() {
   if (!NamesAnybody()) return Forget();
   const Record& record = *context_.arbiter.record();
-  if (record.knocked && has_knocked_) knocked_on_ = record;
+  if (record.knocked && has_knocked_) {
+    knocked_on_ = record;
+    knocked_late_ = context_.watch.AwakeSince(began_at_) >= kLongestSilenceAtKnock;
+  }
   if (record.knocked || !knocked_on_) return;
   const bool names_same_holder =
       record.primary.side == context_.config.side || (record.standby && record.standby == knocked_on_->standby);
@@ -22,7 +25,7 @@ void Knock::Listen() {
 }
 
 void Knock::Forget() {
-  has_knocked_ = false;
+  has_knocked_ = knocked_late_ = false;
   knocked_on_.reset();
   answered_at_.reset();
 }
@@ -40,7 +43,8 @@ void Knock::KnockIfQuiet(Duration joining_for) {
 
 bool Knock::FindsNobody() {
   if (!NamesAnybody()) return true;
-  if (answered_at_ && context_.arbiter.unchanged_for() < answer_within()) return false;  // We have just had our answer.
+  // We have just had our answer.
+  if (answered_at_ && knocked_late_ && context_.arbiter.unchanged_for() < answer_within()) return false;
   if (!context_.arbiter.record()->knocked) {
     has_knocked_ = true;
     context_.arbiter.Knock();
@@ -58,7 +62,7 @@ bool Knock::OutwaitsPrimary(Duration following_for) {
 // A primary may answer before it finds that our predecessor is dead, so we look once more when it has had the time.
 bool Knock::found_side_taken() const {
   const Duration to_drop_it = context_.mate.deaf_to_successor_for() + context_.config.arbiter_poll / 2;
-  return answered_at_ && !context_.mate.alive() && !context_.arbiter.record()->knocked &&
+  return answered_at_ && knocked_late_ && !context_.mate.alive() && !context_.arbiter.record()->knocked &&
          context_.arbiter.confirmed_at() >= *answered_at_ + to_drop_it;
 }
 

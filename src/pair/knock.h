@@ -35,7 +35,9 @@ class Knock {
   Duration answer_within() const { return context_.mate.shared().knock_timeout; }
 
   const Context context_;
+  AwakeTime began_at_ = context_.watch.awake();
   bool has_knocked_ = false;
+  bool knocked_late_ = false;  // so that the primary must have missed a predecessor of ours
   std::optional<Record> knocked_on_;
   std::optional<Instant> answered_at_;
 };

@@ -1,6 +1,11 @@
 #include "pair/trouble.h"
 
 namespace hitless::pair {
+namespace {
+
+constexpr Duration kSilenceAtKnock = 1s;  // at least
+
+}  // namespace
 
 const char* Describe(Trouble trouble) {
   switch (trouble) {
@@ -36,13 +41,13 @@ void TroubleWatch::WatchLateness(const std::optional<FollowerProgress>& follower
   too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower.value_or(FollowerProgress{}));
 }
 
-// A restarted mate that cannot hear us knocks, and knows only its own timers. If we went on naming its predecessor by
-// our longer ones, it would take that for a second machine. Nor is one that silent admitted again.
+// A restarted mate that cannot hear us knocks, and may have any timers. If we went on naming its predecessor by our
+// longer ones, it would take that for a second machine. Nor is one that silent admitted again.
 bool TroubleWatch::MayHaveUnheardSuccessor() const {
-  const Settings& mates = context_.mate.node_status().settings;
   const Record& record = *context_.arbiter.record();
-  return (record.knocked || !record.standby) && mates.known() &&
-         context_.mate.silence() >= std::max(mates.knock_timeout, mates.suspect_after);
+  const Duration limit =
+      std::max(kHeartbeatsMissedAtKnock * context_.mate.shared().heartbeat_interval, kSilenceAtKnock);
+  return (record.knocked || !record.standby) && context_.mate.silence() >= limit;
 }
 
 Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerProgress>& follower) const {

@@ -166,8 +166,7 @@ TEST_F(Pair, RestartedStandbyThatCannotHearASlowerPrimaryIsNotTakenForASecondMac
   }
 }
 
-// journal/bug-false-side-taken.md
-TEST_F(Pair, KnownBugStandbyThatRestartsWithShorterTimersAndCannotHearIsNotTakenForASecondMachine) {
+TEST_F(Pair, StandbyThatRestartsWithShorterTimersAndCannotHearIsNotTakenForASecondMachine) {
   a_->config.suspect_after = b_->config.suspect_after = 5s;
   Run(1s);
   b_->running = false;
@@ -175,6 +174,22 @@ TEST_F(Pair, KnownBugStandbyThatRestartsWithShorterTimersAndCannotHearIsNotTaken
   Machine nowhere(world_, Side::kA);
   nowhere.running = false;
   for (const Instant end = world_.now + 10s; world_.now < end; Run(1ms)) {
+    Turn(restarted, nowhere);
+    ASSERT_FALSE(restarted.membership.side_is_taken());
+  }
+}
+
+TEST_F(Pair, StandbyThatHadRareHeartbeatsRestartsAndCannotHearIsNotTakenForASecondMachine) {
+  a_->config.suspect_after = b_->config.suspect_after = 10s;
+  Run(1s);
+  b_->config.heartbeat_interval = 1s;
+  a_->config.arbiter_poll = 100ms;
+  Run(3s);
+  b_->running = false;
+  Machine restarted(world_, Side::kB);
+  Machine nowhere(world_, Side::kA);
+  nowhere.running = false;
+  for (const Instant end = world_.now + 12s; world_.now < end; Run(1ms)) {
     Turn(restarted, nowhere);
     ASSERT_FALSE(restarted.membership.side_is_taken());
   }

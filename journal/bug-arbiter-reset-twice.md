@@ -1,21 +1,22 @@
 # An arbiter that was reset twice could leave two primaries, or no protection for ever
 
-Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: partly mended.
+Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: mended.
 
-**How it showed.** The primary restored the record and missed the answer. The standby saw that record, and the store was reset again. The primary then restored the new store too, under the same sequence number.
-Each node held a record that the other did not count as later. They never agreed again, so the pair stayed unprotected. A test then showed worse, with the default timers: if the primary
-was paused meanwhile and the standby had taken over, the primary woke, restored the record, dropped the standby and served beside it.
+**How it showed.** The primary restored the record, missed the answer, and was paused. The standby took over. The store was reset again, and the primary restored that too, and served beside its successor.
+Or a first try was held up while a second landed, and landed once the store had been emptied again: the standby, dropped meanwhile, took over by it. Or the two held different records of one sequence number, and never agreed again.
 
-**Cause.** The standby's agreement was its last heartbeat, which could be about the earlier reset. And a restoration's sequence number ignored earlier restorations of unknown fate.
+**Cause.** A restoration may land unheard, late, or in a store that comes back, and each such record let the standby take over.
 
-**Fix.** The standby's word counts only if it answers a heartbeat sent after the primary saw this state of the store, and a restoration of unknown fate uses that word up: the next try needs a new reading.
-A restoration is numbered above every swap of ours that a former store may have taken.
+**Fix.** A restoration names no standby, so it gives nobody but its writer a say. The standby is then admitted by an ordinary swap, and output waits for it throughout.
 
-**Tests.** `ArbiterResetTwice.*`, and the simulator's class `resets`.
+- The standby's agreement counts only if it answers a heartbeat sent after the primary saw this state of the store, and it [binds the standby](bug-former-arbiter-returns.md).
+- Before the primary trusts anything else, or tries another store, it *disowns* its tries. It believes them from nobody, and numbers its swaps above them.
 
-**Cost.** A restoration waits for one more exchange of heartbeats, and one that has failed for a read too. No format changed.
+**Tests.** `ArbiterResetTwice.*`, `ArbiterThatReturns.*`, `*DisownedRestoration*`, the simulator's class `resets`, `tests/model/resets.pml`, and mutants.
 
-**Still open.** A store that is emptied again under the same identity, which the runbook forbids, can still take a first try that was held up while a second landed (`*TakesNoSecondRestoration`).
-A standby that was dropped meanwhile, and is cut off, sees just what it would if that try were the only one and the primary dead. Only a primary that never tried twice would avoid it, and one lost request would then leave the pair unprotected.
+**Cost.** The standby is `catching-up` for a moment after each reset, also in a planned move to another arbiter. A primary that dies just then is not taken over. With memory alone, a WAL may be begun and dropped.
 
-Attacked: with `resets`, and by tests. A record deleted twice under one identity still gave two primaries (mended), and so did [a former store that came back](bug-former-arbiter-returns.md).
+**What failed.** Rules about each try: that it used up the agreement, and bound the primary to its store. They mended one case each, and could not help a standby that saw only the stale try.
+A swap just above a disowned try met the mate's knock on that try (seed 910200240 then), so it now leaves room for one.
+
+Attacked: the earlier rules, with `resets` and by tests. A record deleted twice under one identity gave two primaries, and so did a former store that came back.

@@ -1,28 +1,25 @@
-# A primary that had tried a restoration went on in the former store
+# A former store came back, and the primary went on in it or resumed its WAL by it
 
-Review: new, found by an attack on [the fix for the standby](bug-former-arbiter-returns.md). Status: partly mended.
+Review: new, found by an attack on [the fix for the standby](bug-former-arbiter-returns.md). Status: mended.
 
-**How it showed.** The arbiter ran on an empty folder. The primary restored the record there, and was paused before it had the answer. The standby took over. Then the arbiter ran on its own folder again.
-The primary woke, cut off from its mate, found the record that it knew, and dropped the standby. Two primaries served one lineage. An earlier try in a third store did the same.
+**How it showed.** The arbiter ran on an empty folder. The primary restored the record there and was paused, and the standby took over. Then the arbiter ran on its own folder again.
+The primary woke, found the record that it knew, and served beside its successor. Or both processes died, and the first resumed its WAL by that record (3 of 10,000 seeds of `resets`).
 
-**Cause.** The agreement bound only the standby.
+**Cause.** The standby could take over by a restoration of which the primary had not heard, and of which its disk knew nothing.
 
-**Fix.** From its try on, the primary too takes any other store for a reset one, and writes there only by a new agreement. That ends with the restored record, when the standby's own process says anything else,
-or when nobody can take over. If the standby has restarted and a new reading does not show the try, nobody knows whether it took over, so the lineage ends.
+**Fix.** [A restoration names no standby](bug-arbiter-reset-twice.md), so the primary knows of it before anybody can take over. Each restoration gives the record another *home*, and each batch of the WAL
+tells the home that it was written under. The standby is admitted only once the disk has the new one, and a WAL is resumed only by a record with its home.
 
-**Tests.** `ArbiterThatReturnsToThePrimary.*`, `*AndGoesAgain*`, `*ThatThePrimaryWouldBelieve`, and the simulator's class `resets`.
+A node that starts upon the former store may end the lineage there. So a later lineage outranks an earlier one, whatever their sequence numbers (`resets`, seed 910202809 then).
 
-**Cost.** If the standby dies after a try of unknown fate, the lineage ends even if the former store returns. No format changed.
+**Tests.** `WalAfterARestoration.*`, `ArbiterThatReturnsToThePrimary.*`, `*HasTheLineageEndedForGood`, the simulator's class `resets`, `tests/model/resets.pml`, and mutants.
 
-**Limits.** A standby of c223497 is not bound, and the primary believes the former store once that standby does.
+**Cost.** Eight bytes in each batch, which c223497 ignores. Protection returns one sync and one swap later after a reset. If the primary dies between the restoration and that sync, the lineage ends, and its WAL is spooled.
 
-**Still open.** What binds a node is in its memory. If both processes then die, the former primary resumes its WAL by the former store's record, and what the standby served is undone
-(`*AfterBothHaveRestarted`; 3 of 10,000 seeds of `resets`: 910206393, 910207201, 910209614). The runbook demands a new identity for a store that goes back in time, which prevents all of this.
+**What failed.** A count of restorations as the home: the model found two tries with the same. A primary that believed the former store at once: its mate had ended the lineage in the other (seed 910201018 then).
 
-**Tried for that.** A prototype noted the store of each try, dropped the note once the node had a role and was unbound, and held a WAL unsound if the record was found in another store than the note's.
-Those three seeds and 300 others passed. But its note was a variable that outlived the simulated process. A real one must be on disk *before* the try is sent, and the host's `arbiter` note is written
-in the background, unconfirmed, and is not simulated. That part is not built.
+**Limits.** A disk that is full or too slow is not waited for, so its WAL keeps the old home until it has been revoked. A node of c223497 keeps none of these rules.
+A store that is put back under its own identity while both gateways are down, to before a takeover and with no restoration since, shows the former primary just what it would see if there had been no takeover.
+No rule can tell those apart, so the runbook demands a new identity.
 
 One run beside c223497, with six wipes of the arbiter on a crowded host, stalled for 3.95 s. That was the host: only the three peers that shared one core stalled, and their own sends were up to 2.7 s late. Two reruns stalled for 0.13 s.
-
-Attacked: by tests, and 1,200 random cases of one wipe or move. The fix had ended a lineage if the standby restarted while a try that had landed was unanswered (mended: `*LandedUnheard*`).

@@ -1,11 +1,15 @@
-# A former primary that is restarted as a single gateway resumes its stale WAL
+# A former primary that was restarted as a single gateway resumed its stale WAL
 
-Review: new, found by attacking [the stand-in](bug-single-gateway-resumes-a-stand-in.md). Status: open.
+Review: new, found by attacking [the stand-in](bug-single-gateway-resumes-a-stand-in.md). Status: mended.
 
-**How it shows.** With `wal.always`, a primary dies, and its successor SACKs more and dies too. The first machine is restarted as a single gateway. It resumes the lineage, without what the successor did.
+**How it showed.** With `wal.always`, a primary died, and its successor SACKed more and died too. The first machine was restarted as a single gateway. It resumed the lineage, without what the successor did.
 
-**Cause.** Only the arbiter's record shows that there was a successor, and a single gateway takes its WAL's word for the record.
+**Cause.** Only the arbiter's record shows that there was a successor, and a single gateway took its WAL's word for the record.
 
-**Not tried.** A WAL could say that a pair wrote it, and a single gateway spool any such WAL. That would also end the associations of the last primary, if that is made a single gateway.
+**Fix.** A WAL is [resumed only at home](bug-primary-believes-the-former-store.md), and a single gateway is not the home of a pair's. It spools that WAL, and begins another lineage.
 
-**Test.** `WalBesideItsStandby.KnownBugOfAFormerPrimaryIsNotResumedByASingleGateway`.
+**Test.** `WalBesideItsStandby.OfAFormerPrimaryIsNotResumedByASingleGateway`, and a mutant.
+
+**Cost.** The last primary cannot show that it was the last, so its associations end too if it is made a single gateway. No document promised that they would last.
+
+**Limit.** A WAL that c223497 wrote does not tell, and is taken at its word: otherwise every upgrade of a single gateway would end its associations.

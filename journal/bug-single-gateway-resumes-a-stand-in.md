@@ -6,10 +6,10 @@ Review: new, found by attacking the stand-in. Status: mended.
 
 **Cause.** Only the arbiter's record kept a stand-in from being resumed, and a single gateway takes its WAL's word for the record.
 
-**Fix.** A stand-in's id begins with 32 ones, and a single gateway spools such a WAL.
+**Fix.** A single gateway spools [any WAL that a pair wrote](bug-single-gateway-resumes-a-former-primary.md). At first only a stand-in was marked, by its id.
 
 **Test.** `WalBesideItsStandby.*ASingleGatewaySpoolsAndDoesNotResume`, and a mutant.
 
-**Cost.** One in 2^32 of a single gateway's own WALs has such an id, and is spooled too. A former primary's WAL is [still taken at its word](bug-single-gateway-resumes-a-former-primary.md).
+**Cost.** None of its own.
 
 Attacked: 200 new seeds of `single` passed. The former primary's case is real, and has its test.

@@ -29,8 +29,7 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
-  pair::Remains remains = found.back().remains;
-  if (context_.config.pair.single && StandIn::Wrote(remains.mark)) remains.sound = false;
+  const pair::Remains remains = found.back().remains;
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
@@ -200,8 +199,9 @@ Instant Node::Turn(Instant now) {
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
 }
 
-// A node cannot tell a pause from the sleep that it asked for. So while it times its disk or its mate, it sleeps for
-// only a small part of what they may take, or it would blame them for its own pause. Returns when it must look again.
+// A node cannot tell a pause from the sleep that it asked for. So while it times its disk, its mate or the arbiter, it
+// sleeps for only a small part of what they may take, or it would blame them for its own pause. Returns when it must
+// look again.
 Instant Node::SetTick() {
   constexpr int kTicksPerLimit = 8;
   const pair::Config& config = context_.config.pair;

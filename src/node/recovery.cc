@@ -30,7 +30,8 @@ void Recovery::Take(const replication::SegmentHeader& header) {
     latest_ = Found{.first_segment = reader_->segment()};
     damaged_ = false;
   }
-  latest_->remains = {.lineage = header.name.lineage, .epoch = header.name.epoch, .mark = begins_after};
+  latest_->remains = {
+      .lineage = header.name.lineage, .epoch = header.name.epoch, .mark = begins_after, .home = latest_->remains.home};
   latest_->replica->lineage = header.name.lineage;
   latest_->replica->epoch = header.name.epoch;
 }
@@ -39,6 +40,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   vouched_ = std::max(vouched_, batch.durable);
   misfit_ = misfit_ || !latest_->replica->Apply(batch.facts);
   if (!misfit_) latest_->remains.mark.position = batch.position.value;
+  latest_->remains.home = batch.home;
 }
 
 void Recovery::EndSegment() {

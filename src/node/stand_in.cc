@@ -13,7 +13,7 @@ StandIn::StandIn(Context& context, Replica& replica, replication::Position appli
 
 void StandIn::Begin() {
   const pair::Record& term = context_.membership.term();
-  wal_.emplace(context_, log_, replication::WalName{kIdPrefix | context_.environment.Next(), term.lineage, term.epoch},
+  wal_.emplace(context_, log_, replication::WalName{context_.environment.Next(), term.lineage, term.epoch},
                replication::Position{});
 }
 

@@ -18,9 +18,6 @@ class StandIn {
   // For the disk: well short of what makes the primary doubt its standby.
   static Duration LongestWait(const pair::Config& config) { return std::min(config.slow_standby, config.slow_wal) / 4; }
 
-  // A single gateway has no record, so it must tell a stand-in by its id.
-  static bool Wrote(const pair::WalMark& mark) { return (mark.id & kIdPrefix) == kIdPrefix; }
-
   // In place of Replica::Apply.
   [[nodiscard]] bool Apply(replication::Position position, ByteView facts);
   // Returns when the standby must look at `settled` again.
@@ -32,8 +29,6 @@ class StandIn {
   Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
  private:
-  static constexpr uint64_t kIdPrefix = uint64_t{0xffff'ffff} << 32;
-
   void Begin();
   void GiveUp();
 

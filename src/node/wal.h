@@ -51,6 +51,7 @@ class Wal {
   bool MayRetry() const;
   void StartOver(replication::Position after);
   void BeginSegment();
+  void FollowHome();
   void Write(const replication::WalBatch& batch);
   void RemoveReplacedSegments();
   void WatchSize();
@@ -64,6 +65,8 @@ class Wal {
   size_t longest_segment_ = 0;
   std::optional<Follower> follower_;
   replication::Position durable_;
+  uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;
+  replication::Position home_from_;  // the first batch to tell of it, if an earlier one has told of another
   // Since the last start, each batch has taken the next position and the next ticket.
   replication::Position began_after_;
   uint64_t tickets_before_ = 0;

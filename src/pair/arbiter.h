@@ -13,6 +13,10 @@ namespace hitless::pair {
 //
 // Nobody waits for "my swap succeeded". The record is the truth, and a node acts on the latest that it has seen,
 // whoever showed it.
+//
+// A restoration may land unheard, twice, or in a store that comes back later. So it names no standby, and gives nobody
+// but its writer a say. And it holds only while the standby is bound by its agreement: before the primary trusts
+// anything else, it *disowns* its tries. tests/model/resets.pml has these rules.
 class Arbiter {
  public:
   Arbiter(const Config& config, const Watch& watch, Random& random) : config_(config), watch_(watch), random_(random) {}
@@ -24,10 +28,14 @@ class Arbiter {
   void Knock();
   // The same for an arbiter that has been reset, once both nodes agree on what it should say.
   void Restore(Record replacement);
-  // The store in which the primary has tried that, or has our agreement to, if any; zero if it does not say which. No
-  // other is believed.
+  // One that has not been disowned. So the standby has agreed, and has been unable to take over since.
+  bool has_tried_restoring() const { return tried_through_ > disowned_through_; }
+  void DisownTries() { disowned_through_ = tried_through_; }
+  // The mate may hold a disowned restoration, and take the record for older.
+  bool is_outnumbered() const { return sequence() < disowned_through_; }
+  // The store in which the primary has our agreement to that, if any; zero if it does not say which. No other is
+  // believed.
   void SetMayBeRestoredIn(std::optional<uint64_t> store) { restored_in_ = store; }
-  bool may_be_restored() const { return restored_in_.has_value(); }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
   // Asks for a read sooner than the routine one.
@@ -64,7 +72,8 @@ class Arbiter {
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
   Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
-  Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that, since our last Restore
+  Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that
+  bool awaits_answer() const { return swap_ || read_; }
   bool refuses_writes() const { return failed_trials_ >= kTrialsToFail; }
   bool lost() const { return unreachable_since_ || after_reset_ || refuses_writes(); }
   const char* WhyLost() const;  // null if it is not
@@ -87,6 +96,7 @@ class Arbiter {
     uint64_t known_sequence;
   };
 
+  bool may_propose() const;
   void Propose(const Reading& expected, Record replacement);
   Pending Begin();
   Instant NextReadAt() const;
@@ -98,9 +108,12 @@ class Arbiter {
   void OnLateReply(const ArbiterReply& reply);
   bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
   bool IsLater(const Reading& reading) const;
+  bool IsDisowned(const Reading& reading) const;
   bool MayPrecedeRestoration(const Reading& reading) const;
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }
+  // A swap must exceed it. The mate may have knocked on a restoration that we have disowned.
+  uint64_t last_sequence() const { return is_outnumbered() ? disowned_through_ + 1 : sequence(); }
 
   const Config& config_;
   const Watch& watch_;
@@ -114,6 +127,9 @@ class Arbiter {
   std::optional<uint64_t> restored_in_;
   // What the store held when we gave up waiting for that. A lineage begun upon it would not outrank the restored one.
   std::optional<Reading> outdated_;
+  uint64_t tried_in_ = 0;          // the store of our last restoration
+  uint64_t tried_through_ = 0;     // and its sequence number
+  uint64_t disowned_through_ = 0;  // likewise
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

@@ -51,6 +51,7 @@ void Audit::CheckRole() const {
   HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self);
   if (before_.role == Role::kJoining && record().reason == Reason::kResumed) {
     HITLESS_RULE(OnlyTheNamedWalIsResumed, before_.remains && before_.remains->mark.Reaches(record().wal));
+    HITLESS_RULE(WalIsResumedOnlyAtHome, before_.remains->home == record().home() || before_.remains->home == 0);
   }
 }
 
@@ -87,6 +88,7 @@ void Audit::CheckSwap(const Record& next) const {
   if (context_.arbiter.after_reset()) {
     const NodeStatus& mate = context_.mate.node_status();
     HITLESS_RULE(RestoreNeedsBothNodes, mate.arbiter_was_reset && mate.reading == context_.arbiter.reading());
+    HITLESS_RULE(RestorationNamesNoStandby, !next.standby);
   }
   HITLESS_RULE(AdmissionWithdrawsTheOffer, !(next.holders.vacant && next.standby && !record().standby));
   HITLESS_RULE(StandbysSideIsNotOffered, !(next.holders.vacant && next.standby));

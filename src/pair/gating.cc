@@ -35,6 +35,8 @@ void Gating::WatchMate(const std::optional<FollowerProgress>& follower) {
   }
 
   if (trouble != Trouble::kNone) last_trouble_ = trouble;
+  // Only a restoration leaves out a standby that has given no trouble. Output goes on waiting for it.
+  if (!record().standby && last_trouble_ == Trouble::kNone) state_ = State::kAdmitting;
   const bool swapped_out = state_ == State::kAdmitted && !record().standby;
   const bool droppable = trouble != Trouble::kNone && MateCannotPromote();
   if (swapped_out || droppable) return Demote(trouble_ == Trouble::kNone ? last_trouble_ : trouble_);

@@ -6,8 +6,13 @@ namespace {
 // Long enough to hear a mate that is there, and for a standby to take over if it can.
 constexpr Duration kCourtesy = 1500ms;
 
+// A record with another home may know nothing of a successor. Nor does a single gateway, if a pair wrote the WAL.
+bool IsAtHome(const Remains& remains, const Record& record) {
+  return remains.home == record.home() || remains.home == 0;
+}
+
 bool NamesWal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.mark.id != kNoWal && remains.lineage == record.lineage &&
+  return remains.sound && remains.mark.id != kNoWal && remains.lineage == record.lineage && IsAtHome(remains, record) &&
          remains.mark.Reaches(record.wal);
 }
 
@@ -45,7 +50,7 @@ bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listeni
 bool HadNoSuccessor(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
                                     record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
-  return ended_with_its_epoch && remains.sound &&
+  return ended_with_its_epoch && remains.sound && IsAtHome(remains, record) &&
          (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
 }
 

@@ -15,11 +15,19 @@ void PrimaryRules::Step(const Progress& progress) {
   if (!context_.config.single) WriteRecord(progress);
 }
 
+// Not in a restoration, nor after it while the former store could still have our WAL resumed. A bad disk is not waited
+// for: the standby is what lets us give it up.
+bool PrimaryRules::MayNameStandby(const Progress& progress) const {
+  if (context_.arbiter.after_reset()) return false;
+  return has_standby() || !progress.wal || !progress.wal->moves_home || !wal_.is_good();
+}
+
 Record PrimaryRules::Desired(const Progress& progress) const {
   Record desired = record();
   desired.standby.reset();
   // Admission, steps two and three: once it holds all that was released before the gating began, swap it in.
-  if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released)) {
+  if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released) &&
+      MayNameStandby(progress)) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
   if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck() && !progress.erasing_wal) {
@@ -44,9 +52,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
 void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
   if (context_.arbiter.after_reset()) {
-    // Our last try binds us no longer if nobody can take over by it, or the one who could tells what it has seen.
-    if (gating_.MateCannotPromote() || (MateDisagreesAfterTry() && !cannot_restore()))
-      context_.arbiter.SetMayBeRestoredIn(std::nullopt);
+    if (MayReturnToFormerStore()) context_.arbiter.DisownTries();
     if (MateSeesSameReset() && !cannot_restore()) context_.arbiter.Restore(desired);
     if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer();
     return;
@@ -67,7 +73,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
 bool PrimaryRules::IsRenewalDue() const {
   if (context_.arbiter.lost()) return false;
   const bool renews_routinely = !has_standby() || wal();
-  return gating_.mate_in_failsafe_mode() || record().knocked ||
+  return gating_.mate_in_failsafe_mode() || record().knocked || context_.arbiter.is_outnumbered() ||
          (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
 }
 
@@ -84,21 +90,18 @@ bool PrimaryRules::MateSeesSameReset() const {
          context_.mate.node_status().reading == context_.arbiter.reading();
 }
 
-// It agreed when we last tried to restore the record, so this is its later word, or that of its next process.
-// But the store speaks first: if it holds our try, that shows whether the standby took over.
-bool PrimaryRules::MateDisagreesAfterTry() const {
-  if (context_.arbiter.reset_seen_at() == kNever) return false;
+// After a try we wait for the standby's word, because it may have ended the lineage in the other store.
+bool PrimaryRules::MayReturnToFormerStore() const {
   const NodeStatus& mate = context_.mate.node_status();
-  return context_.arbiter.may_be_restored() && context_.mate.alive() && mate.reading.record &&
-         !(mate.arbiter_was_reset && mate.reading == context_.arbiter.reading());
+  const bool mate_is_there = context_.mate.alive() && !mate.arbiter_lost && mate.reading == context_.arbiter.reading();
+  return context_.arbiter.after_reset() == context_.arbiter.reading() && (mate_is_there || gating_.MateCannotPromote());
 }
 
 // The lost store alone knew whether the standby took over, unless the standby is still there to ask.
 bool PrimaryRules::cannot_restore() const {
   if (gating_.MateCannotPromote()) return false;
-  return MateSeesSameReset() || MateDisagreesAfterTry()
-             ? gating_mate() != context_.mate.node_status().member.incarnation
-             : context_.mate.silence() >= context_.mate.cold_start_after();
+  if (!MateSeesSameReset()) return context_.mate.silence() >= context_.mate.cold_start_after();
+  return gating_mate() != context_.mate.node_status().member.incarnation && !context_.arbiter.has_tried_restoring();
 }
 
 bool PrimaryRules::stuck() const {

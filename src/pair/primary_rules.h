@@ -54,7 +54,8 @@ class PrimaryRules {
 
  private:
   bool MateSeesSameReset() const;
-  bool MateDisagreesAfterTry() const;
+  bool MayReturnToFormerStore() const;
+  bool MayNameStandby(const Progress& progress) const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;

@@ -26,6 +26,7 @@ struct WalProgress {
   WalMark durable;
   bool failed = false;
   Duration delay{};
+  bool moves_home = false;  // The disk does not yet say that the record has been restored.
 };
 
 // What the node has lately heard of the world beyond its mate.
@@ -57,6 +58,7 @@ struct Remains {
   Epoch epoch;
   WalMark mark;
   bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
+  uint64_t home = 0;   // of the record under which it was last written; zero if that is not known
 };
 
 }  // namespace hitless::pair

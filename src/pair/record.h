@@ -47,9 +47,13 @@ struct Record {
   bool knocked = false;
 
   // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
-  // unheard, so `former` then names that lineage itself, and holds the count in place of a WAL's mark.
-  uint64_t restorations() const { return former && former->lineage == lineage ? former->wal.position : 0; }
-  void CountRestoration() { former = {lineage, {kNoWal, restorations() + 1}}; }
+  // unheard, so `former` then names that lineage itself. In place of a WAL's mark it holds the sequence number of the
+  // last restoration, and the count.
+  uint64_t restorations() const { return is_restored() ? former->wal.position : 0; }
+  bool is_restored() const { return former && former->lineage == lineage; }
+  void CountRestoration() { former = {lineage, {sequence, restorations() + 1}}; }
+  // Its *home*: every restoration gives it another, even in the same store. A single gateway's is zero.
+  uint64_t home() const { return arbiter + (is_restored() ? former->wal.id : 0); }
 
   // In place of `arbiter`. It makes this a *posted offer*, which nodes take for no record, and only spares read.
   static constexpr uint64_t kOfNoStore = 0;

@@ -28,6 +28,20 @@ model_needs(OnlyALaterRecordSettlesASwap 4 0 1)
 model_needs(RestoreNeedsBothNodes 5 0 1)
 model_needs(RestoredRecordIsNotTrusted 4 1 1)
 
+# Stores that come back under their old identity.
+function(resets_test name)
+  model_test(${name} ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=resets)
+endfunction()
+
+resets_test(safe_through_stores_that_return 6 0 3)
+resets_test(safe_through_a_crash_and_a_store_that_returns 7 1 2)
+resets_test(needs_RestorationNamesNoStandby 7 1 2 RestorationNamesNoStandby)
+resets_test(needs_WalIsResumedOnlyAtHome 7 1 2 WalIsResumedOnlyAtHome)
+resets_test(catches_an_admission_before_the_wal_has_moved 7 1 2 ADMISSION_BEFORE_THE_WAL_HAS_MOVED)
+resets_test(catches_an_agreement_that_binds_nobody 6 0 3 AGREEMENT_BINDS_NOBODY)
+resets_test(catches_tries_that_are_never_disowned 6 0 3 TRIES_ARE_NEVER_DISOWNED)
+
 # What becomes of each copy. Here the arguments bound the epochs and the crashes.
 function(copies_test name)
   model_test(${name} ${ARGN})

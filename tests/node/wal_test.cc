@@ -97,7 +97,7 @@ TEST_F(WalOnDisk, PauseOfBothMachinesWithRareHeartbeatsIsNotBlamedOnTheStandby) 
   EXPECT_EQ(changes, 0u);
 }
 
-// A read is under way when the host of both machines is frozen: journal/bug-pause-blamed-on-the-disk.md
+// A read is under way when the host of both machines is frozen.
 TEST_F(WalOnDisk, KnownBugPauseWithRareHeartbeatsIsNotBlamedOnTheArbiter) {
   pair.configure = [](pair::Config& config) {
     config.heartbeat_interval = 300ms;
@@ -364,8 +364,8 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInThatASingleGatewaySpoolsAndD
   EXPECT_EQ(pair.exact_spools, 0u);
 }
 
-// Its successor went on alone: journal/bug-single-gateway-resumes-a-former-primary.md
-TEST_F(WalBesideItsStandby, KnownBugOfAFormerPrimaryIsNotResumedByASingleGateway) {
+// Its successor went on alone.
+TEST_F(WalBesideItsStandby, OfAFormerPrimaryIsNotResumedByASingleGateway) {
   ASSERT_TRUE(IsSackedWithin(300ms));
   pair.Kill(Side::kA);
   pair.RunFor(10s);
@@ -380,6 +380,50 @@ TEST_F(WalBesideItsStandby, KnownBugOfAFormerPrimaryIsNotResumedByASingleGateway
   pair.RunFor(1s);
   ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
   EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+}
+
+// The arbiter runs on an empty folder for a while. Only A's disk can know afterwards that there was another store.
+class WalAfterARestoration : public WalBesideItsStandby {
+ protected:
+  WalAfterARestoration() {
+    EXPECT_TRUE(IsSackedWithin(300ms));
+    pair.RunFor(2s);
+    former = std::exchange(pair.arbiter(), {.arbiter = 2});
+  }
+  pair::Reason RestartPrimary() {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.Start(Side::kA);
+    pair.RunFor(20s);
+    return pair.arbiter().record.value().reason;
+  }
+  pair::Reading former;
+};
+
+TEST_F(WalAfterARestoration, IsResumedByTheRestoredRecord) {
+  pair.RunFor(2s);
+  EXPECT_EQ(RestartPrimary(), pair::Reason::kResumed);
+}
+
+TEST_F(WalAfterARestoration, IsNotResumedByTheFormerStore) {
+  pair.RunFor(2s);
+  pair.Kill(Side::kA);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.arbiter() = former;
+  pair.Kill(Side::kB);
+  pair.Start(Side::kA);
+  pair.RunFor(20s);
+  EXPECT_NE(pair.arbiter().record->lineage, former.record->lineage);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
+TEST_F(WalAfterARestoration, TellsOfItBeforeTheStandbyCanTakeOver) {
+  for (int step = 0; step < 2000 && !pair.node(Side::kA).status().reading.record->restorations(); ++step) {
+    if (pair.arbiter().record) pair.disk_stalls = Side::kA;
+    pair.RunFor(1ms);
+  }
+  pair.RunFor(20ms);
+  EXPECT_FALSE(pair.arbiter().record.value().standby);
 }
 
 // The standby left a spool when it was stopped, and no other disk has those messages.

@@ -246,8 +246,23 @@ TEST(Arbiter, StaysResetWhileTheMateTellsOfWritesToAnotherStore) {
   }
 }
 
+class ResetArbiter : public Pair {
+ protected:
+  // A is paused as the first swap lands that lets B take over in the present store, and never hears the answer.
+  void PausePrimaryOnceStandbyIsNamed() {
+    a_->swaps_reach_arbiter = false;
+    for (const Instant end = world_.now + 1s; world_.now < end; Run(1ms)) {
+      world_.Apply(a_->delayed.back());
+      if (world_.store.record && world_.store.record->standby) break;
+      a_->arbiter.OnReply({a_->delayed.back().id, world_.store});
+    }
+    a_->swaps_reach_arbiter = true;
+    a_->running = false;
+  }
+};
+
 // The primary restores the record, and before it hears that this has worked, the store is lost again.
-class ArbiterResetTwice : public Pair {
+class ArbiterResetTwice : public ResetArbiter {
  protected:
   ArbiterResetTwice() {
     a_->swaps_reach_arbiter = false;
@@ -260,7 +275,7 @@ class ArbiterResetTwice : public Pair {
 };
 
 TEST_F(ArbiterResetTwice, IsNotRestoredOnWhatTheStandbySaidBeforeItTookOver) {
-  a_->running = false;
+  PausePrimaryOnceStandbyIsNamed();
   Run(2s);
   ASSERT_EQ(RoleOf(b_), Role::kPrimary);
 
@@ -274,7 +289,7 @@ TEST_F(ArbiterResetTwice, IsNotRestoredOnWhatTheStandbySaidBeforeItTookOver) {
 
 // As when the record alone is deleted from etcd twice: the store looks just as it did.
 TEST_F(ArbiterResetTwice, UnderOneIdentityIsNotRestoredOnTheFirstAgreement) {
-  a_->running = false;
+  PausePrimaryOnceStandbyIsNamed();
   Run(500ms);
   ASSERT_EQ(RoleOf(b_), Role::kPrimary);
 
@@ -307,8 +322,8 @@ TEST_F(ArbiterResetTwice, LeavesNoRestorationInTheSecondStoreThatThePrimaryWould
   a_->swaps_reach_arbiter = false;
   while (a_->delayed.back().expected.arbiter != 3) Run(1ms);
   world_.Apply(a_->delayed.back());
-  a_->swaps_reach_arbiter = true;
-  a_->running = a_->heard = b_->heard = false;
+  PausePrimaryOnceStandbyIsNamed();
+  a_->heard = b_->heard = false;
   Run(1s);
   ASSERT_EQ(RoleOf(b_), Role::kPrimary);
 
@@ -328,7 +343,7 @@ TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
 }
 
 // The arbiter is started on an empty folder by mistake, and then on its own again.
-class ArbiterThatReturns : public Pair {
+class ArbiterThatReturns : public ResetArbiter {
  protected:
   ArbiterThatReturns() {
     a_->swaps_reach_arbiter = false;
@@ -426,12 +441,11 @@ TEST_F(Pair, RestorationThatLandedUnheardOutlivesARestartOfTheStandby) {
   EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
 }
 
-// The restoration lands, and the primary is paused before it hears of that. The standby takes over in the new store.
+// The primary is paused before it hears that the new store names its standby, which takes over there.
 class ArbiterThatReturnsToThePrimary : public ArbiterThatReturns {
  protected:
   ArbiterThatReturnsToThePrimary() {
-    world_.Apply(a_->delayed.back());
-    a_->running = false;
+    PausePrimaryOnceStandbyIsNamed();
     Run(500ms);
     EXPECT_EQ(RoleOf(b_), Role::kPrimary);
     world_.store = former_;
@@ -475,12 +489,13 @@ TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedIfTheStandbysNextProcessIsHe
   ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);
 }
 
-// Neither new process knows that there was another store: journal/bug-primary-believes-the-former-store.md
-TEST_F(ArbiterThatReturnsToThePrimary, KnownBugIsNotBelievedAfterBothHaveRestarted) {
+// Only the WAL knows that there was another store. WalAfterARestoration shows that a real one does.
+TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedAfterBothHaveRestarted) {
   const Record& record = *former_.record;
+  const uint64_t home = a_->arbiter.record()->home();
   a_ = std::make_unique<Machine>(world_, Side::kA);
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  a_->membership.Inherit({record.lineage, record.epoch, record.wal, true});
+  a_->membership.Inherit({record.lineage, record.epoch, record.wal, true, home});
   Run(5s);
   EXPECT_NE(world_.store.record->reason, Reason::kResumed) << "what the standby served is undone";
 }
@@ -498,8 +513,70 @@ TEST_F(ArbiterThatReturns, AndGoesAgainLeavesOnePrimary) {
   EXPECT_TRUE(RoleOf(b_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
 }
 
-// The first try is held up on its way while a second lands: journal/bug-arbiter-reset-twice.md
-TEST_F(ArbiterThatReturns, KnownBugEmptyUnderOneIdentityTakesNoSecondRestoration) {
+TEST_F(ArbiterThatReturns, AndGoesAgainAfterATakeoverThereLeavesOnePrimary) {
+  world_.Apply(a_->delayed.back());
+  const Reading restored = std::exchange(world_.store, former_);
+  b_->arbiter.Accept({.arbiter = 2});  // As one of version c223497, it is not bound.
+  b_->arbiter.Accept(former_);
+  a_->swaps_reach_arbiter = false;
+  Run(500ms);
+  a_->running = a_->heard = b_->heard = false;
+  Run(500ms);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  world_.store = restored;
+  a_->running = a_->swaps_reach_arbiter = true;
+  Run(5s);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
+// A lone primary goes back to the former store, while its mate has read the restoration and knocked on it.
+TEST_F(Pair, MateThatHoldsADisownedRestorationIsAdmitted) {
+  b_->holds_released = false;
+  Flip(b_->running, 500ms);
+  b_->heard_on_link = false;
+  Run(500ms);
+  const Reading former = std::exchange(world_.store, {.arbiter = 2});
+  a_->swaps_reach_arbiter = false;
+  while (a_->delayed.empty() || a_->delayed.back().expected.arbiter != 2) Run(1ms);
+  world_.Apply(a_->delayed.back());
+  a_->running = a_->heard = b_->heard = false;
+  while (!world_.store.record->knocked) Run(1ms);
+
+  world_.store = former;
+  a_->running = a_->swaps_reach_arbiter = true;
+  Run(500ms);
+  a_->heard = b_->heard = b_->heard_on_link = b_->holds_released = true;
+  Run(500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
+// The standby's next process knows nothing of the restoration, and cannot hear the primary.
+TEST_F(ArbiterThatReturns, HasTheLineageEndedForGood) {
+  b_->running = a_->heard = false;
+  world_.Apply(a_->delayed.back());
+  Run(40s);
+  world_.store = former_;
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->heard = false;
+  Run(20s);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+  a_->heard = b_->heard = true;
+  Run(5s);
+  EXPECT_NE(world_.store.record->lineage, former_.record->lineage);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
+}
+
+// Whichever store then comes back, the primary may go on: nobody can have taken over by a try that it has not heard of.
+TEST_F(ArbiterThatReturns, LetsNobodyTakeOverByARestoration) {
+  world_.Apply(a_->delayed.back());
+  a_->running = false;
+  Run(2s);
+  EXPECT_NE(RoleOf(b_), Role::kPrimary);
+}
+
+// The first try is held up on its way while a second lands.
+TEST_F(ArbiterThatReturns, EmptyUnderOneIdentityTakesNoSecondRestoration) {
   const ArbiterRequest first = a_->delayed.back();
   while (!world_.store.record) Run(1ms);
   b_->running = a_->heard = b_->heard = false;

@@ -1,18 +1,16 @@
 # A node blamed its own pause on its disk, and erased its WAL
 
-Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at ee027ed). Status: partly mended.
+Review: new, found by the simulator (`timers`, seeds 910004873 and 920000024 at ee027ed). Status: mended.
 
 **How it showed.** A lone primary with `wal.optional` was paused with a write under way. It woke, struck its WAL as too slow, and erased the only durable copy of SACKed messages. Its disk was sound.
 
 **Cause.** Awake time counts up to two heartbeat intervals of every pause, because the node may have meant to sleep for one. With `wal.slow_ms` below that, one pause was enough. The default timers are far from it.
 
-**Fix.** A clock must be finer than the limit that it judges. While a sync is awaited, the node looks at the time every eighth of `wal.slow_ms`, and at most a quarter of that limit counts of any pause (`Node::SetTick`). The same holds while the standby's acknowledgment is awaited.
+**Fix.** A clock must be finer than the limit that it judges. While a sync is awaited, the node looks at the time every eighth of `wal.slow_ms`, and at most a quarter of that limit counts of any pause (`Node::SetTick`). The same holds while the standby's acknowledgment or the arbiter's answer is awaited.
 
-**Test.** `WalWithRareHeartbeats.IsNotErasedForAPauseOfItsOwnMachine`.
+**Test.** `WalWithRareHeartbeats.IsNotErasedForAPauseOfItsOwnMachine`, and `*IsNotBlamedOnTheArbiter`.
 
-**Cost.** A few more turns during a slow sync, and only if `wal.slow_ms` is under eight heartbeats.
-
-**Still open.** A pause still counts against an `arbiter.timeout_ms` that is under two heartbeats (`*IsNotBlamedOnTheArbiter`). That can cost a retry, or a takeover if the standby is in doubt just then.
+**Cost.** A few more turns during a slow sync or request, and only if its limit is under eight heartbeats.
 
 **Not chosen.** A rule that ties `wal.slow_ms` to the heartbeat: it would refuse files that are in use.
 

@@ -209,6 +209,7 @@ Instant Node::SetTick() {
   if (wal() && wal()->awaits_sync()) tick = std::min(tick, config.slow_wal / kTicksPerLimit);
   if (primary() && primary()->awaits_mate())
     tick = std::min(tick, std::max(config.max_timeout, config.slow_standby) / kTicksPerLimit);
+  if (context_.arbiter.awaits_answer()) tick = std::min(tick, config.arbiter_timeout / kTicksPerLimit);
   context_.watch.SetTick(tick);
   return context_.watch.now() + tick;
 }

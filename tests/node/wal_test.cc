@@ -98,7 +98,7 @@ TEST_F(WalOnDisk, PauseOfBothMachinesWithRareHeartbeatsIsNotBlamedOnTheStandby) 
 }
 
 // A read is under way when the host of both machines is frozen.
-TEST_F(WalOnDisk, KnownBugPauseWithRareHeartbeatsIsNotBlamedOnTheArbiter) {
+TEST_F(WalOnDisk, PauseWithRareHeartbeatsIsNotBlamedOnTheArbiter) {
   pair.configure = [](pair::Config& config) {
     config.heartbeat_interval = 300ms;
     config.suspect_after = 2s;

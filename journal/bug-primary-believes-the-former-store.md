@@ -15,10 +15,11 @@ A node that starts upon the former store may end the lineage there. So a later l
 **Tests.** `WalAfterARestoration.*`, `ArbiterThatReturnsToThePrimary.*`, `*HasTheLineageEndedForGood`, the simulator's class `resets`, `tests/model/resets.pml`, and mutants.
 
 **Cost.** Eight bytes in each batch, which c223497 ignores. Protection returns one sync and one swap later after a reset. If the primary dies between the restoration and that sync, the lineage ends, and its WAL is spooled.
+If its disk fails just then, or had already stopped a lone primary, traffic waits for the disk even though the mate is there, unless `wal.optional` is set.
 
 **What failed.** A count of restorations as the home: the model found two tries with the same. A primary that believed the former store at once: its mate had ended the lineage in the other (seed 910201018 then).
 
-**Limits.** A disk that is full or too slow is not waited for, so its WAL keeps the old home until it has been revoked. A node of c223497 keeps none of these rules.
+**Limits.** A node of c223497 keeps none of these rules.
 A store that is put back under its own identity while both gateways are down, to before a takeover and with no restoration since, shows the former primary just what it would see if there had been no takeover.
 No rule can tell those apart, so the runbook demands a new identity.
 

@@ -15,11 +15,10 @@ void PrimaryRules::Step(const Progress& progress) {
   if (!context_.config.single) WriteRecord(progress);
 }
 
-// Not in a restoration, nor after it while the former store could still have our WAL resumed. A bad disk is not waited
-// for: the standby is what lets us give it up.
+// Not in a restoration, nor after it while the former store could still have our WAL resumed.
 bool PrimaryRules::MayNameStandby(const Progress& progress) const {
   if (context_.arbiter.after_reset()) return false;
-  return has_standby() || !progress.wal || !progress.wal->moves_home || !wal_.is_good();
+  return has_standby() || !progress.wal || !progress.wal->moves_home;
 }
 
 Record PrimaryRules::Desired(const Progress& progress) const {

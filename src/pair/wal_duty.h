@@ -24,7 +24,6 @@ class WalDuty {
   bool always() const { return context_.config.wal_always || indispensable_ || mate_relies_on_it(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
-  bool is_good() const { return disk_ == Disk::kGood; }
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
   bool revoked() const { return revoked_; }
   // And not yet to be tried again.

@@ -422,7 +422,7 @@ TEST_F(WalAfterARestoration, TellsOfItBeforeTheStandbyCanTakeOver) {
     if (pair.arbiter().record) pair.disk_stalls = Side::kA;
     pair.RunFor(1ms);
   }
-  pair.RunFor(20ms);
+  pair.RunFor(3s);
   EXPECT_FALSE(pair.arbiter().record.value().standby);
 }
 

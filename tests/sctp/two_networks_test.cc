@@ -108,6 +108,35 @@ TEST_F(TwoNetworks, AddressThatThePeerOnlyNamedIsProbedByOnePathAtATime) {
   EXPECT_EQ(std::ranges::count_if(gateway.sent, to_victim), 1 + group().path_max_retransmissions);
 }
 
+// journal/bug-closes-that-meet-a-dead-path.md
+TEST_F(TwoNetworks, DataFollowsAClosingPeerToTheOtherNetworkBeforeItsTimeout) {
+  ConnectAndLearn();
+  Send(1);
+  EXPECT_EQ(PathOf(kData), Ends(kA1, kP1));
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(20ms, [](const Route& route) { return OnOneNetwork(route) && route.remote == kP2; });
+  EXPECT_EQ(PathOf(kData), Ends(kA2, kP2));
+}
+
+TEST_F(TwoNetworks, DataDoesNotFollowAClosingPeerToAnAddressThatDoesNotAnswer) {
+  ConnectAndLearn();
+  Send(1);
+  peer.Take();
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(100ms, [](const Route& route) { return OnOneNetwork(route) && route.remote == kP1; });
+  EXPECT_TRUE(peer.Take(kData).empty());
+}
+
+TEST_F(TwoNetworks, ShutdownIsAnsweredOnTheNetworkThatItCameByToo) {
+  ConnectAndLearn();
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  EXPECT_EQ(PathOf(kShutdownAck), Ends(kA2, kP2));
+  EXPECT_EQ(peer.taken.size(), 2u);
+}
+
 TEST_F(TwoNetworks, DataLeavesALostNetworkAtTheFirstTimeoutAndReturnsWithIt) {
   ConnectAndLearn();
   const Works second_only = [](const Route& route) { return OnOneNetwork(route) && route.remote == kP2; };

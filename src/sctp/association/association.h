@@ -59,6 +59,10 @@ class Association {
   Instant data_at_dialled() const { return receiver_.last_data_came_to() == 0 ? receiver_.last_data_at() : kLongAgo; }
 
  private:
+  // A SHUTDOWN from an address other than the one that we send to hints that the peer has found our way dead. It may
+  // abort before our own timer shows that (RFC 9260, 9.2), so we follow it, once, if its way answers a heartbeat.
+  enum class Detour : uint8_t { kNone, kAsked, kTaken };
+
   // The progress through one packet.
   struct Reading {
     const Incoming& incoming;
@@ -86,6 +90,7 @@ class Association {
   Outcome OnShutdown(const wire::Chunk& chunk, Reading& reading);
   Outcome OnShutdownAck(Reading& reading);
   Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
+  void FollowClosingPeer(Reading& reading);
   void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
   void OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading);
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
@@ -120,6 +125,7 @@ class Association {
   uint32_t changes_seen_ = 0;
   bool more_to_send_ = false;
   bool peer_has_spoken_ = false;  // other than by a COOKIE ECHO
+  Detour detour_ = Detour::kNone;
   Paths paths_;
   Receiver receiver_;
   Sender sender_;

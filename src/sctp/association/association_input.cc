@@ -126,7 +126,21 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   if (!shutdown) return DropMalformed(reading);
   closer_.OnShutdown();
   sender_.OnPeerShutdown();
-  return sender_.OnCumulativeAck(shutdown->cumulative);
+  if (Outcome outcome = sender_.OnCumulativeAck(shutdown->cumulative)) return outcome;
+  FollowClosingPeer(reading);
+  return std::nullopt;
+}
+
+void Association::FollowClosingPeer(Reading& reading) {
+  const auto source = tcb_.addresses.IndexOf(reading.incoming.route.remote);
+  const Path* const way = source && source != paths_.Best().destination ? paths_.BestTo(*source) : nullptr;
+  if (!way || !paths_.IsUsable(*way) || !paths_.IsConfirmed(*way) || reading.incoming.replayed()) return;
+  if (tcb_.outbound.all_acknowledged()) {
+    closer_.AlsoAnswerAt(*source);
+  } else if (detour_ != Detour::kTaken) {
+    detour_ = Detour::kAsked;
+    heartbeats_.Accompany(reading.replies, *way);
+  }
 }
 
 Outcome Association::OnShutdownAck(Reading& reading) {
@@ -153,6 +167,13 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& readin
   context_.work += work::kSignature;
   const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk, reading.incoming.route.local);
   if (!sent_at) return;
+  const Path* const answered = paths_.BestOf([&](const Path& path) {
+    return path.answered_at == context_.now && path.destination != paths_.Best().destination;
+  });
+  if (answered && detour_ == Detour::kAsked) {
+    detour_ = Detour::kTaken;
+    sender_.LeaveBestPath();
+  }
   sender_.OnPathAnswered();
   receiver_.RepeatDoubtfulSack();
   if (probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);

@@ -78,6 +78,9 @@ void Closer::Flush(Bundler& bundler) {
     shutdown.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
   } else {
     bundler.AddChunk(paths_.RouteOf(path), wire::ChunkType::kShutdownAck);
+    const Path* const other = also_at_ ? paths_.BestTo(*std::exchange(also_at_, std::nullopt)) : nullptr;
+    if (other && other != &path && paths_.IsConfirmed(*other))
+      bundler.AddChunk(paths_.RouteOf(*other), wire::ChunkType::kShutdownAck);
   }
   retransmit_at_ = std::min(retransmit_at_, context_.now + paths_.DestinationOf(path).rto.value());
 }

@@ -14,6 +14,8 @@ class Closer {
 
   void Begin();
   void OnShutdown();
+  // RFC 9260, 6.4: a reply goes to where its cause came from. Either that way or our best may be dead.
+  void AlsoAnswerAt(size_t destination) { also_at_ = static_cast<uint8_t>(destination); }
   Outcome OnShutdownAck(const Route& reply_route, Bundler& bundler);
   Outcome OnShutdownComplete() const;
   // The peer has sent DATA, or is trying to restart: tell it again where we stand.
@@ -31,6 +33,7 @@ class Closer {
   const Tcb& tcb_;
   Paths& paths_;
   Instant retransmit_at_ = kNever;  // T2-shutdown; kNever also when a chunk is owed now
+  std::optional<uint8_t> also_at_;
   uint8_t unasked_acks_ = 0;
   bool reminded_ = false;
 };

@@ -73,6 +73,7 @@ class Association {
     uint8_t sacks = 0;
     bool authenticated = false;
     bool had_data = false;
+    bool had_asconf = false;
     bool reported_unrecognized = false;  // One report is enough, and is never much larger than its cause.
     bool stopped = false;
   };

@@ -203,8 +203,8 @@ Outcome Association::OnAsconf(const wire::Chunk& chunk, Reading& reading) {
   const auto asconf = wire::Asconf::Parse(chunk);
   if (!asconf) return DropMalformed(reading);
   if (chunk.type() == ChunkType::kAsconfAck) return steerer_.OnAck(*asconf);
-  const bool is_followed = reading.rest.without_front().Find(ChunkType::kAsconf).has_value();
-  if (AnswerAsconf(context_, tcb_, *asconf, reading.incoming.route, is_followed, reading.replies)) {
+  const bool behind_another = std::exchange(reading.had_asconf, true);
+  if (AnswerAsconf(context_, tcb_, *asconf, reading.incoming.route, behind_another, reading.replies)) {
     if (paths_.FollowAddresses()) sender_.OnPathsRenumbered();
     reading.from_known_address = tcb_.addresses.IndexOf(reading.incoming.route.remote).has_value();
   }

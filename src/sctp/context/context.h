@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/event_log.h"
-#include "sctp/context/earlier_asconfs.h"
 #include "sctp/context/ending.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
@@ -56,7 +55,6 @@ struct Context {
   bool condemned = false;
   bool has_standby = false;
   RecentShutdowns shutdowns{started};
-  EarlierAsconfs earlier_asconfs{};
   ReceiveMemory memory{config, store};
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read

@@ -108,24 +108,23 @@ Bytes CarryOutAll(const wire::Parameters& requests, AddressEdit& edit) {
 
 }  // namespace
 
-bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, bool is_followed,
+bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, bool behind_another,
                   Bundler& bundler) {
   if (asconf.parameters.empty() || !wire::ParseAddress(asconf.parameters.front())) return false;
   bool changed = false;
   if (asconf.serial == tcb.peer_asconf.serial.next()) {
     AddressEdit edit(context, tcb, from);
     context.recorder.Record(
-        AsconfAnswered{tcb.id, {asconf.serial, CarryOutAll(asconf.parameters.without_front(), edit)}});
+        AsconfAnswered{tcb.id, {asconf.serial, CarryOutAll(asconf.parameters.without_front(), edit)}, behind_another});
     changed = edit.addresses() != tcb.addresses;
     if (changed) context.recorder.Record(AddressesChanged{tcb.id, edit.addresses()});
-    if (is_followed) context.earlier_asconfs.Add(tcb.id, tcb.peer_asconf);
     context.work += changed ? work::kAsconf + work::kRenumbering : work::kAsconf;
   }
-  const PeerAsconf* const answered =
-      asconf.serial == tcb.peer_asconf.serial ? &tcb.peer_asconf : context.earlier_asconfs.Find(tcb.id, asconf.serial);
-  if (!answered) return false;
+  const auto earlier = std::ranges::find(tcb.earlier_asconfs, asconf.serial, &PeerAsconf::serial);
+  const PeerAsconf& answered = earlier == tcb.earlier_asconfs.end() ? tcb.peer_asconf : *earlier;
+  if (answered.serial != asconf.serial) return false;
 
-  const Bytes& responses = answered->responses;
+  const Bytes& responses = answered.responses;
   wire::Writer& writer =
       bundler.Add(from, wire::ChunkType::kAsconfAck, wire::kTlvHeaderSize + sizeof asconf.serial + responses.size());
   writer.NestChunk(wire::ChunkType::kAsconfAck, 0, [&] {

@@ -6,8 +6,8 @@
 namespace hitless::sctp {
 
 // Carries out the peer's authenticated ASCONF and answers it (RFC 5061, 5.2 to 5.4).
-// It `is_followed` if its packet has another. Returns whether the TCB's addresses changed.
-bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, bool is_followed,
+// It may be `behind_another` in its packet. Returns whether the TCB's addresses changed.
+bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, bool behind_another,
                   Bundler& bundler);
 
 }  // namespace hitless::sctp

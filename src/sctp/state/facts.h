@@ -124,7 +124,8 @@ struct AsconfAnswered {
   static constexpr uint8_t kType = 14;
   AssociationId id;
   PeerAsconf asconf;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.asconf); }
+  bool behind_another = false;  // in its packet
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.asconf, Appended(self.behind_another)); }
 };
 
 // The configuration has given the association's peer another name, or other limits.

@@ -134,6 +134,9 @@ bool Store::On(const SteeringChanged& fact) {
 bool Store::On(const AsconfAnswered& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.asconf.responses.size() > kMaxKeptValue) return false;
+  std::vector<PeerAsconf>& earlier = tcb->earlier_asconfs;
+  if (earlier.size() == PeerAsconf::kMostEarlier) earlier.erase(earlier.begin());
+  fact.behind_another ? earlier.push_back(tcb->peer_asconf) : earlier.clear();
   tcb->peer_asconf = fact.asconf;
   return true;
 }

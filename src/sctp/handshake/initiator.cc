@@ -37,7 +37,9 @@ Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
 Initiator::Initiator(Context& context, AssociationTable& association_table)
     : context_(context), association_table_(association_table) {
   if (!context.startup.expects_leftovers) return;
-  for (const Dial& dial : context.config.dials) leftovers_.insert(EndpointOf(dial));
+  std::vector<PeerEndpoint> leftovers;
+  for (const Dial& dial : context.config.dials) leftovers.push_back(EndpointOf(dial));
+  RecordLeftovers(context.store, leftovers, context.recorder);
 }
 
 AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
@@ -158,14 +160,11 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
 
 // Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
 bool Initiator::OnCookieAck(const Tcb& echoed) {
+  const size_t leftovers = context_.store.leftovers().size();
   const Tcb& tcb = association_table_.Establish(echoed.ToImage(), context_.stamp());
-  size_t leftovers = 0;
-  for (const PeerAddress& address : tcb.addresses.list) {
-    leftovers += leftovers_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
-  }
   // A restarted usrsctp rejects every AUTH chunk, and may wait for ever for the rest of an old message. Now we have a
   // tag to abort it with.
-  if (leftovers > 0) {
+  if (context_.store.leftovers().size() < leftovers) {
     association_table_.Close(
         tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
               Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "sctp/association/association_table.h"
 #include "sctp/handshake/negotiation.h"
 
@@ -46,7 +44,6 @@ class Initiator {
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;
-  absl::flat_hash_set<PeerEndpoint> leftovers_;  // see Startup; by each dial's first address, until it has come up
 };
 
 }  // namespace hitless::sctp

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "sctp/state/standing_orders.h"
 #include "sctp/state/tcb.h"
+#include "sctp/state/tcb_table.h"
 #include "sctp/state/tombstones.h"
 #include "sctp/types/directives.h"
 
@@ -14,13 +15,16 @@ namespace hitless::sctp {
 
 using Secret = std::array<uint8_t, 32>;
 
-// The first fact of a lineage, and of a snapshot. Later on it only skips ids.
+// The first fact of a lineage, and of a snapshot. Later on it only skips ids, or adds leftovers.
 struct Founded {
   static constexpr uint8_t kType = 1;
   Secret secret{};  // signs cookies
   AssociationId next_id;
-  AssociationId first_since_wal{};  // in a snapshot: see Store::first_since_wal
-  static void Fields(auto& self, auto&& visit) { visit(self.secret, self.next_id, Appended(self.first_since_wal)); }
+  AssociationId first_since_wal{};        // in a snapshot: see Store::first_since_wal
+  std::vector<PeerEndpoint> leftovers{};  // see Store::leftovers
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.secret, self.next_id, Appended(self.first_since_wal), Appended(self.leftovers));
+  }
 };
 
 // A new association, or the next step in the handshake of one that we dialled.

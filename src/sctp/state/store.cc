@@ -39,6 +39,7 @@ bool Store::On(const Founded& fact) {
   secret_ = fact.secret;
   next_id_ = std::max(next_id_, fact.next_id);
   first_since_wal_ = std::max(first_since_wal_, fact.first_since_wal);
+  leftovers_.insert(fact.leftovers.begin(), fact.leftovers.end());
   return true;
 }
 
@@ -66,7 +67,11 @@ bool Store::On(const Opened& fact) {
   if (!tcb) return false;
   table_.Touch(id);
   tcb->account->counters.associations_opened += tcb->is_up();
-  if (tcb->is_up()) user_.OnUp(tcb->application, InfoOf(id));
+  if (!tcb->is_up()) return true;
+  for (const PeerAddress& address : tcb->addresses.list) {
+    if (address.confirmed) leftovers_.erase(PeerEndpoint::Of(tcb->identity, address.ip));
+  }
+  user_.OnUp(tcb->application, InfoOf(id));
   return true;
 }
 
@@ -224,6 +229,14 @@ std::optional<AssociationId> Store::NextAfter(AssociationId id) const {
   return std::nullopt;
 }
 
+void RecordLeftovers(const Store& store, std::span<const PeerEndpoint> leftovers, Recorder& recorder) {
+  constexpr size_t kInOneFact = 1024;
+  for (size_t at = 0; at < leftovers.size(); at += kInOneFact) {
+    const auto part = leftovers.subspan(at, std::min(kInOneFact, leftovers.size() - at));
+    recorder.Record(Founded{store.secret(), store.next_id(), {}, {part.begin(), part.end()}});
+  }
+}
+
 const Tcb* AddresseeOf(const Store& store, const Datagram& incoming) {
   if (incoming.packet.size() < wire::CommonHeader::kSize) return nullptr;
   const wire::CommonHeader header = wire::CommonHeader::Read(incoming.packet);
@@ -244,8 +257,8 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
 
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
-    return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.tombstones_, store.directives_,
-                    store.orders_, store.associations_up_, store.unread_bytes_, store.held_bytes_,
+    return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.leftovers_, store.tombstones_,
+                    store.directives_, store.orders_, store.associations_up_, store.unread_bytes_, store.held_bytes_,
                     store.outbound_bytes_);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;

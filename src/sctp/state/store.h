@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "sctp/state/facts.h"
 #include "sctp/state/orphans.h"
 #include "sctp/state/tcb_table.h"
@@ -71,6 +73,9 @@ class Store {
   AssociationId first_since_wal() const { return first_since_wal_; }
   bool was_resumed() const { return first_since_wal_ != AssociationId{}; }  // from a WAL, at any time in this lineage
 
+  // Where a peer may still have an association of a lineage that was lost. Each goes when one of ours comes up there.
+  const absl::btree_set<PeerEndpoint>& leftovers() const { return leftovers_; }
+
   friend bool operator==(const Store& a, const Store& b);
 
  private:
@@ -109,6 +114,7 @@ class Store {
   Secret secret_{};
   AssociationId next_id_;
   AssociationId first_since_wal_;
+  absl::btree_set<PeerEndpoint> leftovers_;
   TcbTable table_;
   Tombstones tombstones_;
   Orphans orphans_;
@@ -122,6 +128,9 @@ class Store {
   absl::flat_hash_map<std::string, size_t> outbound_bytes_of_;  // by application
   size_t queues_lacking_ = 0;
 };
+
+// In facts of a bounded size.
+void RecordLeftovers(const Store& store, std::span<const PeerEndpoint> leftovers, Recorder& recorder);
 
 // The association whose tag and ports the packet bears, if it comes from one of that peer's addresses.
 const Tcb* AddresseeOf(const Store& store, const Datagram& incoming);

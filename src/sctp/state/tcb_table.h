@@ -18,7 +18,8 @@ struct PeerEndpoint {
   static PeerEndpoint Of(const Identity& identity, const IpAddress& address) {
     return {address, identity.peer_port, identity.local_port, identity.transport};
   }
-  friend bool operator==(const PeerEndpoint&, const PeerEndpoint&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.address, self.peer_port, self.local_port, self.transport); }
+  friend auto operator<=>(const PeerEndpoint&, const PeerEndpoint&) = default;
   template <typename H>
   friend H AbslHashValue(H hash, const PeerEndpoint& endpoint) {
     return H::combine(std::move(hash), endpoint.address, endpoint.peer_port, endpoint.local_port, endpoint.transport);

@@ -120,8 +120,9 @@ bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, 
     if (changed) context.recorder.Record(AddressesChanged{tcb.id, edit.addresses()});
     context.work += changed ? work::kAsconf + work::kRenumbering : work::kAsconf;
   }
-  const auto earlier = std::ranges::find(tcb.earlier_asconfs, asconf.serial, &PeerAsconf::serial);
-  const PeerAsconf& answered = earlier == tcb.earlier_asconfs.end() ? tcb.peer_asconf : *earlier;
+  const std::span<const PeerAsconf> earlier = context.store.EarlierAsconfsOf(tcb.id);
+  const auto found = std::ranges::find(earlier, asconf.serial, &PeerAsconf::serial);
+  const PeerAsconf& answered = found == earlier.end() ? tcb.peer_asconf : *found;
   if (answered.serial != asconf.serial) return false;
 
   const Bytes& responses = answered.responses;

@@ -54,10 +54,7 @@ bool Control::IsValid() const {
          identity.transport <= Transport::kIp && addresses.IsValid() && !local_addresses.empty() &&
          local_addresses.size() <= 2 * kMaxAddressesOfSide && steering.IsValid() &&
          (algorithm == HmacAlgorithm::kSha1 || algorithm == HmacAlgorithm::kSha256) &&
-         peer_cookie.size() <= kMaxKeptValue && peer_asconf.responses.size() <= kMaxKeptValue &&
-         earlier_asconfs.size() <= PeerAsconf::kMostEarlier &&
-         std::ranges::all_of(earlier_asconfs,
-                             [](const PeerAsconf& each) { return each.responses.size() <= kMaxKeptValue; });
+         peer_cookie.size() <= kMaxKeptValue && peer_asconf.responses.size() <= kMaxKeptValue;
 }
 
 }  // namespace hitless::sctp

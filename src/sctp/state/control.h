@@ -107,8 +107,6 @@ struct Steering {
 
 // The peer's latest ASCONF, kept so that a retransmission gets the same answer (RFC 5061, 5.2).
 struct PeerAsconf {
-  static constexpr size_t kMostEarlier = 31;  // as many as are read of one packet
-
   wire::AsconfSerial serial;
   Bytes responses;
 
@@ -119,8 +117,7 @@ struct PeerAsconf {
 // The fields are in the order of how often they are read, so that a message needs only the last few cache lines.
 struct Control {
   PeerAsconf peer_asconf;
-  std::vector<PeerAsconf> earlier_asconfs;  // that may be repeated in one packet with it; last in the Image's Fields
-  uint32_t peer_window = 0;                 // as the handshake gave it
+  uint32_t peer_window = 0;  // as the handshake gave it
   AssociationId restart_of;
   uint64_t connect_context = 0;  // zero unless an application ordered it, or the one that it restarts
   CookieStamp cookie_stamp;      // no cookie that could open it is younger

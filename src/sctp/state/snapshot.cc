@@ -100,6 +100,9 @@ void Snapshot::EnsureImage(AssociationId id) {
 void Snapshot::RestateImage(const Tcb& tcb) {
   tcb.CopyTo(std::get<ImageRestated>(restated_image_).image);
   out_.Record(restated_image_);
+  const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
+  for (const PeerAsconf& each : earlier) out_.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
+  if (!earlier.empty()) out_.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
   if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
   owed_[tcb.id] = {.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}};
 }

@@ -113,6 +113,7 @@ bool Store::On(const Closed& fact) {
   outbound_bytes_ -= tcb->outbound.bytes();
   outbound_bytes_of_[tcb->application] -= tcb->outbound.bytes();
   queues_lacking_ -= tcb->outbound.lacks_sends();
+  earlier_asconfs_.erase(fact.id);
   table_.Erase(fact.id);
   return true;
 }
@@ -139,11 +140,21 @@ bool Store::On(const SteeringChanged& fact) {
 bool Store::On(const AsconfAnswered& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.asconf.responses.size() > kMaxKeptValue) return false;
-  std::vector<PeerAsconf>& earlier = tcb->earlier_asconfs;
-  if (earlier.size() == PeerAsconf::kMostEarlier) earlier.erase(earlier.begin());
-  fact.behind_another ? earlier.push_back(tcb->peer_asconf) : earlier.clear();
+  constexpr size_t kMostInAPacket = 32;
+  if (fact.behind_another) {
+    std::vector<PeerAsconf>& earlier = earlier_asconfs_[fact.id];
+    if (earlier.size() == kMostInAPacket) earlier.erase(earlier.begin());
+    earlier.push_back(tcb->peer_asconf);
+  } else {
+    earlier_asconfs_.erase(fact.id);
+  }
   tcb->peer_asconf = fact.asconf;
   return true;
+}
+
+std::span<const PeerAsconf> Store::EarlierAsconfsOf(AssociationId id) const {
+  const auto found = earlier_asconfs_.find(id);
+  return found == earlier_asconfs_.end() ? std::span<const PeerAsconf>{} : found->second;
 }
 
 bool Store::On(const Reaffiliated& fact) {
@@ -258,8 +269,8 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
     return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.leftovers_, store.tombstones_,
-                    store.directives_, store.orders_, store.associations_up_, store.unread_bytes_, store.held_bytes_,
-                    store.outbound_bytes_);
+                    store.directives_, store.orders_, store.earlier_asconfs_, store.associations_up_,
+                    store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
   for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {

@@ -65,6 +65,8 @@ class Store {
   const Orphans& orphans() const { return orphans_; }
   const PeerAccounts& accounts() const { return accounts_; }
   const Directives& directives() const { return directives_; }
+  // The answers before the TCB's own to ASCONFs that may be repeated in one packet with it (RFC 5061, 5.2).
+  std::span<const PeerAsconf> EarlierAsconfsOf(AssociationId id) const;
   const StandingOrders& orders() const { return orders_; }
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
@@ -121,6 +123,7 @@ class Store {
   PeerAccounts accounts_;
   Directives directives_;
   StandingOrders orders_;
+  absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
   size_t unread_bytes_ = 0;
   size_t held_bytes_ = 0;

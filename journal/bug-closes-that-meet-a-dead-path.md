@@ -9,9 +9,10 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
   **Mended:** SHUTDOWN COMPLETE now goes to each of the peer's confirmed addresses, since a successor does not know which path works. `Closing.OursEndsForAPeerWhoseSourceAddressWeCannotReach` and
   `ClosingGaps.SuccessorEndsOursForAPeerWhoseSourceAddressItCannotReach` show it. It costs a packet for each address, and if those are lost too the peer still aborts.
   Attacked: the first form held for crossed SHUTDOWNs, and sent nothing to an unconfirmed address. The present one was only read; `multihomed` 81407 passed.
-- **Two signaling networks.** After one `kill primary` three closes were aborted, and one more at the loss of a network, in `two-networks` seed 3103. In the first that was traced, the peer had
-  acknowledged everything, and no SHUTDOWN ACK was on the wire until 0.48 s later. In the other, DATA that was accepted during the close took 0.3 s to find a path.
-  After the kill the new primary answered other packets up to 0.8 s late too, which fits [a starved packet thread](bug-starved-packet-thread.md). At the loss of the network it reacted to none of the peer's six SHUTDOWNs, and why is not known.
+- **One of two signaling networks fails.** The peer's second SHUTDOWN came by the live network after 120 ms. But we sent to the dead one until our own timeout of 300 ms, and usrsctp sends only half of its SHUTDOWNs where we hear them.
+  **Mended:** such a SHUTDOWN draws a heartbeat to its source, and the answer moves our DATA there. The SHUTDOWN ACK goes both ways. It costs one early retransmission, or one more packet, in a close whose SHUTDOWN comes from another address.
+  `TwoNetworks.*AClosingPeer*` and `ShutdownIsAnsweredOnTheNetworkThatItCameByToo` show it. In `tests/drills/known-bugs/close-on-a-lost-network.toml` the pair lost 6 associations before, and none with two seeds after. `--baseline` lost 83.
+  `two-networks` seed 3103, which first showed it, passes. Its aborts after a kill fit [a starved packet thread](bug-starved-packet-thread.md).
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
 
 **What is the peer's.** usrsctp aborts a close five times RTO.Max after it began (T5-shutdown-guard, RFC 9260, 9.2), which is 0.6 s with carrier timers. Nothing that it is sent puts that off:
@@ -20,6 +21,6 @@ Linux has the same guard: it aborted one close at 2% loss, when a chunk of ours 
 
 **The attempt that failed.** We answered each repeated SHUTDOWN with a COOKIE ACK, which clears usrsctp's error count. It aborted all the same.
 
-**Tests** of the two that are open. `test_promises_are_kept[two-networks-3103]` and `[holding-3101]`. They show it by chance, since a close must meet the fault, so they are not run. Seed 3103 has passed twice since the starved thread was mended.
+**Still open: back-pressure.** `test_promises_are_kept[holding-3101]` shows it by chance, since a close must meet the burst, so it is not run. It lost one association again when last run, around a kill of the primary, which was not traced. A fix is left to try: while the primary reads no packets, let those pass that add next to nothing to the log.
 
 A successor never sends from the address that it has adopted. In one run of `multihomed` that was the only path that worked both ways, and a close was aborted. That has no test of its own.

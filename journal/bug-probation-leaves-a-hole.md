@@ -16,6 +16,9 @@ A peer that retransmits, leaves the same hole open and then forgets it again sti
 **Still open: the peer's timer.** That did not cure the run, which failed again with 94 SACKed messages. The peer that we traced had not forgotten its hole. In the outage it had resent those chunks to the other address, where earlier faults had backed its
 timeout off. usrsctp makes no fast retransmission of a chunk that has changed paths, and never resent them while its timer on the live path fired every second.
 When the run was allowed to drain for 65 s, everything came: after 34 s on five associations, and otherwise within 19 s. That fits timeouts of 32 and 16 s.
-We know of no chunk that shortens a timer which is running. It takes both machines down, and a peer with a long RTO.Max.
+It takes both machines down, and a peer with a long RTO.Max.
+
+**A plain endpoint does no better.** `tests/drills/known-bugs/backed-off-timer.toml` backs the timers off on one address, and then cuts the other for 2 s. Messages waited up to 33.6 s with `--baseline`, and 25.0 s with the pair.
+We know of no chunk that shortens the running timer: a SACK restarts it only if the cumulative TSN moves, which takes that very chunk, and the answer to a heartbeat changes only the next timeout.
 
 **Test,** expected to fail by chance, and not run by `make test`: `test_promises_are_kept[lone-disk-81408]`.

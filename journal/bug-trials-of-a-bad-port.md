@@ -14,7 +14,11 @@ Review: B68. Status: partly mended.
 
 **A way that drops one peer's large packets: mended.** Without adoption that moves no role, and a busy peer stalled for as long as the fault lasted, or aborted. Its small packets and heartbeats kept it on that way.
 Once the probes have convicted the way, and while the mate reaches every peer, that machine ignores the peer's heartbeats and their answers, and for the first 1.3 s its DATA too (`SelfTest::DrivesAway`).
-`NarrowWay.*` show it. In `narrow-way` seed 1 the worst wait fell from 4.6 to 1.3 s.
+`NarrowWay.*` show it. In `narrow-way` seed 1 the worst wait fell from 4.6 to 1.3 s, and three more seeds passed.
 It costs that peer one more timeout, even if it sends nothing large. One with RFC 9260's timers and no quick failover stays, since it would take a minute to leave, and each of its large packets still waits for a timeout.
+
+**Still open: a port that loses a fifth.** `lossy-port` seed 4711 failed again with 3.1 s, this time behind the standby. One association lost a whole flight, and after its timeout of 1 s the next, just before the verdict at about 1.2 s. Its second timeout took 2 s.
+A plain endpoint does no better: with `tests/drills/known-bugs/lossy-port.toml`, where the loss goes on, `--baseline` still had 908 messages waiting 20 s after the last was due.
+A fix is left to try: probe twice as fast during a trial of loss, so that the verdict comes before the peers' first timeout.
 
 Attacked: in one of two runs of the outside check's `lossy-port` (seed 4711), peers with factory timers waited 3.1 s behind a primary that lost 20% of its packets. That took 2.1 s to convict, and their first repeat came before. No trial was the cause, and it is not mended: `test_promises_are_kept[lossy-port-4711]`.

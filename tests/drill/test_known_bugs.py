@@ -33,7 +33,6 @@ def test_drill_passes(workload, seed):
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("trials-of-a-bad-port", "lossy-port", 4711),
         known("slow-handshake-spoils-round-trips", "close-plain", 173105),
-        known("closes-that-meet-a-dead-path", "two-networks", 3103),
         known("closes-that-meet-a-dead-path", "holding", 3101),
     ],
 )

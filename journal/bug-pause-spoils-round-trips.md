@@ -1,6 +1,6 @@
 # A pause spoiled the peers' round trips, and a crash soon after took over 3 s
 
-Review: B73. Status: partly mended.
+Review: B73. Status: mended.
 
 **How it showed.** A standby to which the peers wrote was paused for 0.95 s, and died 1.5 s later. Messages waited 3.06 to 3.25 s, against 2.1 s without the pause.
 
@@ -13,5 +13,14 @@ A primary that wakes and is still the primary drops the heartbeats too. It takes
 
 **Cost.** What waited in a standby for over 0.5 s now waits for the peer's next timeout.
 
-**Still open.** A peer with a small window gets one window for each commit. The seed that showed that, `ports` 3412048933, passes now, but only because other changes have moved it.
-`Stalls.KnownBugSendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit` shows it.
+## A small window was filled once for each commit
+
+**How it showed.** `ports` 3412048933, and 14 of the first 600 seeds of `surges`, stalled for 3.0 to 3.6 s. Most had a peer with a window of 8 KB, which takes one chunk at a time of a larger message.
+
+**Cause.** The DATA that a SACK made room for moved the horizon, and waited at the gate for that turn's commit.
+
+**Fix.** When 16 chunks wait for the peer, the horizon moves 64 ahead. DATA under it reveals nothing newer, so it goes in packets of its own, and the gate lets those out with the turn that moved the horizon (`OutputGate::HoldWith`). They still need the lease, and every follower must have that turn.
+
+**Tests.** `Stalls.SendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit`, `OutputGate.OutputThatAnEarlierTurn...`, and the class `surges`.
+
+**Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays.

@@ -81,6 +81,10 @@ class Primary final : private sctp::PacketSink {
   };
 
   void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
+  GateMark MarkTurn() override { return gate_.Mark(); }
+  void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
+    gate_.HoldWith(turn, replication::ToPeer{datagram});
+  }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
@@ -88,6 +92,7 @@ class Primary final : private sctp::PacketSink {
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
+  Duration PacketsWait() const;
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;

@@ -11,6 +11,16 @@ GateMark OutputGate::Mark() {
   return {passed_.value + turns_.size() + 1};
 }
 
+void OutputGate::HoldWith(GateMark mark, const Output& output) {
+  if (mark <= passed_) return AppendRecord(late_, output);
+  const size_t index = mark.value - passed_.value - 1;
+  if (index >= turns_.size()) return Hold(output);
+  ByteBuffer& outputs = turns_[index].outputs;
+  bytes_ -= outputs.capacity();
+  AppendRecord(outputs, output);
+  bytes_ += outputs.capacity();
+}
+
 void OutputGate::EndTurn(LogIndex needs, Instant now) {
   if (!std::exchange(marked_, false) && open_.empty()) return;
   HITLESS_ASSERT(turns_.empty() || turns_.back().needs <= needs);
@@ -22,6 +32,7 @@ void OutputGate::DropOldest() {
   ByteBuffer& outputs = turns_.front().outputs;
   bytes_ -= outputs.capacity();
   spares_.Give(std::move(outputs));
+  passed_needed_ = turns_.front().needs;
   turns_.pop_front();
   passed_ = passed_.next();
 }

@@ -29,13 +29,16 @@ using Output = std::variant<ToPeer, ToApplication>;
 
 // Holds each output until the followers have the facts that it reveals: the one rule of the design.
 //
-// Nobody works out which facts those are. A turn's output waits for every fact up to the end of that turn.
+// Nobody works out which facts those are. A turn's output waits for every fact up to the end of that turn, unless it
+// is added to an earlier one that has provided for it.
 class OutputGate {
  public:
   // Copies the output's bytes.
   void Hold(const Output& output);
   // Stands in the queue for output that is too large to keep here. Its maker sends it once the mark has passed.
   GateMark Mark();
+  // For output that reveals nothing of any turn after that of `mark`. It leaves with that turn, or as soon as possible.
+  void HoldWith(GateMark mark, const Output& output);
   GateMark passed() const { return passed_; }
   // What was held since the last call leaves once `needs` is committed.
   void EndTurn(LogIndex needs, Instant now);
@@ -43,29 +46,25 @@ class OutputGate {
   bool CanRelease(LogIndex committed) const { return !turns_.empty() && turns_.front().needs <= committed; }
   // Hands `emit` output that `committed` allows, in order. Returns how long the oldest of it had waited.
   std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
+    if (committed < passed_needed_) return std::nullopt;
+    Emit(late_, emit);
+    late_.clear();
     std::optional<Duration> waited;
     for (size_t released = 0; released < kReleasedPerCall && CanRelease(committed); DropOldest()) {
       released_at_ = now;
       if (!waited) waited = now - turns_.front().ended_at;
-      ByteView outputs = turns_.front().outputs;
-      released += outputs.size();
-      for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
-        readahead.Follow(outputs);
-        VisitRecord<Output>(*raw, [&](const auto& output) {
-          emit(output);
-          return true;
-        });
-      }
+      released += turns_.front().outputs.size();
+      Emit(turns_.front().outputs, emit);
     }
     return waited;
   }
 
-  bool empty() const { return open_.empty() && turns_.empty(); }
+  bool empty() const { return open_.empty() && turns_.empty() && late_.empty(); }
   // For how long output has waited while none has left.
   Duration shut_for(Instant now) const {
     return turns_.empty() ? 0s : now - std::max(turns_.front().ended_at, released_at_);
   }
-  size_t bytes() const { return bytes_; }
+  size_t bytes() const { return bytes_ + late_.size(); }
 
  private:
   // One slow sync can leave tens of megabytes waiting, and to copy them all at once takes longer than a mate waits.
@@ -77,6 +76,15 @@ class OutputGate {
     ByteBuffer outputs;
   };
 
+  static void Emit(ByteView outputs, auto& emit) {
+    for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
+      readahead.Follow(outputs);
+      VisitRecord<Output>(*raw, [&](const auto& output) {
+        emit(output);
+        return true;
+      });
+    }
+  }
   void DropOldest();
 
   ByteBuffer open_;
@@ -85,6 +93,8 @@ class OutputGate {
   size_t bytes_ = 0;
   bool marked_ = false;  // the open turn
   GateMark passed_;
+  LogIndex passed_needed_;  // A new follower may not have it yet.
+  ByteBuffer late_;         // for turns that have passed
   Instant released_at_ = kLongAgo;
 };
 

@@ -39,7 +39,7 @@ TEST_F(Stalls, WokenPrimaryLeavesUnansweredAHeartbeatThatMayHaveWaited) {
 }
 
 // The same file.
-TEST_F(Stalls, KnownBugSendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit) {
+TEST_F(Stalls, SendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit) {
   pair.Form();
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(100ms);

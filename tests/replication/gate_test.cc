@@ -46,6 +46,24 @@ TEST(OutputGate, MarkPassesWithItsTurnThoughThatHasNoOutput) {
   EXPECT_EQ(gate.passed(), mark);
 }
 
+TEST(OutputGate, OutputThatAnEarlierTurnHasProvidedForWaitsOnlyForThatTurn) {
+  OutputGate gate;
+  gate.Hold(ToPeer{Packet("a")});
+  const GateMark mark = gate.Mark();
+  gate.HoldWith(mark, ToPeer{Packet("b")});
+  gate.EndTurn(LogIndex{2}, kStart);
+  gate.Hold(ToPeer{Packet("e")});
+  gate.HoldWith(mark, ToPeer{Packet("c")});
+  gate.EndTurn(LogIndex{3}, kStart);
+  EXPECT_EQ(Released(gate, 1), "");
+  EXPECT_EQ(Released(gate, 2), "abc");
+
+  gate.HoldWith(mark, ToPeer{Packet("d")});
+  EXPECT_EQ(Released(gate, 1), "");  // as when a new follower lacks that turn
+  EXPECT_EQ(Released(gate, 3), "de");
+  EXPECT_EQ(gate.bytes(), 0);
+}
+
 TEST(OutputGate, ALongBacklogLeavesInPortions) {
   OutputGate gate;
   for (int turn = 0; turn < 32; ++turn) {

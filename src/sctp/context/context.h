@@ -64,11 +64,12 @@ struct Context {
   Instant quiet_until() const { return started + startup.quiet_time; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
-  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0) {
+  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {}) {
     ++counters.packets_sent;
     work += work::kPacketSent;
     const AssertionsThrow never(false);
-    sink.Send({route, sealed_packet, may_wait, dscp});
+    const Datagram datagram{route, sealed_packet, may_wait, dscp};
+    with != GateMark{} ? sink.SendWith(with, datagram) : sink.Send(datagram);
   }
 
   // Answers from the address that was written to. `write_chunks` is handed a wire::Writer.

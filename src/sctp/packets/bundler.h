@@ -43,12 +43,19 @@ class Bundler {
 
   bool HasRoomFor(wire::ChunkType type, size_t size) const { return !packet_ || packet_->HasRoomFor(type, size); }
   void EndPacket();
+  // The chunks from here on reveal no fact of a later turn than that. With none, they may again.
+  void SendWith(GateMark turn) {
+    if (turn == with_) return;
+    EndPacket();
+    with_ = turn;
+  }
 
  private:
   Context& context_;
   const Control& control_;
   Route route_;
   std::optional<PacketBuilder> packet_;
+  GateMark with_;
   bool may_wait_ = false;  // every chunk of that packet
 };
 

@@ -10,6 +10,11 @@ constexpr size_t kPeerChunkOverhead = 256;
 // usrsctp drops what arrives once 512 chunks wait behind a hole.
 constexpr size_t kMaxOutstandingBehindHole = 500;
 
+// So many chunks that wait make a backlog, and so many of it are cleared at once. They can no longer come back as never
+// sent.
+constexpr size_t kBacklog = 16;
+constexpr size_t kClearedAtOnce = 64;
+
 size_t SizeOf(const wire::Data& data) { return wire::Padded(wire::Data::kHeaderSize + data.payload.size()); }
 
 }  // namespace
@@ -30,6 +35,7 @@ size_t Sender::PeerRoom() const {
 
 Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t burst) const {
   const size_t packet_size = tcb_.max_packet_size();
+  if (is_cleared() && tsn >= tcb_.outbound.position().horizon) return Obstacle::kBurst;
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
     if (outstanding_.size() >= limit || !MayUseNewTsn()) return Obstacle::kPeer;
@@ -57,6 +63,8 @@ bool Sender::Flush(Bundler& bundler) {
   if (outstanding_.flight(path.destination) == 0) {
     destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
   }
+  const bool is_under_horizon = outstanding_.NextToSend() < tcb_.outbound.position().horizon;
+  if (!is_under_horizon || tcb_.state != State::kEstablished) cleared_in_ = {};
   const Obstacle obstacle = SendBurst(bundler, path);
   if (closing_.gap_due()) SendGap(bundler, path);
   closing_.OnBurstEnded();
@@ -80,6 +88,7 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
   const size_t index = path.destination;
   const Route route = paths_.RouteOf(path);
   const auto write = [&](const wire::Data& data) {
+    bundler.SendWith(cleared_in_);
     data.Write(bundler.Add(route, wire::ChunkType::kData, SizeOf(data)));
   };
   const bool recovering = outstanding_.has_lost();
@@ -107,15 +116,33 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
   // RFC 9260, 6.1: if we may have to wait for the SACK, the peer must not sit on it for 200 ms.
   last->immediate = recovering || obstacle != Obstacle::kNothingToSend || !HasRoomForPacket(index) ||
                     tcb_.state != State::kEstablished;
-  if (outstanding_.horizon() != tcb_.outbound.position().horizon) {
-    context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
-  }
+  MoveHorizon(outstanding_.horizon());
   write(*last);
   if (overtaken) {
     bundler.EndPacket();
     write(*overtaken);
   }
+  bundler.SendWith({});
+  if (!is_cleared() && (obstacle == Obstacle::kPeer || obstacle == Obstacle::kCongestion)) ClearBacklog();
   return obstacle;
+}
+
+void Sender::MoveHorizon(Tsn horizon) {
+  if (horizon <= tcb_.outbound.position().horizon) return;
+  context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  cleared_in_ = {};
+}
+
+// Each window would otherwise wait for a commit as well as for the peer's SACK.
+void Sender::ClearBacklog() {
+  const OutboundPosition& position = tcb_.outbound.position();
+  const bool is_in_doubt = position_unknown_ || timed_out_ || !MayUseNewTsn() || tcb_.state != State::kEstablished;
+  const Tsn next = outstanding_.NextToSend();
+  if (is_in_doubt || position.next < next + kBacklog) return;
+  const GateMark turn = context_.sink.MarkTurn();
+  if (turn != GateMark{})
+    MoveHorizon(std::min({next + kClearedAtOnce, position.next, earliest() + kMaxOutstandingTsns}));
+  cleared_in_ = turn;
 }
 
 void Sender::SendGap(Bundler& bundler, const Path& path) {
@@ -127,7 +154,7 @@ void Sender::SendGap(Bundler& bundler, const Path& path) {
     chunks.insert(chunks.begin(), data);
   }
   if (chunks.empty()) return;
-  context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
+  MoveHorizon(outstanding_.horizon());
   for (const wire::Data& data : chunks) {
     bundler.EndPacket();
     data.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kData, SizeOf(data)));
@@ -145,7 +172,10 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   Destination& destination = paths_.DestinationOf(path);
   if (tsn == outstanding_.horizon()) {
     if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
-    if (!timed_) timed_ = Timed{tsn, context_.now, index};
+    if (!timed_) {
+      timed_ = Timed{tsn, context_.now};
+      timed_destination_ = static_cast<uint8_t>(index);
+    }
   } else {
     sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;

@@ -64,7 +64,6 @@ class Sender {
   struct Timed {
     Tsn tsn;
     Instant sent_at;
-    size_t destination = 0;
   };
 
   // sender.cc
@@ -72,6 +71,9 @@ class Sender {
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
   size_t PeerRoom() const;
   Obstacle SendBurst(Bundler& bundler, const Path& path);
+  void MoveHorizon(Tsn horizon);
+  void ClearBacklog();
+  bool is_cleared() const { return cleared_in_ != GateMark{}; }
   void SendGap(Bundler& bundler, const Path& path);
   bool PeerMayWriteToDeadAddress() const;
   bool HasRoomForPacket(size_t destination) const;
@@ -104,10 +106,12 @@ class Sender {
   ClosingPeer closing_;
   uint8_t bare_shutdowns_ = 0;  // since the last SACK
   uint16_t sent_once_ = 0;      // so many TSNs before the horizon have been sent once, and by us
+  GateMark cleared_in_;         // the turn, if any, that has provided for all that is under the durable horizon
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
-  bool fast_retransmit_due_ = false;
-  bool position_unknown_;
+  uint8_t timed_destination_ = 0;
+  bool fast_retransmit_due_ : 1 = false;
+  bool position_unknown_ : 1;
   NextQuestion next_question_ = NextQuestion::kAtTimeout;
   uint8_t vague_answers_ = 0;
   bool timed_out_ = false;  // since the peer last acknowledged anything new

@@ -19,7 +19,7 @@ Outcome Sender::OnSack(const wire::Sack& sack) {
 Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
   const OutboundPosition& position = tcb_.outbound.position();
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
-  const bool nothing_amiss = position.acknowledged < cumulative && cumulative < position.horizon &&
+  const bool nothing_amiss = position.acknowledged < cumulative && cumulative < outstanding_.horizon() &&
                              outstanding_.all_in_flight() && !fast_recovery_until_ && !tcb_.probation.outbound &&
                              !IsPeerWindowClosed() && window >= tcb_.max_fragment_size();
   if (!nothing_amiss) return OnSack({.cumulative = wrapped, .window = window});
@@ -42,7 +42,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   if (tcb_.probation.outbound) {
     if (Outcome outcome = HearTestimony(cumulative, sack); outcome || context_.condemned) return outcome;
   }
-  if (cumulative >= position.horizon) {
+  if (cumulative >= outstanding_.horizon()) {
     // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.
     Ending ending = Ending::Violation("a TSN was acknowledged that was never sent");
     ending.state_in_doubt = true;
@@ -95,7 +95,7 @@ void Sender::OnWindow(uint32_t window, bool progressed) {
 void Sender::OnProgress(const Outstanding::Progress& progress) {
   if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
   if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
-    paths_.destinations()[timed_->destination].rto.Measure(context_.now - timed_->sent_at);
+    paths_.destinations()[timed_destination_].rto.Measure(context_.now - timed_->sent_at);
     early_.OnRoundTrip(context_.now - timed_->sent_at);
     timed_.reset();
   }

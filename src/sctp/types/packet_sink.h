@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/names.h"
 #include "sctp/types/datagram.h"
 
 namespace hitless::sctp {
@@ -20,6 +21,10 @@ class PacketSink {
   virtual void Send(const Datagram& datagram) = 0;
   // For a packet that reveals only that we know of no such association, which a stale primary cannot be sure of.
   virtual void SendAfterBarrier(const Datagram& datagram) = 0;
+  // Names the present turn. It is zero if packets wait for no commit.
+  virtual GateMark MarkTurn() { return {}; }
+  // For a packet that reveals no fact of a later turn than that.
+  virtual void SendWith(GateMark, const Datagram& datagram) { Send(datagram); }
 };
 
 }  // namespace hitless::sctp

@@ -22,8 +22,11 @@ Any bound on memory is then a bound on time, for any endpoint. A peer with sever
 Only the disk could hold more. Size `receive_memory` for the longest stop of the application.
 `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong` show it.
 
-Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor takes that for a lone probe, and refuses it twelve times. So does a primary that never got the others.
-`StarvedWindow.KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding` shows it. We cannot tell Linux from usrsctp there, and to spare no probes after a takeover would bring back the old bug.
+A primary that never got the later chunks of a Linux peer takes its resends for a lone probe, as below. On the wire that is the same as usrsctp's, which must be refused for longer than Linux bears, so no rule suits both.
+
+**A successor and Linux.** Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor took that for a lone probe, and refused it twelve times.
+The primary now logs how far the peer's chunks reach, once the earlier windows are void. A successor that finds the window starved, and has no such word, assumes 1,024 chunks. `StarvedWindow.Successor*` show both.
+It costs a field appended to `SteeringChanged` and to the image. The associations of which nothing was logged, as after a takeover from 1.0.0, use up the reserve as fast as they did before the first fix.
 
 **Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.
 

@@ -121,7 +121,9 @@ struct SteeringChanged {
   static constexpr uint8_t kType = 13;
   AssociationId id;
   Steering steering;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering); }
+  std::optional<wire::Tsn>
+      refused_through;  // if Control::refused_through changes; an earlier version would not skip a new fact
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering, Appended(self.refused_through)); }
 };
 
 struct AsconfAnswered {

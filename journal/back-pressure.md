@@ -3,6 +3,8 @@
 **Decision.** When the link is the limit, the primary keeps the log's backlog to about 60 ms of the link's measured rate, and messages wait where they come from. Applications wait first and
 peers second, and the standby is dropped only when a message has waited for about 2 s. A log that stands still moves to the management network long before that would cost the standby.
 
+Since then, [mere load keeps the standby](bug-load-costs-the-standby.md), and a large commit may take longer.
+
 ## The problem
 
 At 4f1461a input was held back at a backlog of 8 MiB, and the standby was dropped when the log was 150 ms late for long enough. Below about 450 Mbit/s the drop came first. So in `thin-link` a

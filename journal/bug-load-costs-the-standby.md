@@ -1,11 +1,46 @@
-# Load alone can cost the standby, and starved gateways lose associations
+# Load alone cost the standby, and starved gateways lose associations
 
-Review: B69 and B74. Status: open.
+Review: B69 and B74. Status: partly mended.
 
-**How it shows.** A surge beyond what the link carries, or one message that takes the link over 250 ms, makes the primary drop its standby. A crash then restarts every association. With both gateways and the arbiter on one core at the rated load, 1,038 to 2,040 of 2,040 associations ended.
+## Load on the link (mended)
 
-**Cause.** The log's progress is counted in whole batches, and no back-pressure acts for a mate that is catching up. In overload our SACKs come later than peers with short timers bear. Part of that is the peer's: while one of our addresses is dead, usrsctp walks its whole send queue for each packet.
+**How it showed.** A surge beyond what the link carries, or one message that took the link over 250 ms, made the primary drop its standby. A crash then restarted every association.
 
-**Attempts.** None yet. The first two to make are counting progress in bytes, and back-pressure during a catch-up.
+**Cause.** The log's progress was counted in whole batches. And 2 s of back-pressure cost the standby, whether the link had slowed down or the load had grown.
 
-**Tests.** `test_drill_passes[thin-link-1]` and `test_promises_are_kept[overload-1]`. They need real time or a starved machine, so they are not run.
+**Fix.**
+- Time in which the link is the limit, and carries 32 KiB after 32 KiB, is not lateness. One commit may then take 550 ms in all.
+- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms.
+
+**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`; `workloads/large-messages.toml`.
+In drills with a burst for 7 s and then a power cut, mostly inbound in one and both ways in the other, the standby was kept and no `tuned` or `carrier` peer lost an association.
+
+**Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to, counts as sound.
+
+**An attempt that failed.** The standby reported each 32 KiB of a batch that it had. But behind a long queue one lost datagram holds up all that follows for 250 ms, so 15 of 600 seeds still dropped it. The transport counts what arrives beyond a hole too.
+
+**What no rule can keep.**
+- The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
+- A primary whose term begins amid the load has never seen its standby keep up. That looks the same as a sick machine that has just become the standby, which must be dropped.
+
+**Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
+
+## Starved gateways (open)
+
+**How it shows.** In `overload` both gateways and the arbiter share one core at the rated load, and the primary loses power. About 1,500 of 2,040 associations end at each fault.
+
+**Cause.** It is mostly ours. The peers abort 0.6 s after the power cut, because nobody takes over:
+1. Both loops go to real time, and fill the core. Their `streams`, `acceptor` and `arbiter` threads starve, and so does the arbiter, so the standby enters failsafe mode.
+2. The primary blames the back-pressure on its standby, and drops it after 2 s.
+
+With `realtime_priority = 0` and the second rule switched off there was a takeover, and 4 associations ended. With either alone, 1,455 and 1,507 did. That is one run each, on five cores.
+
+**Attempts that failed.** In both, the loop gave up real time for 30 s, and a primary that had done so did not blame its standby.
+- It did so when it was busy and a helper stood still. But helpers often crawl without standing still. The four faults cost 4,840 associations, against 5,717.
+- It did so when `schedstat` showed that another real-time thread filled its core. They cost 236, 4, 1,617 and 1,354. The one fault in which both loops gave way at once cost 4. A loop that alone is in real time never waits, and starves the other.
+
+**Left to try.** Any loop that is saturated for 0.2 s gives up real time. That needs measuring against busy neighbours, which real time is there for.
+
+**The peer's part.** While one of our addresses is dead, usrsctp walks its whole send queue for each packet. And in the association that waited longest in `rated-holding`, 6.6 s, the starved peer took 0.2 s and more over most SACKs, while we answered within about 25 ms.
+
+**Test.** `test_promises_are_kept[overload-1]`. It needs a starved machine, so it is not run.

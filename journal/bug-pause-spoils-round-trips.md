@@ -23,4 +23,4 @@ A primary that wakes and is still the primary drops the heartbeats too. It takes
 
 **Tests.** `Stalls.SendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit`, `OutputGate.OutputThatAnEarlierTurn...`, and the class `surges`.
 
-**Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays.
+**Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays: one seed of 1,500 took 3.4 s on a path through a standby 20 ms away. So with a distant standby the class gives no peer a window under its largest message.

@@ -9,6 +9,9 @@ namespace {
 // the feed alone, and not in the connection as well.
 constexpr size_t kConnectionBacklog = 16 * kMiB;
 
+// A link that carries this much is moving, though it may take long over one batch.
+constexpr size_t kPiece = 32 * kKiB;
+
 // A snapshot has so much in flight that even then most of its batches wait for some loss.
 constexpr double kNoticeableLoss = 0.0002;
 constexpr int kRoundTripsToMendLoss = 2;
@@ -91,12 +94,15 @@ void MateFeed::EndTurn(bool gating) {
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,
                                                                  .requests_wait = context_.requests_wait,
-                                                                 .disk_wait = disk_wait});
+                                                                 .disk_wait = disk_wait,
+                                                                 .gating = gating});
 }
 
 void MateFeed::MeasureLink() {
   const transport::Quality link = context_.environment.Measure(session_.connection);
   round_trip_ = link.least_round_trip;
+  const uint64_t pieces = link.carried_at_limit / kPiece;
+  if (std::exchange(pieces_carried_, pieces) < pieces) piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
 }
 
@@ -129,18 +135,22 @@ std::optional<Session> MateFeed::session() const {
   return context_.link.IsOpen(session_.connection) ? std::optional(session_) : std::nullopt;
 }
 
-pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const {
+pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Duration packets_wait) const {
+  const Duration delay = follower_.feed().Delay(context_.watch.awake());
   return {.incarnation = incarnation_,
           .linked = session() && context_.mate.WorksBothWays(session_.network),
           .has_snapshot = follower_.has_snapshot(),
           .holds_released = follower_.Holds() >= released,
-          .delay = follower_.feed().Delay(context_.watch.awake()),
+          .delay = delay,
           .backlog = follower_.feed().backlog(),
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
           .held_back = back_pressure_.HeldBack(context_.watch.awake()),
-          .overfull = back_pressure_.HoldsPackets(backlog())};
+          .overfull = back_pressure_.HoldsPackets(backlog()),
+          .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
+          .as_fast_as_ever = back_pressure_.link_is_as_fast_as_ever(),
+          .packets_wait = packets_wait};
 }
 
 }  // namespace hitless::node

@@ -33,7 +33,7 @@ class MateFeed {
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
   pair::Incarnation incarnation() const { return incarnation_; }
-  pair::FollowerProgress progress(replication::LogIndex released) const;
+  pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
   const replication::BackPressure& back_pressure() const { return back_pressure_; }
   replication::BackPressure& back_pressure() { return back_pressure_; }
   // With the facts of this turn.
@@ -66,6 +66,8 @@ class MateFeed {
   replication::LogIndex synced_index_;
   std::deque<Unheard> unheard_;
   Duration round_trip_{};
+  uint64_t pieces_carried_ = 0;                 // on this session, while the link was the limit
+  AwakeTime piece_carried_at_ = kLongAgoAwake;  // the last of them
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
   replication::BackPressure back_pressure_{context_.watch.awake()};

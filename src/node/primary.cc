@@ -428,11 +428,16 @@ std::optional<Session> Primary::HandOver() {
 
 pair::Progress Primary::progress() const {
   pair::Progress progress;
-  if (mate_) progress.follower = mate_->progress(released_);
+  if (mate_) progress.follower = mate_->progress(released_, PacketsWait());
   if (wal_) progress.wal = wal_->progress();
   progress.erasing_wal = erasing_wal();
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
+}
+
+Duration Primary::PacketsWait() const {
+  const Duration here = queued_.empty() ? 0s : context_.watch.AwakeSince(queued_.front().arrived_at);
+  return std::max(here, context_.load.host().packets_wait);
 }
 
 bool Primary::keeps_up() const {

@@ -27,7 +27,7 @@ bool Candidacy::Step(const std::optional<FollowerProgress>& follower) {
     return false;
   }
   const bool keeps_up = follower->linked && follower->has_snapshot &&
-                        follower->delay < context_.config.slow_standby / 2 &&
+                        follower->lateness() < context_.config.slow_standby / 2 &&
                         troubles_.Find(follower->incarnation, follower) == Trouble::kNone;
   if (!keeps_up) behind_at_ = context_.watch.awake();
   // Gating brings in the need for a lease, so the mate must be granting one.
@@ -37,7 +37,8 @@ bool Candidacy::Step(const std::optional<FollowerProgress>& follower) {
       keeps_up && context_.watch.AwakeSince(behind_at_) >= (demoted_as_slow_ ? readmission_wait_ : 0s);
   const bool record_has_room = !context_.arbiter.lost() && !context_.arbiter.record()->standby;
   // Just after a burst the delay is still short, but the backlog would soon cost a new standby its place.
-  return has_kept_up && !follower->overfull && leased && record_has_room;
+  const bool has_backlog = follower->overfull || follower->delay >= context_.config.slow_standby / 2;
+  return has_kept_up && !has_backlog && leased && record_has_room;
 }
 
 // A backlog drains only at the link's spare rate, and mostly tells of messages that have long since been consumed. Once

@@ -57,7 +57,9 @@ Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower)
   const Duration still = follower ? standstill_.Note(awake, follower->delay) : 0s;
   dialling_ = !connected || (dialling_ && still > 0s);
   if (!follows || !runs) excused_at_ = awake;
-  if (connected) excused_at_ = std::max(excused_at_, awake - still);
+  // A large batch may cross the other network sooner. But each move starts it again, so it gets only one.
+  if (connected)
+    excused_at_ = std::max(excused_at_, awake - (avoided() ? std::min(still, follower->lateness()) : still));
   return awake - excused_at_;
 }
 

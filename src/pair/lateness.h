@@ -12,7 +12,8 @@ namespace hitless::pair {
 //
 // While the log stands still the peers hear nothing, so it is waited for only as a late loop is. While it moves, each
 // commit must still come within the peers' timeouts. Back-pressure sees to that, by making messages wait where they
-// come from, and that may go on for as long as the promise of 3 s allows.
+// come from. If the link or the standby has slowed down, that is a failure, and may go on for as long as the promise of
+// 3 s allows. If the load has grown, it may go on for as long as the peers' packets are answered in time.
 class Lateness {
  public:
   // The rest of the 3 s is for an estimate that is too low, and for working off what has waited.
@@ -27,9 +28,11 @@ class Lateness {
     const Duration timeout = std::max(config_.max_timeout, config_.slow_standby);
     const Duration longest = config_.slow_standby + config_.max_timeout;
     const Duration moving = config_.link_fallback ? kRoundTripsToMove * follower.round_trip : 0s;
-    const bool stands_still = standstill_.Note(awake, follower.delay) > timeout + moving;
-    const bool lags = lag_.Note(awake, follower.delay > timeout, 2 * longest);
-    return stands_still || lags || follower.delay > longest || follower.held_back > kLongestBackPressure;
+    const bool stands_still = standstill_.Note(awake, follower.lateness()) > timeout + moving;
+    const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
+    const bool peers_would_give_up = follower.lateness() > longest || follower.delay > longest + config_.slow_standby;
+    const bool is_mere_load = follower.as_fast_as_ever && follower.packets_wait <= timeout;
+    return stands_still || lags || peers_would_give_up || (follower.held_back > kLongestBackPressure && !is_mere_load);
   }
 
  private:

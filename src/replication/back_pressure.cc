@@ -30,6 +30,7 @@ void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
   const Duration passed = awake - std::exchange(acknowledged_at_, awake);
   const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
   acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
+  period_.acknowledged_bytes += bytes;
 }
 
 Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
@@ -39,11 +40,13 @@ Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.held_requests |= HoldsRequests(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.held_packets |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
+  period_.gating &= reading.gating;
   if (awake - judged_at_ < period_length_) return 0s;
 
   const AwakeTime began_at = std::exchange(judged_at_, awake);
   JudgePackets(began_at);
   JudgeRequests(began_at, awake, reading.requests_wait);
+  JudgeLink(awake - began_at, reading);
   return std::exchange(period_, {}).held_requests ? awake - began_at : 0s;
 }
 
@@ -59,6 +62,16 @@ void BackPressure::JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration r
   }
   spell_->Note(awake, spell_bytes_ += period_.request_bytes, requests_wait);
   if (awake - spell_->began_at() > 2 * relief) lasted_until_ = awake;
+}
+
+void BackPressure::JudgeLink(Duration length, const Reading& reading) {
+  const size_t offered = period_.acknowledged_bytes + reading.backlog;
+  const size_t offered_earlier = std::min(std::exchange(judged_backlog_, reading.backlog), offered);
+  if (period_.held_requests || period_.held_packets) {
+    shortfall_.OnPressed(length, period_.acknowledged_bytes);
+  } else if (period_.gating && !spell_ && !window_ && reading.delay < period_length_ / 4) {
+    shortfall_.OnCalm(length, offered - offered_earlier);
+  }
 }
 
 void BackPressure::JudgePackets(AwakeTime began_at) {

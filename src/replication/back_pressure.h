@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "replication/request_queue.h"
+#include "replication/shortfall.h"
 
 namespace hitless::replication {
 
@@ -20,6 +21,7 @@ class BackPressure {
     Duration round_trip{};
     Duration requests_wait{};  // as their libraries tell
     Duration disk_wait{};      // the most that the mate may wait for its disk before it acknowledges
+    bool gating = true;        // Otherwise the mate is catching up, at whatever rate the link has.
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}
@@ -35,6 +37,7 @@ class BackPressure {
   std::optional<size_t> window() const { return window_; }
   // About how long a message has waited for the link.
   Duration HeldBack(AwakeTime awake) const;
+  bool link_is_as_fast_as_ever() const { return shortfall_.is_negligible(); }
   // When the link was last the limit for more than a hiccup.
   AwakeTime lasted_until() const { return lasted_until_; }
 
@@ -46,17 +49,22 @@ class BackPressure {
     bool held_requests = false;
     bool held_packets = false;
     size_t request_bytes = 0;
+    size_t acknowledged_bytes = 0;
+    bool gating = true;  // throughout
   };
 
   size_t Limit(double share) const;
   void JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration requests_wait);
+  void JudgeLink(Duration length, const Reading& reading);
   void JudgePackets(AwakeTime began_at);
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes
   AwakeTime acknowledged_at_;
   AwakeTime judged_at_;
+  size_t judged_backlog_ = 0;
   Period period_;
+  Shortfall shortfall_;
 
   std::optional<RequestQueue> spell_;
   double spell_bytes_ = 0;

@@ -6,6 +6,7 @@ namespace hitless::transport {
 namespace {
 
 constexpr size_t kMostUnsent = 256 * kKiB;
+constexpr size_t kLongWaitingLine = 32 * kKiB;  // more than pacing keeps unsent
 constexpr size_t kMostSpareBytes = 2 * kMiB;
 // Probes back off only this far, because every association waits while the link is out.
 constexpr Duration kSlowestProbe = 8ms;
@@ -146,7 +147,13 @@ void Sender::OnArrived(Instant now, Segment& segment, const Acknowledgement& ack
     in_flight_ -= segment.bytes.size();
   }
   segment.state = State::kArrived;
+  if (IsLimit()) carried_at_limit_ += segment.bytes.size();
   probes_ = 0;
+}
+
+bool Sender::IsLimit() const {
+  const bool has_hole = segments_.front().state != State::kArrived;
+  return has_hole || round_trip_.queue_stands() || (segments_.size() - sent_) * segment_size_ >= kLongWaitingLine;
 }
 
 void Sender::OnLost(Instant now, size_t index, size_t in_a_row) {
@@ -173,7 +180,8 @@ Quality Sender::quality(Instant now) const {
   return {.round_trip = round_trip_.smoothed(),
           .least_round_trip = round_trip_.floor(),
           .loss = tally.losses / std::max(tally.segments, kFewestToJudgeBy),
-          .load = tally.bytes / (Tally::kMemory / 1s)};
+          .load = tally.bytes / (Tally::kMemory / 1s),
+          .carried_at_limit = carried_at_limit_};
 }
 
 }  // namespace hitless::transport

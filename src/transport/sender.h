@@ -72,6 +72,8 @@ class Sender {
   Transmission Transmit(Instant now, size_t index, uint64_t number);
   void ReadBitmap(Instant now, const Acknowledgement& acknowledgement);
   void OnArrived(Instant now, Segment& segment, const Acknowledgement& acknowledgement);
+  // Whether bytes wait for the link, as a segment arrives.
+  bool IsLimit() const;
   void OnLost(Instant now, size_t index, size_t in_a_row);
 
   const size_t segment_size_;
@@ -93,6 +95,7 @@ class Sender {
   Duration reordering_{};  // how late a datagram may be, beyond a round trip; zero until one has been
   Instant reordered_at_ = kLongAgo;
   Tally tally_;
+  uint64_t carried_at_limit_ = 0;
 };
 
 }  // namespace hitless::transport

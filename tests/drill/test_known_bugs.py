@@ -15,7 +15,7 @@ def known(bug, *values):
 
 @pytest.mark.parametrize(
     "workload, seed",
-    [known("load-costs-the-standby", "thin-link", 1), known("unconfirmed-survivor", "unconfirmed-survivor", 2)],
+    [known("unconfirmed-survivor", "unconfirmed-survivor", 2)],
 )
 def test_drill_passes(workload, seed):
     drill = Path(os.environ["HITLESS_BIN"]) / "hitless-drill"

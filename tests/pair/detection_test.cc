@@ -216,6 +216,22 @@ TEST_F(Pair, StandbyWhoseLogAdvancesIsKeptForAsLongAsMessagesCanWait) {
   EXPECT_LT(b_->lag.held_back, 2500ms);
 }
 
+// journal/bug-load-costs-the-standby.md
+TEST_F(Pair, LoadKeepsTheStandbyForAsLongAsThePeersAreAnswered) {
+  b_->lag = {.delay = 60ms, .held_back = 30s, .as_fast_as_ever = true, .packets_wait = 200ms};
+  Run(10s);
+  ASSERT_TRUE(AWaitsForB());
+  b_->lag.packets_wait = 300ms;
+  Run(100ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, LargeBatchThatMovesIsAwaitedButNotUntilACarriersPeerAborts) {
+  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.in_transit = b_->lag.delay += 1ms;
+  EXPECT_GT(b_->lag.delay, 550ms);
+  EXPECT_LT(b_->lag.delay, 570ms);
+}
+
 class PairWithFallback : public Pair {
  protected:
   PairWithFallback() { a_->config.link_fallback = b_->config.link_fallback = true; }

@@ -115,6 +115,9 @@ class Pair : public testing::Test {
       progress.follower->network = other.lag.network.value_or(Network::kLink);
       progress.follower->round_trip = other.lag.round_trip;
       progress.follower->held_back = other.lag.held_back;
+      progress.follower->in_transit = other.lag.in_transit;
+      progress.follower->as_fast_as_ever = other.lag.as_fast_as_ever;
+      progress.follower->packets_wait = other.lag.packets_wait;
       progress.follower->overfull = other.lag.overfull;
     }
     progress.proven_stale = self.proven_stale;

@@ -96,6 +96,24 @@ TEST_F(Pressure, QueueThatHasBeenDeepCountsAgainstTheStandbyUntilItIsEmpty) {
   EXPECT_GT(pressure_.HeldBack(now_), 2s);
 }
 
+TEST_F(Pressure, LoadThatGrowsIsToldFromALinkThatSlowsDownEvenInTheMiddleOfIt) {
+  packet_rate_ = request_rate_ = 10'000;
+  Run(1s);
+  request_rate_ = 40'000;
+  Run(10s);
+  ASSERT_GT(pressure_.HeldBack(now_), 3s);
+  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
+  link_rate_ = 15'000;
+  Run(1500ms);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, StandbyThatIsALittleTooSlowFromTheStartIsNotExcused) {
+  packet_rate_ = request_rate_ = 16'500;
+  Run(5s);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
 TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {
   packet_rate_ = request_rate_ = 20'000;
   commit_size_ = kMiB;

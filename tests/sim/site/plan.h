@@ -30,6 +30,16 @@ enum class Class : uint8_t {
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
   kFailsafe,  // drawn as kMultiple or kRaces, with a primary that crashes in failsafe mode; only on request
   kResets,    // drawn as kMultiple or kRaces, with an arbiter that changes again while it is restored; only on request
+  kSurges,    // drawn as kSingle, with more load than the link carries; a flood is drawn as kNoisy; only on request
+};
+
+// What the application now and then writes to a link of 1 MB/s. A message has about 2.8 KB.
+struct Surge {
+  int writes = 50;
+  int messages = 5;  // in each, which is one commit
+  Duration between_writes = 2ms;
+  Duration every = 3s;
+  Duration not_before{};
 };
 
 // All that a seed decides before its run begins.
@@ -53,7 +63,8 @@ struct Plan {
   Duration between_bursts{};
   Duration between_upsets{};  // closes, restarts and readers that stop; zero for none
   bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
-  bool surges = false;        // now and then the application writes more than the link carries in half a second
+  std::optional<Surge> surge;
+  Duration before_fault = 700ms;  // at most, of single ones
   size_t faults = 0;
   std::vector<Duration> timeouts;  // if there are any, most faults last about as long as one of them
   bool loses_a_machine = false;    // until the other has been seen to serve alone

@@ -646,8 +646,7 @@ while True:
     assert got == list(range(len(got)))
 
 
-def test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways(run, new_peer, port):
-    text = """
+TWO_WAY_RELAY = """
 doors, relayed = (listening(), listening(PORT + 1)), set()
 links = [door.accept()[0] for door in doors]
 while True:
@@ -658,8 +657,11 @@ while True:
         if message[12:] in relayed:
             links[ours is links[0]].send(message)
 """
+
+
+def test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways(run, new_peer, port):
     peers = new_peer(), new_peer()
-    first = run(text, "--replay", "diameter")
+    first = run(TWO_WAY_RELAY, "--replay", "diameter")
     links = [each.connect(port + side) for side, each in enumerate(peers)]
     peers[0].send(links[0], diameter(0xC0, 0))
     peers[1].await_last(diameter(0xC0, 0))
@@ -671,7 +673,7 @@ while True:
             break
         peers[side].send(links[side], diameter(0xC0, number + 1))
         peers[side].send(links[side], diameter(0x40, number))
-    run(text, "--replay", "diameter")
+    run(TWO_WAY_RELAY, "--replay", "diameter")
     peers[side].await_last(diameter(0xC0, number))
     peers[1 - side].send(links[1 - side], diameter(0xC0, 1 << 20))
     assert diameter(0x40, number - 1) in peers[side].await_last(diameter(0xC0, 1 << 20))

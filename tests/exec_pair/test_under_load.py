@@ -1,12 +1,13 @@
 """The promises of docs/exec.md, checked from the records of the peers and of a program that is struck under load."""
 
+import itertools
 import random
 import threading
 import time
 
 import hitless
 from lab import eventually
-from test_reads import ASP_UP, ASP_UP_ACK
+from test_reads import ASP_UP, ASP_UP_ACK, TWO_WAY_RELAY, diameter
 
 # A thread for each association answers each request at the size that it asks for.
 SERVER = f"""
@@ -107,3 +108,32 @@ def test_the_records_show_no_loss_and_no_repeat(run, new_peer, port, lab):
                 held |= {following - 1, following, following + (following in held)}  # It may not have said so yet.
         assert set(range(load.count)) - set(answered) <= held
         assert load.count - len(answered) <= ends.count("crash") + ends.count("kill")
+
+
+def test_a_relay_with_requests_both_ways_loses_and_repeats_nothing_at_its_restarts(run, new_peer, port):
+    peers, asked = (new_peer(), new_peer()), itertools.count()
+    start = lambda: run(TWO_WAY_RELAY, "--replay", "diameter", "--finish-within", 20)
+    relay, links = start(), [each.connect(port + side) for side, each in enumerate(peers)]
+    requests, seen = ([], []), [0, 0]
+
+    def exchange(new_requests):
+        for side, peer in enumerate(peers):
+            unanswered = len(requests[side]) - sum(each[4] == 0x40 for each in peer.got())
+            for number in itertools.islice(asked, new_requests if unanswered < 20 else 0):
+                requests[side].append(number)
+                peer.send(links[side], diameter(0xC0, number))
+            for message in peer.got()[seen[side] :]:
+                seen[side] += 1
+                if message[4] & 0x80:
+                    peer.send(links[side], message[:4] + b"\x40" + message[5:])
+
+    for _ in range(4):
+        enough = seen[0] + 60
+        eventually(lambda: exchange(5) or seen[0] > enough)
+        relay.terminate()
+        eventually(lambda: exchange(5) or relay.poll() is not None)
+        relay = start()
+    eventually(lambda: exchange(0) or min(seen) >= sum(map(len, requests)))
+    for side, peer in enumerate(peers):
+        for flags, numbers in (0xC0, requests[1 - side]), (0x40, requests[side]):
+            assert [each for each in peer.got() if each[4] == flags] == [diameter(flags, each) for each in numbers]

@@ -125,6 +125,10 @@ inline bool Plug(int descriptor, auto&& send, int flags = MSG_DONTWAIT) {
 }
 inline constexpr int kSocketBuffer = 212'992;  // Linux's default, which the plug is large enough for
 
+// How the sidecar takes back the messages that are in a socket. The program may have polled it, and be about to block
+// in a receive, so it still gets one, and the rest are dropped behind that.
+enum class Trim : uint32_t { kNone, kAsked, kBegun, kDone };
+
 struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
   ReceiptSlot ready;             // answered when the call that has made the socket is done
@@ -146,6 +150,7 @@ struct SocketSlot {
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun
+  std::atomic<Trim> trim;
 };
 
 struct AssociationSlot {

@@ -59,6 +59,12 @@ void Remove(const Handle& handle, const Inbound& header) {
   handle.slot().offset = 0;
 }
 
+void TrimIfAsked(const Handle& handle) {
+  if (Trim asked = Trim::kAsked; !handle.slot().trim.compare_exchange_strong(asked, Trim::kBegun)) return;
+  for (Inbound next; PeekHeader(handle.descriptor, next) > 0;) Discard(handle);
+  handle.slot().trim = Trim::kDone;
+}
+
 // Copies the first record's message, from `offset` on, into the caller's buffers. Returns how much; zero at the end.
 Result Peek(const Handle& handle, const msghdr& message, size_t offset, Inbound& header) {
   const std::span<const iovec> buffers(message.msg_iov, message.msg_iovlen);
@@ -129,7 +135,10 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
     }
     if (is_message) BeginWork();
     const bool whole = offset + size == header.size;
-    if ((flags & MSG_PEEK) == 0 && whole) Remove(handle, header);
+    if ((flags & MSG_PEEK) == 0 && whole) {
+      Remove(handle, header);
+      TrimIfAsked(handle);
+    }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
     message.msg_flags = (whole ? MSG_EOR : 0) | (header.kind == Inbound::Kind::kNotification ? MSG_NOTIFICATION : 0);
     CopyAddress(header.from, message.msg_name, &message.msg_namelen);

@@ -98,6 +98,26 @@ void Pipe::FeedAhead(const std::function<bool(const Record&)>& which) {
   }
 }
 
+bool Pipe::TakeBackBacklog(const std::function<void()>& settle) {
+  if (backlog_is_back_) return true;
+  Trim trim = slot_->trim;
+  settle();  // after that look, so that it has the read which came before the trim
+  const auto is_plain = [](const Record& record) {
+    return record.is_message() || record.role == Record::Role::kSilent;
+  };
+  if (trim == Trim::kDone) {
+    written_ = 0;
+    backlog_is_back_ = true;
+  } else if (trim != Trim::kBegun && written_ == 0) {
+    backlog_is_back_ = slot_->trim.compare_exchange_strong(trim, Trim::kNone);
+  } else if (trim == Trim::kNone) {
+    // The program would see the end of an association before its messages, or miss a notification.
+    backlog_is_back_ = !std::all_of(records_.begin(), records_.begin() + static_cast<ptrdiff_t>(written_), is_plain);
+    if (!backlog_is_back_) slot_->trim = Trim::kAsked;
+  }
+  return backlog_is_back_;
+}
+
 bool Pipe::Transmit(Record& record) {
   if (record.role == Record::Role::kFailure && record.header.kind != Inbound::Kind::kWake) {
     record.header.kind = Inbound::Kind::kWake;

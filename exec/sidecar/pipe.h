@@ -44,6 +44,9 @@ class Pipe {
   bool Feed();
   // Writes only those records, ahead of the others. A silent one keeps the place of each that passes another.
   void FeedAhead(const std::function<bool(const Record&)>& which);
+  // Has the messages that are in the socket count as unwritten again. Call it until it returns true, and write
+  // nothing meanwhile. `settle` must take those that have been read.
+  bool TakeBackBacklog(const std::function<void()>& settle);
   // The oldest record, if the program is done with it.
   std::optional<Record> TakeRead();
   // Takes all records back. Nobody may be reading.
@@ -73,6 +76,7 @@ class Pipe {
   std::deque<Record> records_;
   size_t written_ = 0;  // of those
   uint64_t last_serial_ = 0;
+  bool backlog_is_back_ = false;
 };
 
 }  // namespace hitless::exec

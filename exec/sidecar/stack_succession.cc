@@ -235,7 +235,7 @@ void Stack::PassAnswers() {
     }
   }
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (!socket) continue;
+    if (!socket || !socket->pipe.TakeBackBacklog([&] { SettleReads(*socket); })) continue;
     socket->pipe.FeedAhead([&](const Record& record) {
       return record.is_message() && IsAnswer(*record.association, record.payload, record.header.info);
     });

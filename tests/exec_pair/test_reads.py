@@ -795,3 +795,24 @@ while True:
     run(ECHO % "")
     peer.send(association, b"again")
     peer.await_last(b"again")
+
+
+def test_a_planned_restart_gives_a_relay_its_answers_and_not_its_backlog(run, new_peer, port):
+    """It would need all its time for the requests that are in its socket."""
+    text = TWO_WAY_RELAY.replace("relayed.add(message[12:])", "relayed.add(message[12:]); time.sleep(%s)")
+    client, server, options = new_peer(), new_peer(), ["--replay", "diameter", "--finish-within", 20]
+    first = run(text % 0.2, *options)
+    near, far = client.connect(port), server.connect(port + 1)
+    for number in range(100):
+        client.send(near, diameter(0xC0, number))
+    server.await_messages(2)
+    first.terminate()
+    for number in range(100):
+        eventually(lambda: len(server.got()) > number or first.poll() is not None)
+        if len(server.got()) <= number:
+            assert number < 40
+            first = run(text % 0, *options)
+            server.await_messages(100)
+        server.send(far, diameter(0x40, number))
+    assert client.await_messages(100) == [diameter(0x40, number) for number in range(100)]
+    assert server.got() == [diameter(0xC0, number) for number in range(100)]

@@ -1,13 +1,15 @@
 # A probe from an address that its association lacks ends that association
 
-Review: new, found by [following the runbook](../docs/results/procedures.md). Status: open.
+Review: new, found by [following the runbook](../docs/results/procedures.md). Status: mended.
 
-**How it shows.** Both machines were given a second service address, one at a time, as the runbook says for renumbering. Five old associations then ended in 10 s: "the peer does not know it".
+**How it showed.** Both machines were given a second service address, one at a time, as the runbook says for renumbering. Five old associations then ended in 10 s: "the peer does not know it".
 No fault is needed. It is enough that one peer's associations differ in our addresses, as with two listeners that have different `local_addresses`. c223497 passes the test.
 
-**Cause.** `RouteMonitor` keeps its routes for each peer, and sends their probes on one of that peer's associations after another. It checks that the association has the route's remote address, but not the local one.
+**Cause.** `RouteMonitor` keeps its routes for each peer, and sends their probes on one of that peer's associations after another. It checked only that the association has the route's remote address.
 The peer finds no association for that HEARTBEAT, and answers with an ABORT that reflects the tag. We accept that, as we must.
 
-**Left to try.** Check the local address too, in `ProbeForTrial` and `ProbeRound`. With those two lines the test passed three times; nothing else was run.
+**Fix.** A probe takes only a way of its own association (`sctp::RouteLike`): both addresses, the transport and the UDP port. Any other way is probed without an association.
+
+**Cost.** Such a way gets a full-size probe only when one of its own associations has its turn.
 
 **Test.** `test_no_probe_leaves_from_an_address_that_its_association_lacks`.

@@ -72,6 +72,9 @@ class CommandLine {
     } catch (const Json::exception& error) {
       outcome_ =
           absl::DataLossError(std::string("an answer makes no sense; is it from another version? ") + error.what());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::broken_pipe) throw;
+      return Exit::kFailed;  // Whoever read the output has gone.
     }
     return outcome_.ok() ? *outcome_ : Fail(outcome_.status());
   }

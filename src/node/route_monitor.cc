@@ -236,7 +236,7 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   if (tcb || std::ranges::none_of(peer.addresses, doubts_size)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
     const Health health = address.health.At(context_.watch);
-    const bool is_listed = tcb && tcb->addresses.IndexOf(address.route.remote);
+    const bool is_listed = tcb && sctp::RouteLike(*tcb, address.route);
     if (!is_listed) address.comparison.SetRemembered(true);
     if (address.is_compared && (is_listed || !doubts_size(address))) address.comparison.OnRound(health, mate);
     if (!is_listed) {
@@ -262,7 +262,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
     if (!tcb || peer.addresses.empty()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
-    if (!tcb->addresses.IndexOf(address.route.remote)) continue;
+    if (!sctp::RouteLike(*tcb, address.route)) continue;
     const Health health = address.health.At(context_.watch);
     const auto explains_it = [&](const pair::Comparison& comparison) {
       return (comparison.worse() && !trial_.lossy()) || comparison.fails_on_both(health, mate);
@@ -278,7 +278,8 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
 
 void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
   address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
-  context_.environment.SendPacket(prober_.AskAt(store, tcb, address.route, context_.watch.now(), full_size));
+  const sctp::Route route = sctp::RouteLike(tcb, address.route).value();
+  context_.environment.SendPacket(prober_.AskAt(store, tcb, route, context_.watch.now(), full_size));
   ++context_.counters.probes_sent;
   awaited_.insert(sctp::NameOfPeer(tcb));
 }

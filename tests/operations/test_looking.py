@@ -7,7 +7,6 @@ import signal
 import struct
 import subprocess
 
-import pytest
 from rig import PEER, await_protection, eventually
 
 TUNED_LISTENER = """
@@ -106,7 +105,6 @@ def test_capture_has_both_directions_of_the_chosen_association_and_no_other(site
     site.a.ask("capture", "--port", 1, "--write", capture, expect=1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-command-aborts-at-a-closed-pipe.md")
 def test_a_long_listing_does_not_abort_when_its_reader_has_gone(site):
     site.start_peer([2905] * 40)
     site.await_associations(40, probed=False)

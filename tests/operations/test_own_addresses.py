@@ -3,12 +3,9 @@
 import re
 import time
 
-import pytest
-
 SECOND = '[[listener]]\nport = 2906\ntransport = "udp"\napplication = "echo"\n'
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-probe-from-a-foreign-address.md")
 def test_no_probe_leaves_from_an_address_that_its_association_lacks(make_site):
     site = make_site(settings=SECOND + 'local_addresses = ["192.0.2.11", "192.0.2.12"]')
     for gateway in (site.a, site.b):

@@ -38,6 +38,12 @@ Route RouteOf(const Control& control, const PathEnds& path) {
   return {control.local_addresses[path.local], to.ip, to.udp_port, control.identity.transport};
 }
 
+std::optional<Route> RouteLike(const Control& control, const Route& route) {
+  const std::optional<size_t> remote = control.addresses.IndexOf(route.remote);
+  if (!remote || !absl::c_linear_search(control.local_addresses, route.local)) return std::nullopt;
+  return Route{route.local, route.remote, control.addresses.list[*remote].udp_port, control.identity.transport};
+}
+
 bool HasWorked(const Control& control, const PathEnds& path) {
   return (control.addresses.list[path.destination].reached_from >> path.local & 1) != 0;
 }

@@ -19,6 +19,10 @@ absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& co
 
 Route RouteOf(const Control& control, const PathEnds& path);
 
+// The association's own way between the ends of `route`, if it has both. A packet that took any other would draw an
+// ABORT that bears its tag.
+std::optional<Route> RouteLike(const Control& control, const Route& route);
+
 // Whether the peer has ever answered on that path.
 bool HasWorked(const Control& control, const PathEnds& path);
 

@@ -21,6 +21,8 @@ The end of a snapshot has one more field, with the latest 2 MiB of orphans, of a
 
 `Role` and `ReleaseSpool` have one more field each. Any crash leaves unfinished messages, so a machine keeps only eight leftovers, of about 4 MiB at most. A spool that is damaged, or could not be written, leaves none.
 
+At first a spool with a checkpoint and no block passed for a leftover, and was never offered: one `rollback` seed in 60,000.
+
 If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
 
 Attacked: `spool export` left fragments out, and is mended. A spool with fragments was read and released in all four pairings of gateway and library with c223497; only the two new ones join them. The rig's `put-back` passed.

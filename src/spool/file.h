@@ -48,7 +48,7 @@ struct Index {
 
   mailbox::SpoolCount Unreleased() const;
   // It has been released, and stays only for its fragments.
-  bool is_leftover() const { return cursor.block > label.blocks && !damaged; }
+  bool is_leftover() const { return label.blocks > 0 && cursor.block > label.blocks && !damaged; }
 };
 
 std::string ToString(SpoolId id);

@@ -553,6 +553,10 @@ TEST_F(Spools, DamageToAnEarlierCopyIsToldThoughTheLatestIsSound) {
   EXPECT_EQ(status, Status::kSpoolDamaged);
 }
 
+TEST(SpoolOfNothingButACheckpoint, IsNoLeftover) {
+  EXPECT_FALSE(spool::Index{.summary = {.checkpoint = Bytes(1)}}.is_leftover());
+}
+
 TEST_F(Spools, ProvisionalOneKeepsTheMarkOfTheWalThroughARestart) {
   const auto replica = std::make_shared<Replica>();
   replica->Replay(Strand({"one"}));

@@ -10,7 +10,7 @@ The standby woke, cut off from its mate, found the record that it knew, and took
 **Fix.** From when a node hears that the primary sees the reset too, it takes any store for a reset one but that which the primary names. That ends with the restored record, or when that primary says anything else.
 
 The first version still believed the former store once the primary's next process had knocked there (`resets`, seed 780001341). So a record that is only one swap later does not end it.
-The next gave up the primary and then began a lineage upon the former record, to which that primary did not yield (seed 800001121 then; since `resets` was changed, seed 591 needs this rule). So that record now counts as none.
+The next gave up the primary and then began a lineage upon the former record, to which that primary did not yield. Now [a later lineage outranks an earlier one](bug-primary-believes-the-former-store.md).
 
 **Tests.** `ArbiterThatReturns.*`, `ArbiterResetTwice.LeavesNoRestoration*`, and the simulator's class `resets`.
 

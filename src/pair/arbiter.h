@@ -125,8 +125,6 @@ class Arbiter {
   AwakeTime stray_changed_at_ = kLongAgoAwake;
   Instant reset_seen_at_ = kLongAgo;
   std::optional<uint64_t> restored_in_;
-  // What the store held when we gave up waiting for that. A lineage begun upon it would not outrank the restored one.
-  std::optional<Reading> outdated_;
   uint64_t tried_in_ = 0;          // the store of our last restoration
   uint64_t tried_through_ = 0;     // and its sequence number
   uint64_t disowned_through_ = 0;  // likewise

@@ -441,6 +441,37 @@ TEST_F(Pair, RestorationThatLandedUnheardOutlivesARestartOfTheStandby) {
   EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
 }
 
+TEST_F(ArbiterThatReturns, KeepsTheLineageIfTheStandbysNextProcessFindsTheResetFirst) {
+  const Member primary = a_->membership.self();
+  world_.Apply(a_->delayed.back());
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(500ms);
+  b_->reaches_arbiter = true;
+  Run(2s);
+  a_->reaches_arbiter = true;
+  Run(5s);
+  EXPECT_EQ(world_.store.record.value().primary, primary) << "the lineage has ended";
+}
+
+// The standby alone has seen a reset, and said so. That did not bind it.
+TEST_F(Pair, ArbiterIsNotRestoredOnWhatTheStandbySaidOfAnEarlierReset) {
+  const Reading former = std::exchange(world_.store, {.arbiter = 2});
+  b_->arbiter.ReadSoon();
+  Run(20ms);
+  ASSERT_TRUE(a_->mate.node_status().arbiter_was_reset);
+  a_->running = a_->heard = b_->heard = false;
+  world_.store = former;
+  Run(500ms);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  world_.store = {.arbiter = 3};
+  a_->running = true;
+  a_->arbiter.ReadSoon();
+  Run(2s);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
 // The primary is paused before it hears that the new store names its standby, which takes over there.
 class ArbiterThatReturnsToThePrimary : public ArbiterThatReturns {
  protected:

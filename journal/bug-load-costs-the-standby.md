@@ -2,7 +2,7 @@
 
 Review: B69 and B74. Status: partly mended.
 
-## Load on the link (mended)
+## Load on the link (mostly mended)
 
 **How it showed.** A surge beyond what the link carries, or one message that took the link over 250 ms, made the primary drop its standby. A crash then restarted every association.
 
@@ -22,6 +22,8 @@ In drills with a burst for 7 s and then a power cut, mostly inbound in one and b
 **What no rule can keep.**
 - The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 - A primary whose term begins amid the load has never seen its standby keep up. That looks the same as a sick machine that has just become the standby, which must be dropped.
+
+**Still seen.** Of 2,000 new seeds of `surges`, 2208 dropped its standby in a flood, which is not traced. 3010, 3042 and 3199 stalled for 3.0 to 3.4 s, each towards a peer with a window of 8 KB. In 3042 it took one chunk in each round trip of 9 ms, which is its own limit; the others are not traced further.
 
 **Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 

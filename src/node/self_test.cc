@@ -171,7 +171,8 @@ pair::Fitness SelfTest::fitness() const {
                                       .lacks_fence = host_.fence,
                                       .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
                                       .lacks_proof = routes_.lacks_proof(),
-                                      .lacks_bfd = host_.bfd}};
+                                      .lacks_bfd = host_.bfd,
+                                      .lacks_route = host_.route}};
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
   fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
   context_.reachability.FillIn(fitness);

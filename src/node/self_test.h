@@ -18,6 +18,7 @@ struct HostFaults {
   bool fence = false;   // or its rules: something has removed them, and they cannot be put back
   bool socket = false;  // for associations directly over IP
   bool bfd = false;     // with some router
+  bool route = false;   // to the mate's address, in some router
 };
 
 // Keeps testing whether this machine could serve, for as long as the record names both nodes, and compares what it

@@ -25,6 +25,8 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "BFD is not up between the primary and a router",
     "new sends wait for the quiet time after a resumption from the WAL",
     "some peers have yet to confirm the address of the machine that was away",
+    "a router has not taken the standby's route to the primary's address",
+    "a router has not taken the primary's route to the standby's address",
 };
 
 }  // namespace
@@ -49,6 +51,8 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kPrimaryFence, primary.equipment.lacks_fence);
   note(Flaw::kStandbyAddress, standby.equipment.lacks_address);
   note(Flaw::kPrimaryAddress, primary.equipment.lacks_address);
+  note(Flaw::kStandbyRoute, standby.equipment.lacks_route);
+  note(Flaw::kPrimaryRoute, primary.equipment.lacks_route);
   note(Flaw::kStandbyBfd, standby.equipment.lacks_bfd);
   note(Flaw::kPrimaryBfd, primary.equipment.lacks_bfd);
   note(Flaw::kQuietTime, primary.keeps_quiet || standby.keeps_quiet);
@@ -68,6 +72,7 @@ Flaws::Flaws(const Equipment& primary) {
   bits_[static_cast<size_t>(Flaw::kPrimaryFence)] = primary.lacks_fence;
   bits_[static_cast<size_t>(Flaw::kPrimaryAddress)] = primary.lacks_address;
   bits_[static_cast<size_t>(Flaw::kPrimaryBfd)] = primary.lacks_bfd;
+  bits_[static_cast<size_t>(Flaw::kPrimaryRoute)] = primary.lacks_route;
 }
 
 bool Flaws::concern_all_peers() const {

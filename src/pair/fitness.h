@@ -37,6 +37,7 @@ struct Equipment {
   bool lacks_address = false;  // it has no address or no socket for some association
   bool lacks_proof = false;    // some peer has yet to answer it, since its admission or since it fell into doubt
   bool lacks_bfd = false;      // a router would be slow to give it up; not among the Fields
+  bool lacks_route = false;    // a router may not let it adopt its mate's address; nor is this
 
   friend bool operator==(const Equipment&, const Equipment&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -89,6 +90,8 @@ enum class Flaw : uint8_t {
   kPrimaryBfd,
   kQuietTime,
   kUnconfirmed,
+  kStandbyRoute,
+  kPrimaryRoute,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
@@ -96,7 +99,7 @@ inline constexpr std::array kFlawNames = {
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
     "limits",        "standby-bfd",         "primary-bfd",        "quiet-time",
-    "unconfirmed"};
+    "unconfirmed",   "standby-route",       "primary-route"};
 
 class Flaws {
  public:

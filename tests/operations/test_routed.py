@@ -69,11 +69,23 @@ def assert_stays_unprotected(site):
         await_protection(site.a)
 
 
-@pytest.mark.xfail(reason="the gateway cannot see which routes the router has taken")
 def test_pair_is_not_protected_if_the_router_refuses_each_machine_its_mates_address(make_site):
     router = ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1)
     site = start_with_router(make_site, router.replace("import all", "import where net = 10.9.0.2/32"))
     assert_stays_unprotected(site)
+    assert site.b.status()["flaws"] == ["standby-route", "primary-route"]
+    (site.folder / "bird.conf").write_text(ROUTER)
+    site.office.shell("birdc -s bird.ctl configure")
+    eventually(lambda: site.a.status()["protected"], 20)
+
+
+def test_pair_is_not_protected_while_the_router_answers_no_ping(make_site):
+    site = make_site(steering="adoption", peers=ROUTED)
+    site.office.shell("echo 1 >/proc/sys/net/ipv4/icmp_echo_ignore_all")
+    start_routed(site, ROUTER)
+    eventually(lambda: site.b.status().get("flaws") == ["standby-route", "primary-route"])
+    site.office.shell("echo 0 >/proc/sys/net/ipv4/icmp_echo_ignore_all")
+    await_protection(site.a, site.b)
 
 
 def test_pair_is_not_protected_until_bfd_is_up(make_site):
@@ -104,7 +116,7 @@ def test_bfd_with_the_router_of_another_pair_that_the_machine_could_serve_does_n
 def test_bfd_counts_on_each_of_two_networks_one_of_which_is_ipv6(make_site):
     site = make_site(steering="adoption", peers=f"{ROUTED} --service fd09::1,fd09::2 --router fd00::9,fd00::9")
     site.office.shell("ip address add fd00::9/64 dev switch nodad")
-    router = ROUTER
+    router = ROUTER + "protocol kernel { ipv6 { export all; }; }\n"
     for number, gateway in enumerate((site.a, site.b), 1):
         gateway.host.shell(f"ip address add fd00::{number}/64 dev eth0 nodad")
         start_bird(gateway.host, gateway.config.parent)

@@ -137,7 +137,8 @@ void Gateway::FollowHost(Instant now) {
   }
   node_.OnHostFaults({.fence = kernel_->damaged(),
                       .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo,
-                      .bfd = kernel_->lacks_bfd()});
+                      .bfd = kernel_->lacks_bfd(),
+                      .route = kernel_->lacks_route()});
 }
 
 node::HostLoad Gateway::MeasureLoad(Instant now) {

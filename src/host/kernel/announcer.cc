@@ -5,6 +5,7 @@
 
 #include "host/kernel/identity.h"
 #include "host/kernel/lapse.h"
+#include "host/kernel/layout.h"
 #include "host/system/errors.h"
 #include "host/system/socket.h"
 
@@ -30,8 +31,13 @@ Announcer::Routes Announcer::Wanted(Instant now) const {
   for (const Side side : kSides) {
     const bool claimed = fence_.IsClaimed(side);
     if (!claimed && !IsBackupFor(config_, fence_, side)) continue;
-    const Rank rank = !claimed ? Rank::kBackup : side == config_.side ? Rank::kOwn : Rank::kAdopted;
+    const Rank own = fence_.IsClaimed(Other(side)) ? Rank::kOwnOfBoth : Rank::kOwn;
+    const Rank rank = !claimed ? Rank::kBackup : side == config_.side ? own : Rank::kAdopted;
     for (const IpNetwork& network : config_.service[Index(side)]) routes[network.address] = rank;
+  }
+  for (const RouteTrial& trial : trials_) {
+    const auto route = routes.find(trial.address());
+    if (route != routes.end() && trial.draws(now)) route->second = std::min(route->second, Rank::kOnTrial);
   }
   return routes;
 }
@@ -40,14 +46,33 @@ bool Announcer::lacks_bfd() const {
   return std::ranges::any_of(config_.routers, [&](const IpAddress& each) { return received_.Has(bgp::SignOf(each)); });
 }
 
+Instant Announcer::StepTrials(Instant now) {
+  if (lacks_bfd()) trials_.clear();
+  if (!tries_routes() || announced_.empty() || !fence_.IsClaimed(config_.side)) return kNever;
+  const std::vector<IpNetwork>& mates = config_.service[Index(Other(config_.side))];
+  for (size_t index = trials_.size(); index < mates.size(); ++index) {
+    const size_t own = CounterpartOf(config_, index);
+    trials_.emplace_back(config_.routers[own], config_.service[Index(config_.side)][own].address, mates[index].address);
+  }
+  Instant next = kNever;
+  for (RouteTrial& trial : trials_) next = std::min(next, trial.Step(now));
+  return next;
+}
+
+bool Announcer::lacks_route() const {
+  return tries_routes() && (trials_.empty() || !std::ranges::all_of(trials_, &RouteTrial::proven));
+}
+
 Instant Announcer::Step(Instant now) {
   if (fence_.IsOpen(now)) fence_open_at_ = now;
+  const Instant trials_due = StepTrials(now);  // First, so that a trial that is over is withdrawn at once.
   const absl::Status status = Converse(now);
-  if (status.ok()) return now + kSessionPoll;
+  if (status.ok()) return std::min(trials_due, now + kSessionPoll);
 
   session_ = {};
   announced_.clear();
   received_ = {};
+  trials_.clear();
   if (!failing_since_) failing_since_ = now;
   if (now - *failing_since_ >= kReportAfter && !std::exchange(reported_, true)) {
     log_.Write(Severity::kAlarm, "bgp_down",

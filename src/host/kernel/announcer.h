@@ -5,13 +5,16 @@
 #include "base/event_log.h"
 #include "host/kernel/bgp_messages.h"
 #include "host/kernel/fence.h"
+#include "host/kernel/route_trial.h"
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host::kernel {
 
 // How strongly a machine draws an address, as BGP's MULTI_EXIT_DISC.
 enum class Rank : uint32_t {
-  kAdopted = 50,  // beats the owner's route, so a takeover waits for no withdrawal and no BFD timer
+  kAdopted = 50,    // beats the owner's route, so a takeover waits for no withdrawal and no BFD timer
+  kOwnOfBoth = 70,  // of a machine that has adopted the other: its mate may have died in a trial
+  kOnTrial = 75,    // see RouteTrial
   kOwn = 100,
   kBackup = 200,  // the router has it at hand when BFD takes the owner's away
 };
@@ -29,11 +32,18 @@ class Announcer {
   Instant Step(Instant now);  // returns when the next is due
   // The daemon says so with a route for each such router: see `hitless bird`.
   bool lacks_bfd() const;
+  // A router has yet to show that it takes our route to an address of the mate's.
+  bool lacks_route() const;
 
  private:
   using Routes = std::map<IpAddress, Rank>;
 
   Routes Wanted(Instant now) const;
+  bool tries_routes() const {
+    return config_.bgp_backup && !config_.routers.empty() && !config_.service[Index(Other(config_.side))].empty() &&
+           session_.valid() && !lacks_bfd();
+  }
+  Instant StepTrials(Instant now);
   absl::Status Open(Bytes& out);
   absl::Status Listen(Instant now);
   absl::Status Converse(Instant now);
@@ -44,6 +54,7 @@ class Announcer {
   FileDescriptor session_;
   Routes announced_;
   bgp::ReceivedRoutes received_;
+  std::vector<RouteTrial> trials_;    // begun anew whenever the routers may have been away
   Instant fence_open_at_ = kLongAgo;  // Its deadline does not say: a change of role sets that far back.
   Instant heard_at_ = kLongAgo;
   Instant keepalive_at_ = kLongAgo;

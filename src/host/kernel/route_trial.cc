@@ -1,0 +1,63 @@
+#include "host/kernel/route_trial.h"
+
+#include "host/system/socket.h"
+
+namespace hitless::host::kernel {
+namespace {
+
+// The answers to the mate's probes come here meanwhile, and it takes itself for cut off after 60 ms without them.
+constexpr Duration kPingInterval = 5ms;
+constexpr Duration kGreetingInterval = 50ms;
+constexpr Duration kTrial = 1s;
+constexpr Duration kRest = 9s;
+// RFC 792, with its checksum, and RFC 4443, which Linux sums itself.
+constexpr std::array<uint8_t, 8> kEcho4 = {8, 0, 0xf7, 0xff};
+constexpr std::array<uint8_t, 8> kEcho6 = {128};
+constexpr uint8_t kEchoReply4 = 0;
+constexpr uint8_t kEchoReply6 = 129;
+
+}  // namespace
+
+Instant RouteTrial::Step(Instant now) {
+  if (stage_ != Stage::kProven && IsAnswered()) {
+    stage_ = stage_ == Stage::kGreeting ? Stage::kTrying : Stage::kProven;
+    socket_ = {};
+    ping_at_ = now;
+  }
+  if (stage_ == Stage::kProven) return kNever;
+  if (stage_ == Stage::kTrying && now >= tries_until_ + kRest) tries_until_ = now + kTrial;
+  if (stage_ == Stage::kTrying && !draws(now)) return tries_until_ + kRest;
+  if (now >= ping_at_) {
+    Ping(stage_ == Stage::kGreeting ? own_ : mates_);
+    ping_at_ = now + (stage_ == Stage::kGreeting ? kGreetingInterval : kPingInterval);
+  }
+  return ping_at_;
+}
+
+void RouteTrial::Ping(const IpAddress& from) {
+  const bool ipv4 = from.family() == Family::kIpv4;
+  if (!socket_.valid()) {
+    auto socket = BindSocket({from, 0}, SOCK_RAW, ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6});
+    if (!socket.ok()) return;
+    socket_ = *std::move(socket);
+  }
+  const SocketAddress to(router_, 0);
+  sendto(socket_.get(), (ipv4 ? kEcho4 : kEcho6).data(), kEcho4.size(), 0, to.raw(), to.size());
+}
+
+// Only an IPv4 socket gives the IP header too.
+bool RouteTrial::IsAnswered() {
+  constexpr int kMostAtOnce = 64;
+  const bool ipv4 = router_.family() == Family::kIpv4;
+  for (int count = 0; count < kMostAtOnce && socket_.valid(); ++count) {
+    std::array<uint8_t, 64> packet{};
+    SocketAddress from;
+    socklen_t size = sizeof from;
+    if (recvfrom(socket_.get(), packet.data(), packet.size(), 0, from.raw(), &size) <= 0) break;
+    const bool is_reply = ipv4 ? packet[4 * (packet[0] & 0xf)] == kEchoReply4 : packet[0] == kEchoReply6;
+    if (is_reply && from.address() == router_) return true;
+  }
+  return false;
+}
+
+}  // namespace hitless::host::kernel

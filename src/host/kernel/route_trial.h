@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/address.h"
+#include "base/time.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host::kernel {
+
+// Finds out whether a router takes this machine's route to one of its mate's addresses, on which adoption depends.
+//
+// BGP does not acknowledge a route, and a router uses only its best. So the route is made the best for a moment, until
+// the router answers a ping from that address. It must first answer one from our own, or the trial could not end.
+class RouteTrial {
+ public:
+  RouteTrial(const IpAddress& router, const IpAddress& own, const IpAddress& mates)
+      : router_(router), own_(own), mates_(mates) {}
+
+  // While the machine has both addresses. Returns when the next is due.
+  Instant Step(Instant now);
+
+  const IpAddress& address() const { return mates_; }
+  bool draws(Instant now) const { return stage_ == Stage::kTrying && now < tries_until_; }
+  bool proven() const { return stage_ == Stage::kProven; }
+
+ private:
+  enum class Stage { kGreeting, kTrying, kProven };
+
+  void Ping(const IpAddress& from);
+  bool IsAnswered();
+
+  IpAddress router_, own_, mates_;
+  Stage stage_ = Stage::kGreeting;
+  FileDescriptor socket_;  // bound to the address of this stage
+  Instant tries_until_ = kLongAgo;
+  Instant ping_at_ = kLongAgo;
+};
+
+}  // namespace hitless::host::kernel

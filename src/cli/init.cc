@@ -33,9 +33,10 @@ std::string OneOrList(const std::vector<std::string>& values) {
 
 std::string ArbiterTable(const InitOptions& options) {
   if (options.etcd.empty()) return fmt::format("endpoints = [{}]\n", Quoted(options.embedded));
-  return fmt::format("kind = \"etcd\"\nendpoints = {}\nuser = {}\npassword_file = \"etcd.password\"\n{}",
+  return fmt::format("kind = \"etcd\"\nendpoints = {}\nuser = {}\npassword_file = \"etcd.password\"\n{}{}",
                      Quoted(options.etcd), Quoted("hitless-" + options.pair),
-                     options.etcd_ca_file.empty() ? "" : "ca_file = \"etcd-ca.pem\"\n");
+                     options.etcd_ca_file.empty() ? "" : "ca_file = \"etcd-ca.pem\"\n",
+                     options.etcd_in_clear ? "password_in_clear = true\n" : "");
 }
 
 std::string SteeringOf(const InitOptions& options) {
@@ -124,6 +125,10 @@ absl::Status WriteFiles(const fs::path& folder, const Files& files) {
 // The files are then read as the gateways would read them, which is the one test of what was given. Those that follow
 // from them are added.
 absl::Status WriteAndCheck(const InitOptions& options, const fs::path& folder, Files& files) {
+  if (!options.etcd_in_clear && host::arbiter::ExposesPassword({.endpoints = options.etcd, .user = options.pair})) {
+    return absl::InvalidArgumentError(
+        "the pair's password would travel to etcd in clear; use https:// and --etcd-ca-file, or say --etcd-in-clear");
+  }
   if (absl::Status status = WriteFiles(folder, files); !status.ok()) return status;
   for (const fs::path node : kNodes) {
     const absl::StatusOr<host::Config> config = host::LoadConfig(folder / node / "hitless.toml");
@@ -132,10 +137,6 @@ absl::Status WriteAndCheck(const InitOptions& options, const fs::path& folder, F
                                         std::string(config.status().message()));
     }
     if (options.etcd.empty()) files["arbiter/" + options.pair + ".key"] = host::ArbiterKeyText(config->key);
-    if (!options.etcd_in_clear && host::arbiter::ExposesPassword(host::ArbiterPart(*config))) {
-      return absl::InvalidArgumentError(
-          "the pair's password would travel to etcd in clear; use https:// and --etcd-ca-file, or say --etcd-in-clear");
-    }
     if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management);
   }
   return WriteFiles(folder, files);

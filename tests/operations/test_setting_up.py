@@ -66,9 +66,21 @@ def test_doctor_names_a_member_of_the_sockets_group_who_is_no_applications_user(
     assert not names_nobody()
 
 
+@pytest.mark.skipif(not PRIVILEGED, reason="a user namespace has only one user")
+def test_doctor_names_a_user_whose_process_alone_has_the_sockets_group(site):
+    (socket,) = (each for each in site.folder.rglob("application.sock") if "a" in each.relative_to(site.folder).parts)
+    group = 3_000_000 + os.getpid()
+    os.chown(socket, -1, group)
+    assert "nobody" not in site.a.text("doctor")
+    site.a.host.start("setpriv", "--reuid=nobody", f"--groups={group}", "sleep", 60)  # as SupplementaryGroups does
+    eventually(lambda: "nobody is in the gateway's group" in site.a.text("doctor"))
+
+
 def test_reload_does_not_begin_to_send_the_password_in_clear_and_doctor_warns_of_it(site):
     etcd = 'kind = "etcd"\nendpoints = ["http://203.0.113.9:2379"]\nuser = "site"\npassword_file = "echo.key"'
-    site.a.config.write_text(re.sub(r"(?<=\[arbiter\]\n)(.+\n)+", etcd + "\n", site.a.config.read_text()))
+    site.a.config.write_text(
+        re.sub(r"(?<=\[arbiter\]\n)(.+\n)+", etcd + "\npassword_in_clear = true\n", site.a.config.read_text())
+    )
     assert "in clear" in site.a.ask("reload", expect=None)["error"]
     assert "password travels in clear" in site.a.text("doctor")
 
@@ -90,7 +102,12 @@ def test_init_and_fleet_send_no_password_in_clear_unasked(make_site):
 def test_a_file_that_would_send_the_password_in_clear_is_refused(make_site):
     site = make_site()
     _init_with_bare_etcd(site, "--etcd-in-clear", expect=0)
-    assert site.office.run("hitless", "check", "--config", "bare/a/hitless.toml").returncode != 0
+    file = site.folder / "bare/a/hitless.toml"
+    assert site.office.run("hitless", "check", "--config", file).returncode == 0
+    file.write_text(file.read_text().replace("password_in_clear = true\n", ""))  # as 1.0.0 wrote it
+    for command in ("check", "run"):
+        result = site.office.run("hitless", command, "--config", file)
+        assert result.returncode == 2 and "in clear" in result.stderr
 
 
 def test_doctor_and_the_verdict_name_rules_that_the_gateway_cannot_put_back(site):

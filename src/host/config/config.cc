@@ -183,7 +183,12 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   ReadCertificates(section, arbiter.certificates);
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
   ReadReadable(section, "password_file", arbiter.password_file);
-  arbiter.password_may_be_clear = true;  // A file that worked with 1.0.0 must go on working. `init` asks first.
+  section.Read("password_in_clear", arbiter.password_may_be_clear);
+  const bool exposed = arbiter::ExposesPassword({.endpoints = arbiter.endpoints, .user = arbiter.user});
+  if (exposed && !arbiter.password_may_be_clear) {
+    section.Reject("endpoints",
+                   "would have the password travel in clear; use https://, or add `password_in_clear = true`");
+  }
   ReadTimers(section, "arbiter", pair);
 }
 

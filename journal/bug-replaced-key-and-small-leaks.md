@@ -1,19 +1,16 @@
 # A replaced key went on working, captures were readable, and multicast was answered
 
-Review: B28, X8. Status: partly mended.
+Review: B28, X8. Status: mended.
 
 **How it showed.** After an application's key was replaced and both machines reloaded, the old key's holder kept the mailbox. `hitless capture -w` wrote subscribers' messages with mode 0644. An INIT to ff02::1 drew an answer from each machine. Where one interface carried both the service and the management address, a peer could read the status and the metrics.
 
 **Cause.** A credential was checked only in the handshake. The capture took the caller's umask. A raw IPv6 socket gets multicast whatever it is bound to. The admin port judged a caller only by its interface.
 
 **Fix.** Each connection keeps what it was admitted on (`Credentials::Proof`), and is closed when a reload takes that away. The capture is 0600. The socket turns `IPV6_MULTICAST_ALL` off.
-On a shared interface the admin port hangs up on any address that the file names as a peer's (`Readers`). With `monitors` it answers only those and the two machines.
+On a shared interface the admin port hangs up on any address that could open an association (`Readers`). It spares one that no setting names, if that is in the management address's subnet and no service address is: such a host is on the management network. With `monitors` it answers only those and the two machines.
 
-**Test.** `ConnectionsTest.ReplacedKeyLosesItsConnectionAndNoOtherDoes`, `test_capture_has_both_directions_of_the_chosen_association_and_no_other`, `NarrowPath.PacketToAMulticastGroupIsNotTakenForOurs`, `AdminTest.PeerOnASharedInterface*`, `AdminTest.MonitorsAlone*`.
+**Test.** `ConnectionsTest.ReplacedKeyLosesItsConnectionAndNoOtherDoes`, `test_capture_has_both_directions_of_the_chosen_association_and_no_other`, `NarrowPath.PacketToAMulticastGroupIsNotTakenForOurs`, `AdminTest.PeerOnASharedInterface*`, `AdminTest.MonitorsAlone*`, `AdminTest.PeerThatNoSettingNames*`, `test_a_peer_that_no_setting_names*`.
 
-**Cost.** An application whose key is replaced, or which is removed from the file, is cut off at the reload. Its messages wait. One new key. On a shared interface, a monitor at a peer's address must be listed in it.
-
-**Still open.** Without `monitors`, a peer that comes in by a listener that is open to all, or to the whole site, looks like a monitor: `AdminTest.KnownBugPeerThatNoSettingNames*`.
-To refuse both would blind the monitors and `fleet roll` in the midst of an upgrade. See also [the secrets that travel too far](bug-secrets-travel-too-far.md).
+**Cost.** An application whose key is replaced, or which is removed from the file, is cut off at the reload. Its messages wait. One new key. On a shared interface, a monitor or `hitless fleet` at any address that could be a peer's must be listed in it, or is blind from the upgrade on.
 
 Attacked: the reproducer of the key was run again, and held. `monitors` shut out the mate's commands where a machine has an address besides its side's, as with spares. They now call from the side's address: `test_monitors_do_not_shut_out_a_mate*`.

@@ -77,7 +77,7 @@ TEST_F(AdminTest, MonitorsAloneReadOnceTheyAreNamedThoughOneIsAPeer) {
   EXPECT_TRUE(Readers(config).Include(config.mate().management, /*may_be_peer=*/true));
 }
 
-TEST_F(AdminTest, KnownBugPeerThatNoSettingNamesCannotReadTheStatusOnASharedInterface) {
+TEST_F(AdminTest, PeerThatNoSettingNamesCannotReadTheStatusOnASharedInterface) {
   Config config = config_;
   config.node.sctp.listeners = {{.port = 2905}};
   EXPECT_FALSE(Readers(config).Include(*IpAddress::Parse("192.0.2.100"), /*may_be_peer=*/true));

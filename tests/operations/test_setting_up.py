@@ -5,7 +5,7 @@ import stat
 import subprocess
 
 import pytest
-from rig import PRIVILEGED, await_protection, eventually
+from rig import OFFICE, PEER, PRIVILEGED, await_protection, eventually
 
 
 def complaints(gateway, expect):
@@ -143,6 +143,19 @@ def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site)
     eventually(lambda: not site.b.status()["mate_heard"]["link"])
     eventually(lambda: not site.b.status()["arbiter_reachable"])  # The log has only moved to the other network.
     assert complaints(site.b, expect=1).keys() >= {"addresses", "arbiter", "link", "pair"}
+
+
+def test_a_peer_that_no_setting_names_cannot_read_the_status_on_a_shared_interface(site):
+    site.office.shell(f"ip address add {PEER}/24 dev switch")
+
+    def is_answered(source):
+        url = f"http://{site.a.management}:7412/status"
+        return site.office.run("curl", "--noproxy", "*", "-m", 5, "--interface", source, url).returncode == 0
+
+    assert is_answered(OFFICE) and not is_answered(PEER)
+    site.a.config.write_text(f'monitors = ["{PEER}"]\n{site.a.config.read_text()}')
+    site.a.ask("reload")
+    assert is_answered(PEER)
 
 
 def test_monitors_do_not_shut_out_a_mate_that_has_an_address_of_its_own(make_site):

@@ -4,6 +4,8 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
+#include <bit>
+
 #include "host/system/clock.h"
 #include "host/system/socket.h"
 
@@ -28,17 +30,23 @@ unsigned ArrivalInterface(int connection) {
   return 0;
 }
 
-std::vector<IpAddress> AddressesOn(std::string_view interface) {
-  std::vector<IpAddress> addresses;
+IpAddress AddressIn(const sockaddr* raw, int family) {
+  SocketAddress address;
+  std::memcpy(address.raw(), raw, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  return address.address();
+}
+
+std::vector<IpNetwork> AddressesOn(std::string_view interface) {
+  std::vector<IpNetwork> addresses;
   ifaddrs* all = nullptr;
   if (getifaddrs(&all) != 0) return addresses;
   for (const ifaddrs* each = all; each; each = each->ifa_next) {
     const int family = each->ifa_addr ? each->ifa_addr->sa_family : AF_UNSPEC;
     const std::string_view label = each->ifa_name;  // such as "eth0:1"
     if (label.substr(0, label.find(':')) != interface || (family != AF_INET && family != AF_INET6)) continue;
-    SocketAddress address;
-    std::memcpy(address.raw(), each->ifa_addr, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-    addresses.push_back(address.address());
+    IpNetwork& network = addresses.emplace_back(IpNetwork{AddressIn(each->ifa_addr, family)});
+    const IpAddress mask = AddressIn(each->ifa_netmask, family);
+    for (const uint8_t byte : mask.bytes()) network.prefix_length += std::popcount(byte);
   }
   freeifaddrs(all);
   return addresses;
@@ -51,7 +59,7 @@ void PeersSide::Prepare(int listener) {
   SetOption(listener, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
-PeersSide::Facing PeersSide::WayOf(int connection) {
+PeersSide::Way PeersSide::WayOf(int connection) {
   if (const Instant now = Now(); now - asked_at_ > kVerdictLife) {
     asked_at_ = now;
     verdicts_.clear();
@@ -61,15 +69,25 @@ PeersSide::Facing PeersSide::WayOf(int connection) {
   return verdict->second;
 }
 
-PeersSide::Facing PeersSide::Judge(unsigned interface) const {
+PeersSide::Way PeersSide::Judge(unsigned interface) const {
   char name[IF_NAMESIZE];
-  if (!if_indextoname(interface, name) || std::string_view(name) == "lo") return Facing::kBoth;
-  const std::vector<IpAddress> addresses = AddressesOn(name);
-  const auto has = [&](const IpAddress& address) { return absl::c_linear_search(addresses, address); };
+  if (!if_indextoname(interface, name)) return {};
+  if (std::string_view(name) == "lo") return {.is_local = true};
+  const std::vector<IpNetwork> networks = AddressesOn(name);
+  const auto has = [&](const IpAddress& address) {
+    return std::ranges::count(networks, address, &IpNetwork::address) > 0;
+  };
   const bool serves = absl::c_linear_search(self_.interfaces, name) ||
                       absl::c_any_of(self_.service, [&](const IpNetwork& service) { return has(service.address); });
-  if (!serves) return Facing::kOperators;
-  return has(self_.management) ? Facing::kBoth : Facing::kPeers;
+  if (!serves) return {Facing::kOperators};
+  if (!has(self_.management)) return {Facing::kPeers};
+  Way way;
+  for (const IpNetwork& network : networks) {
+    const auto is_inside = [&](const IpNetwork& service) { return network.Contains(service.address); };
+    if (network.Contains(self_.management) && absl::c_none_of(self_.service, is_inside))
+      way.management.push_back(network);
+  }
+  return way;
 }
 
 }  // namespace hitless::host

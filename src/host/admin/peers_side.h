@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "host/config/config.h"
@@ -11,19 +12,28 @@ namespace hitless::host {
 class PeersSide {
  public:
   enum class Facing : uint8_t { kOperators, kPeers, kBoth };
+  struct Way {
+    Facing facing = Facing::kBoth;
+    bool is_local = false;
+    std::vector<IpNetwork> management;  // the subnets that have the management address, and no service address
+
+    bool IsNeighbour(const IpAddress& caller) const {
+      return is_local || std::ranges::any_of(management, [&](const IpNetwork& each) { return each.Contains(caller); });
+    }
+  };
 
   explicit PeersSide(const Machine& self) : self_(self) {}
 
   // Before it listens, so that its connections note where they came in.
   static void Prepare(int listener);
-  Facing WayOf(int connection);
-  bool Contains(int connection) { return WayOf(connection) == Facing::kPeers; }
+  Way WayOf(int connection);
+  bool Contains(int connection) { return WayOf(connection).facing == Facing::kPeers; }
 
  private:
-  Facing Judge(unsigned interface) const;
+  Way Judge(unsigned interface) const;
 
   const Machine self_;
-  std::map<unsigned, Facing> verdicts_;  // by interface index; asking the kernel takes the lock that a takeover needs
+  std::map<unsigned, Way> verdicts_;  // by interface index; asking the kernel takes the lock that a takeover needs
   Instant asked_at_ = kLongAgo;
 };
 

@@ -9,13 +9,16 @@ class Readers {
  public:
   explicit Readers(const Config& config);
 
-  // `may_be_peer`: the caller came in on an interface that peers use too.
-  bool Include(const IpAddress& caller, bool may_be_peer) const;
+  // `may_be_peer`: the caller came in on an interface that peers use too. Whoever could open an association then counts
+  // as a peer, unless no setting names it and it `is_neighbour`, on a subnet that is only for management.
+  bool Include(const IpAddress& caller, bool may_be_peer, bool is_neighbour = false) const;
 
  private:
   std::vector<IpAddress> machines_;
   std::vector<IpNetwork> monitors_;
   std::vector<IpNetwork> peers_;
+  std::vector<IpNetwork> sites_;  // Peers may come from these, but they have our management address too.
+  bool admits_anyone_ = false;
 };
 
 }  // namespace hitless::host

@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "host/admin/callers.h"
-#include "host/admin/peers_side.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/socket.h"
@@ -120,11 +119,12 @@ void AdminServer::SetReaders(const Config& config) {
   readers_ = std::move(readers);
 }
 
-bool AdminServer::IsReader(int connection, bool may_be_peer) {
+bool AdminServer::IsReader(int connection, const PeersSide::Way& way) {
+  if (way.facing == PeersSide::Facing::kPeers) return false;
   SocketAddress caller;
   if (socklen_t size = sizeof caller; getpeername(connection, caller.raw(), &size) != 0) return false;
   const std::lock_guard lock(readers_mutex_);
-  return readers_->Include(caller.address(), may_be_peer);
+  return readers_->Include(caller.address(), way.facing == PeersSide::Facing::kBoth, way.IsNeighbour(caller.address()));
 }
 
 absl::Status AdminServer::Start(const Config& config) {
@@ -136,9 +136,7 @@ absl::Status AdminServer::Start(const Config& config) {
   if (!remote.ok()) return remote.status();
 
   const auto from_elsewhere = [this, peers_side = PeersSide(config.self())](int connection) mutable {
-    using enum PeersSide::Facing;
-    const PeersSide::Facing way = peers_side.WayOf(connection);
-    if (way != kPeers && IsReader(connection, /*may_be_peer=*/way == kBoth)) return true;
+    if (IsReader(connection, peers_side.WayOf(connection))) return true;
     log_.Write(Severity::kWarning, "admin_refused",
                "Hung up on a connection to the admin port from a peer, the peers' network, or none of `monitors`.");
     return false;

@@ -5,6 +5,7 @@
 
 #include "base/event_log.h"
 #include "host/admin/challenge.h"
+#include "host/admin/peers_side.h"
 #include "host/admin/readers.h"
 
 namespace hitless::host {
@@ -44,7 +45,7 @@ class AdminServer {
  private:
   class Router;
 
-  bool IsReader(int connection, bool may_be_peer);
+  bool IsReader(int connection, const PeersSide::Way& way);
 
   Challenger challenger_;
   std::mutex readers_mutex_;

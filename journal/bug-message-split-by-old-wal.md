@@ -15,7 +15,7 @@ A spool that is read without one from another machine is not removed, but cut do
 
 **Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and four mutants.
 
-**Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has fragments in JSON, but not in pcap.
+**Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has the fragments too, in both its formats.
 A copy that has nothing but fragments now makes a spool, which may turn out empty.
 The end of a snapshot has one more field, with the latest 2 MiB of orphans, of at most 256 associations. Older ones are dropped; their `Down` said that messages may be missing.
 

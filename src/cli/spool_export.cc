@@ -85,8 +85,8 @@ class JsonLines final : public SpoolExporter {
   Lineage lineage_;
 };
 
-// Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a message is
-// cut into fragments and the TSNs of sends are not kept in a spool.
+// Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a whole
+// message is cut into fragments and the TSNs of sends are not kept in a spool.
 class Pcap final : public SpoolExporter {
  public:
   Pcap(FILE* file, const host::Config& config) : file_(file), config_(config) {
@@ -97,12 +97,21 @@ class Pcap final : public SpoolExporter {
 
   void Begin(const spool::Index&) override {}
   void AddCheckpoint(const sctp::AssociationInfo&, ByteView) override {}
-  void Add(const sctp::AssociationInfo&, const mailbox::SpooledFragment&) override {}
+
+  void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) override {
+    const sctp::HeldChunk& chunk = fragment.chunk;
+    AddChunk(FromPeer(association), wire::Data{.tsn = sctp::Wrap(fragment.tsn),
+                                               .stream = chunk.stream,
+                                               .ssn = chunk.ssn,
+                                               .payload_protocol = chunk.payload_protocol,
+                                               .beginning = chunk.beginning,
+                                               .ending = chunk.ending,
+                                               .unordered = chunk.unordered,
+                                               .payload = chunk.payload.view()});
+  }
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
-    const auto [ours, theirs] = AddressesOf(association);
-    Add({theirs, ours, {association.peer_port, association.local_port, association.local_tag}}, spooled.message,
-        sctp::Wrap(spooled.tsns.first));
+    Add(FromPeer(association), spooled.message, sctp::Wrap(spooled.tsns.first));
   }
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
@@ -131,28 +140,36 @@ class Pcap final : public SpoolExporter {
     return {*IpAddress::Parse(theirs.family() == Family::kIpv4 ? "0.0.0.0" : "::"), theirs};
   }
 
+  Envelope FromPeer(const sctp::AssociationInfo& association) const {
+    const auto [ours, theirs] = AddressesOf(association);
+    return {theirs, ours, {association.peer_port, association.local_port, association.local_tag}};
+  }
+
   // Returns the next TSN.
   wire::Tsn Add(const Envelope& envelope, const sctp::Message& message, wire::Tsn tsn) {
     wire::Ssn& next_ssn = next_ssn_[{envelope.header.tag.value, message.stream}];
     const wire::Ssn ssn = message.unordered ? wire::Ssn{} : std::exchange(next_ssn, next_ssn.next());
     for (ByteView rest = message.payload.view(); !rest.empty(); tsn = tsn.next()) {
       const size_t size = std::min(rest.size(), kLargestFragment);
-      Bytes packet;
-      wire::Writer writer = wire::BeginPacket(packet, envelope.header);
-      wire::Data{.tsn = tsn,
-                 .stream = message.stream,
-                 .ssn = ssn,
-                 .payload_protocol = message.payload_protocol,
-                 .beginning = rest.size() == message.payload.size(),
-                 .ending = rest.size() == size,
-                 .unordered = message.unordered,
-                 .payload = rest.first(size)}
-          .Write(writer);
-      const Bytes frame = InIp(envelope, wire::SealPacket(packet));
-      Write(uint64_t{0}, static_cast<uint32_t>(frame.size()), frame);  // The codec puts the second length first.
+      AddChunk(envelope, {.tsn = tsn,
+                          .stream = message.stream,
+                          .ssn = ssn,
+                          .payload_protocol = message.payload_protocol,
+                          .beginning = rest.size() == message.payload.size(),
+                          .ending = rest.size() == size,
+                          .unordered = message.unordered,
+                          .payload = rest.first(size)});
       rest = rest.subspan(size);
     }
     return tsn;
+  }
+
+  void AddChunk(const Envelope& envelope, const wire::Data& chunk) {
+    Bytes packet;
+    wire::Writer writer = wire::BeginPacket(packet, envelope.header);
+    chunk.Write(writer);
+    const Bytes frame = InIp(envelope, wire::SealPacket(packet));
+    Write(uint64_t{0}, static_cast<uint32_t>(frame.size()), frame);  // The codec puts the second length first.
   }
 
   // RFC 791, 3.1 and RFC 8200, 3.

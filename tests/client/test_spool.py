@@ -128,6 +128,12 @@ def test_export_has_the_fragment_of_a_message_whose_rest_is_elsewhere(folder, at
     assert (line["type"], line["first"], line["last"]) == ("fragment", True, False)
     assert base64.b64decode(line["payload"]) == b"half"
 
+    _spool(folder, "export", "--format", "pcap", "--write", folder / "spool.pcap")
+    options = ["-T", "fields", "-e", "sctp.data_b_bit", "-e", "sctp.data_e_bit"]
+    packets = subprocess.run(["tshark", "-r", folder / "spool.pcap", *options], capture_output=True, text=True).stdout
+    assert packets.split() == ["1", "0"]
+    assert (folder / "spool.pcap").read_bytes().endswith(b"half")
+
 
 def test_operator_exports_and_removes_it_and_is_told_of_damage(folder, near, received):
     [spool] = _listed(folder)

@@ -39,6 +39,6 @@ is lost would not help a disk that fails with the arbiter, as on a shared networ
 
 With syncs of 16 to 25 ms, the rig's `slow-disk` on a crowded host stalled for up to 17 s with no fault, and lost associations. That was not traced, and has no test.
 On free cores, with syncs of 16 ms, one run without a fault and one with a full disk passed, and stalled for under 0.3 s.
-Between installing this version and restarting, `doctor` fails, since the running gateway differs in `wal.always`.
+Between installing this version and restarting, `doctor` warns that `wal.always` takes effect at the restart (`Differences.*`).
 
 Attacked: the rig's `no-arbiter-disk` passed, and `bad-disk-both` showed [the loss while the disk is given up](bug-disk-given-up.md). The drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).

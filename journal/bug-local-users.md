@@ -19,7 +19,7 @@ The tests are `test_the_programs_calls_do_not_queue_behind_a_strangers` and `tes
 
 **Still open.** A program that closes that descriptor afterwards, or changes its user by a raw system call, is delayed as before. It has no way left to the sidecar that a stranger has not. The first test has that case, as expected to fail.
 
-`doctor` does not see a user who is in the socket's group only by systemd's `SupplementaryGroups`, and so does not warn that an upgrade will lock it out. That has no test.
+`doctor` also names a user who is in the socket's group only by systemd's `SupplementaryGroups`, while a process of that user runs (`test_doctor_names_a_user_whose_process*`).
 
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. An upgrade from c223497, with an application that came in by the group, stopped safely after one machine, but nothing had warned of it.
 Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does.

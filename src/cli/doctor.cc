@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <grp.h>
 #include <pwd.h>
 #include <sys/stat.h>
 
@@ -11,6 +10,7 @@
 #include "host/kernel/inspection.h"
 #include "host/streams/credentials.h"
 #include "host/system/clock.h"
+#include "host/system/groups.h"
 
 namespace hitless::cli {
 namespace {
@@ -154,15 +154,13 @@ class Examination {
     if (!credentials.ok()) return Note("application", Verdict::kFailed, std::string(credentials.status().message()));
     struct stat socket;
     if (stat(config_.application_socket().c_str(), &socket) != 0) return;
-    const group* const sockets_group = getgrgid(socket.st_gid);
-    if (!sockets_group) return;
-    for (char** name = sockets_group->gr_mem; *name; ++name) {
-      const passwd* const member = getpwnam(*name);
-      if (!member || member->pw_uid == socket.st_uid || (*credentials)->IdentityOf(member->pw_uid)) continue;
+    for (const uid_t user : host::UsersInGroup(socket.st_gid)) {
+      if (user == socket.st_uid || (*credentials)->IdentityOf(user)) continue;
+      const passwd* const known = getpwuid(user);
       Note("application", Verdict::kWarning,
            fmt::format("{} is in the gateway's group, but is no application's `user`, so this version refuses it on "
                        "the Unix socket",
-                       *name));
+                       known ? known->pw_name : std::to_string(user)));
     }
   }
 
@@ -195,8 +193,11 @@ class Examination {
   }
 
   void CheckSettings(const Node& node, const char* check, const char* remedy) {
-    const auto differences = DifferencesFrom(node, config_);
+    auto differences = DifferencesFrom(node, config_);
     if (!differences.ok()) return Note(check, Verdict::kFailed, std::string(differences.status().message()));
+    if (host::TakeOutNewDefault(*differences, config_, node.status->contains("wal_always"))) {
+      Note(check, Verdict::kWarning, node.name + " runs an earlier version; `wal.always` takes effect at its restart");
+    }
     Expect(check, differences->empty(),
            fmt::format("{} is {}, and agrees with this file", node.name, Text(node.status->at("role"))),
            Verdict::kFailed,

@@ -94,5 +94,16 @@ class EveryKey : public testing::Test {
 // Reload applies each part that differs, or refuses it by name.
 TEST_F(EveryKey, ChangesTheSettings) { ExpectEachNoticed(""); }
 
+TEST(Differences, InWalAlwaysAreExcusedOnlyForTheFirstVersionsDefault) {
+  Config file;
+  std::vector<std::string> differences = {"limits", "wal.always"};
+  file.node.pair.wal_always = false;
+  EXPECT_FALSE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/false));
+  file.node.pair.wal_always = true;
+  EXPECT_FALSE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/true));
+  EXPECT_TRUE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/false));
+  EXPECT_EQ(differences, std::vector<std::string>{"limits"});
+}
+
 }  // namespace
 }  // namespace hitless::host

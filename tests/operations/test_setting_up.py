@@ -1,5 +1,6 @@
 """init and doctor."""
 
+import os
 import re
 import stat
 import subprocess
@@ -98,7 +99,6 @@ def test_init_and_fleet_send_no_password_in_clear_unasked(make_site):
     _init_with_bare_etcd(site, "--etcd-in-clear", expect=0)
 
 
-@pytest.mark.xfail(strict=True, reason="the same file worked with 1.0.0, and a rolling upgrade needs it to go on")
 def test_a_file_that_would_send_the_password_in_clear_is_refused(make_site):
     site = make_site()
     _init_with_bare_etcd(site, "--etcd-in-clear", expect=0)

@@ -12,12 +12,15 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | Each new association replaced the peer's addresses with those that it had tested. | Addresses are remembered for 10 s, and probed as soon as an association has tested them. |
 | Without an association nothing was probed. | Such a peer gets stateless probes for 10 s. They count against a node only if its mate says that it is answered, for the mate may never have known that peer. A doubt about size that they cannot settle is reported after 1 s. |
 | That doubt lapsed while the standby was held down, and an address that only the probes had tested was not compared. | The doubt lasts until a full-size answer. Any address that has answered is compared, on the mate's word. |
+| Those probes were small. | They are padded to full size (RFC 4820). Their answers end only a doubt that they have raised themselves. |
+| A new association that had tested only the machine's other address replaced the convicted way with a clean one (`churn` 2541). | The new way inherits the verdict. |
+| Among 1,000 peers a disputed one was probed once a second, and seldom listed, so its verdict took 10 s. | It is probed out of turn, and every other list begins with one such. With 500 down, nine verdicts took 0.8 to 2.5 s. |
 | One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
 | Each trial of loss began from nothing (W11, W17). | `LossTally` keeps a score. Its verdict is reported, and has a held-down standby lent its address, but moves no role. |
 | The table of peers was cut off (W14). | It is walked 1,024 at a step. |
 | The Bloom filter gave false matches (W15). | Heartbeats also carry an exact list, of 64 entries at a time. |
 
-**Test.** `sim.keeps_its_*`, `sim.compares_a_way*`, `RouteHealth.*`, `StandbyWithBrokenPort.*`, `Covering.*`, `Comparison.*`, `ManyPeers.*`.
+**Test.** `sim.keeps_its_*`, `sim.compares_a_way*`, `RouteHealth.*`, `StandbyWithBrokenPort.*`, `Covering.*`, `Comparison.*`, `ManyPeers.*`, `StandbyWhosePeerHasLeft.*`, `StandbyWithTwoAddresses.*`, `ThousandPeers.*`.
 
 | in the simulator, 300 seeds each | before | after |
 | --- | --- | --- |
@@ -27,16 +30,15 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | both lose 0, 2 or 8% each way, for 5 hours: alarms | 0 | 0 |
 | both lose 20% each way: alarms in the two logs, and needless switchovers | 56 and 4 | 8 and 1 |
 
-**Cost.** Ten more full-size probes a second from each node. A peer that has left gets a SHUTDOWN ACK from port 9 each second, for 10 s. "Protected" stays away for up to 10 s after a missed peer has left or died.
+**Cost.** Ten more full-size probes a second from each node. A peer that has left gets a full-size SHUTDOWN ACK from port 9 each second, for 10 s. "Protected" stays away for up to 10 s after a missed peer has left or died.
 A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict takes *n* times as long. A mate of an older version gives neither the list nor its word for a peer that has left, and does not report light loss.
 
 **Failed attempt.** The extra probes first raised the needless switchovers under shared loss from 4 to 10: an answer between two rounds did not reset their count. It does now, and a mate that has lately lost probes too must show 56 answers before loss is blamed on one machine.
 
-**Still open.** About one `churn` seed in 10,000 fails, such as 9554, for the first of these reasons.
-- Only an established association echoes a full-size probe. A port that begins to drop large packets is not found while there is none: `StandbyWithBrokenPort.KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported`.
-- With adoption, the verdict on such a port was seen to lapse just after a trial, in which the only association lived for 70 ms: `test_churn_keeps_the_verdict_after_a_trial` (seed 2541). No fix was tried.
+**Still open.**
+- While no association is established, a port that drops only the large packets that come *in* is not found: `StandbyWhosePeerHasLeft.KnownBug*`. No probe can show it. Without an association a peer that does not listen sends only ABORT and SHUTDOWN COMPLETE (RFC 9260, 8.4),
+  so the sound port and the broken one get the same packets. No call can suffer meanwhile, and it is reported within 0.8 s of the next one's opening.
 - An address that has never answered a machine is not known to be one that should work.
-- While 500 of 1,000 peers were down, another that only one machine missed was reported after 12 s. With 100 of 150 it took 0.8 s.
 - Loss takes time to measure, and under about 5% is not reported.
 
 Attacked: twelve `churn` seeds of about 17,000 failed. Seven were traced, which gave the fifth row above, and one still fails. 10,000 new seeds of `ports` passed, and 1,000 of `single` and `noisy` raised no more alarms than before.

@@ -7,6 +7,7 @@
 #include "pair/membership.h"
 #include "pair/reachability_probe.h"
 #include "pair/steering.h"
+#include "sctp/types/startup.h"
 
 namespace hitless::node {
 
@@ -29,6 +30,7 @@ struct Context {
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::ReachabilityProbe reachability{watch};
   pair::Coverage coverage;
+  sctp::Ways broken_ways;  // those that `coverage.misses_peers` stands for, if nothing gets through
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.

@@ -52,7 +52,8 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .quiet_time = sctp::kLongestPacketLife - (from_wal ? 0s : legacy.followed_for),
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
-          .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after};
+          .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
+          .broken_ways = legacy.session ? context.broken_ways : sctp::Ways{}};
 }
 
 }  // namespace

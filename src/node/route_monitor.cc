@@ -43,6 +43,7 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
   Discover(store.table());
+  ProbeDisputed(store, mate);
   ProbeThoseDue(store, mate);
   if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
@@ -73,6 +74,17 @@ bool RouteMonitor::IsOfInterest(const Peer& peer) const {
   const auto is_suspect = [](const Address& address) { return address.comparison.is_losing(); };
   return context_.watch.AwakeSince(peer.seen_at) < pair::kVerdictOutlastsPeer &&
          (slowdown() == 1 || peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
+}
+
+// Among many peers, a turn may come only once a second, and a verdict takes ten rounds.
+void RouteMonitor::ProbeDisputed(const sctp::Store& store, const pair::Coverage& mate) {
+  if (disputes_.empty() || peers_.size() <= kPeersPerStep) return;
+  const uint64_t start = context_.environment.Next() % disputes_.size();
+  for (size_t looked = 0; looked < std::min(disputes_.size(), kPeersPerStep); ++looked) {
+    const auto found = peers_.find(disputes_[(start + looked) % disputes_.size()].peer);
+    if (found == peers_.end() || !IsDue(store, found->first, found->second, mate)) continue;
+    ProbeRound(store, found->first, found->second, mate);
+  }
 }
 
 // It goes on from where it stopped, so that peers that are probed briskly cannot starve the others.
@@ -159,12 +171,18 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   for (const sctp::Route& route : ours.empty() ? sctp::RoutesToProbe(config, config.side, tcb) : ours) {
     const auto is_there = [&](const Address& address) { return address.route.remote == route.remote; };
     if (!ours.empty() && std::ranges::any_of(addresses, is_there)) continue;
-    const auto known = std::ranges::find_if(peer.addresses, [&](const Address& address) {
+    const bool on_both = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
+    const auto is_same_way = [&](const Address& address) {
       return is_there(address) && address.route.local == route.local;
-    });
+    };
+    // A verdict is on this machine, whichever of its addresses the next association happens to test first.
+    const auto is_replaced = [&](const Address& address) {
+      return is_there(address) && on_both && address.is_compared;
+    };
+    auto known = std::ranges::find_if(peer.addresses, is_replaced);
+    if (known == peer.addresses.end()) known = std::ranges::find_if(peer.addresses, is_same_way);
     Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
     address.route = route;
-    const bool on_both = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
     address.is_compared |= on_both;
     address.comparison.SetRemembered(!on_both);
     address.listed_at = context_.watch.awake();
@@ -194,6 +212,7 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   peer.addresses = std::move(addresses);
   peer.port = tcb.identity.peer_port;
   peer.dscp = tcb.group.dscp;
+  peer.packet_size = tcb.max_packet_size();
 }
 
 // A way that has yet to be tried does not make up for those that have failed.
@@ -231,16 +250,16 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   peer.probed_on = tcb ? tcb->id : AssociationId{};
   peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
   peer.comparison.SetRemembered(!tcb);
-  // Stateless probes are small, so they can neither confirm nor end a doubt about size.
-  const auto doubts_size = [](const Address& address) { return address.health.doubts_size(); };
-  if (tcb || std::ranges::none_of(peer.addresses, doubts_size)) peer.comparison.OnRound(HealthOf(peer), mate);
+  // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
+  if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
     const Health health = address.health.At(context_.watch);
     const bool is_listed = tcb && sctp::RouteLike(*tcb, address.route);
     if (!is_listed) address.comparison.SetRemembered(true);
-    if (address.is_compared && (is_listed || !doubts_size(address))) address.comparison.OnRound(health, mate);
+    if (address.is_compared && (is_listed || !address.doubts_echo)) address.comparison.OnRound(health, mate);
     if (!is_listed) {
-      SendStateless(name, peer, address);
+      SendStateless(name, peer, address, /*full_size=*/true);
+      if (health != Health::kSound) SendStateless(name, peer, address, /*full_size=*/false);
       continue;
     }
     const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
@@ -284,9 +303,10 @@ void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address&
   awaited_.insert(sctp::NameOfPeer(tcb));
 }
 
-void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Address& address) {
-  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), /*full_size=*/true);
-  context_.environment.SendPacket(prober_.AskAt(name, peer.port, peer.dscp, address.route, context_.watch.now()));
+void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Address& address, bool full_size) {
+  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
+  const size_t size = full_size ? peer.packet_size : 0;
+  context_.environment.SendPacket(prober_.AskAt(name, peer.port, peer.dscp, address.route, context_.watch.now(), size));
   ++context_.counters.probes_sent;
   awaited_.insert(name);
 }
@@ -297,9 +317,10 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   for (Address& address : peer->second.addresses) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
-    trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size);
-    const bool proves_all = answer.full_size || (answer.stateless && !address.health.doubts_size());
+    trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size && !answer.stateless);
+    const bool proves_all = answer.full_size && !(answer.stateless && address.doubts_echo);
     address.health.OnAnswer(context_.watch, answer.asked_at, proves_all);
+    if (!answer.stateless) address.doubts_echo = address.health.doubts_size();
     address.comparison.OnAnswer(address.health.At(context_.watch));
   }
   peer->second.comparison.OnAnswer(HealthOf(peer->second));
@@ -314,8 +335,15 @@ std::optional<AwakeTime> RouteMonitor::NarrowSince(const sctp::Tcb& tcb, const s
   return std::nullopt;
 }
 
+// A long list is cut short, and each round of a dispute needs a new word. So every other list begins with one.
+uint32_t RouteMonitor::FirstKeyToList() {
+  const uint64_t random = context_.environment.Next();
+  if (disputes_.empty() || random >> 63 != 0) return static_cast<uint32_t>(random);
+  return disputes_[random % disputes_.size()].key;
+}
+
 void RouteMonitor::WalkOn(const pair::Coverage& mate) {
-  if (!survey_.last) survey_.coverage.listed.emplace(static_cast<uint32_t>(context_.environment.Next()));
+  if (!survey_.last) survey_.coverage.listed.emplace(FirstKeyToList());
   auto next = survey_.last ? peers_.upper_bound(*survey_.last) : peers_.begin();
   for (size_t looked = 0; looked < kPeersLookedAt && next != peers_.end(); ++looked) {
     auto& [name, peer] = *next;
@@ -323,16 +351,17 @@ void RouteMonitor::WalkOn(const pair::Coverage& mate) {
     const bool keeps = IsOfInterest(peer);
     const auto awaits = [&](const Address& address) { return address.health.awaits_answer(context_.watch); };
     if (!keeps || std::ranges::none_of(peer.addresses, awaits)) awaited_.erase(name);
-    if (keeps) Note(peer, mate);
+    if (keeps) Note(name, peer, mate);
     next = keeps ? std::next(next) : peers_.erase(next);
   }
   if (next == peers_.end()) Publish();
 }
 
-void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
+void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
   bool has_only_small = false;
   const auto note = [&](pair::Comparison& comparison, Health health) {
     comparison.Hear(mate);
+    if (comparison.IsInDispute(health, mate)) survey_.disputes.push_back({name, comparison.key()});
     comparison.FillIn(health, survey_.coverage);
     if (!peer.addresses.empty()) comparison.Vouch(health, mate, survey_.coverage);
     survey_.coverage.misses_peers |= comparison.worse() && health != Health::kSound;
@@ -348,6 +377,10 @@ void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
       address.narrow_since.reset();
     } else if (!address.narrow_since) {
       address.narrow_since = context_.watch.awake();
+    }
+    if ((address.comparison.worse() || peer.comparison.worse()) &&
+        address.health.At(context_.watch) == Health::kSilent) {
+      survey_.broken_ways.emplace(address.route.local, address.route.remote);
     }
     survey_.in_doubt |= address.health.has_failed_by_size() &&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
@@ -369,11 +402,13 @@ void RouteMonitor::Publish() {
   Survey survey = std::exchange(survey_, {});
   pair::Coverage& coverage = context_.coverage = std::move(survey.coverage);
   coverage.testing = true;
+  context_.broken_ways = std::move(survey.broken_ways);
   coverage.listed->Finish();
   trial_.FillIn(coverage);
   const bool most_take_only_small = 2 * survey.only_small > survey.answering + kRounding;
   coverage.half_works = trial_.lossy() || (survey.worse_by_size && most_take_only_small);
   namesakes_ = std::move(survey.namesakes);
+  disputes_ = std::move(survey.disputes);
   in_doubt_ = survey.in_doubt;
   if (survey.all_proven) proof_due_at_ = kLongAgoAwake;
 }

@@ -41,6 +41,7 @@ class RouteMonitor {
     bool is_compared = false;  // with the mate's way to that address
     AwakeTime listed_at;       // by an association
     pair::RouteHealth health;
+    bool doubts_echo = false;  // An association has raised a doubt about size, which may be about the way back.
     pair::Comparison comparison{pair::Comparison::Subject::kAddress, route.remote};
     std::optional<AwakeTime> narrow_since;
   };
@@ -51,6 +52,7 @@ class RouteMonitor {
     int tested_paths = 0;       // that it had then
     uint16_t port = 0;
     uint8_t dscp = 0;
+    size_t packet_size = 0;
     std::string name;      // in the configuration, if it has one
     size_t namesakes = 1;  // with itself. They are one switch, and have one vote between them.
     uint64_t seen_in_pass = 0;
@@ -60,10 +62,17 @@ class RouteMonitor {
     bool silent = false;
     std::vector<Address> addresses;
   };
+  // The machines differ on a peer or an address, and there is no verdict yet.
+  struct Dispute {
+    IpAddress peer;
+    uint32_t key = 0;  // in a HealthList
+  };
   // What one walk over all the peers has found so far. With very many, it takes several steps.
   struct Survey {
     std::optional<IpAddress> last;
     pair::Coverage coverage;
+    sctp::Ways broken_ways;
+    std::vector<Dispute> disputes;
     std::map<std::string, size_t> namesakes;
     double answering = 0;  // votes
     double only_small = 0;
@@ -75,14 +84,16 @@ class RouteMonitor {
   void Discover(const sctp::TcbTable& table);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   bool IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer, const pair::Coverage& mate) const;
+  void ProbeDisputed(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
-  void SendStateless(const IpAddress& name, const Peer& peer, Address& address);
+  void SendStateless(const IpAddress& name, const Peer& peer, Address& address, bool full_size);
   bool TrafficHintsAtLoss();
+  uint32_t FirstKeyToList();
   void WalkOn(const pair::Coverage& mate);
-  void Note(Peer& peer, const pair::Coverage& mate);
+  void Note(const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   void Publish();
   bool IsProven(const Peer& peer, const pair::Coverage& mate) const;
   bool HasLeft(const Peer& peer) const { return peer.seen_in_pass + 1 < pass_; }
@@ -97,6 +108,7 @@ class RouteMonitor {
   absl::flat_hash_set<IpAddress> awaited_;  // those whose answers may be on their way
   Survey survey_;
   std::map<std::string, size_t> namesakes_;  // as the last survey found them
+  std::vector<Dispute> disputes_;            // likewise
   bool in_doubt_ = false;
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime parted_at_ = kLongAgoAwake;

@@ -19,7 +19,7 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
   prober_.NoteCaller(datagram);
   const std::optional<sctp::Prober::Answer> answer = prober_.Answered(store, datagram);
   if (!answer) return;
-  if (!answer->full_size) context_.reachability.OnAnswer(answer->asked_at);
+  if (!answer->full_size || answer->stateless) context_.reachability.OnAnswer(answer->asked_at);
   routes_.OnAnswer(*answer);
 }
 

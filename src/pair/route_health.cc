@@ -96,6 +96,13 @@ bool Comparison::IsSilent(const IpAddress& address, const Coverage& to) {
          Comparison(Subject::kAddress, address).HealthOf(to) == Health::kSilent;
 }
 
+// The one that does better cannot know when the other has its verdict, so it counts rounds of its own.
+bool Comparison::IsInDispute(Health ours, const Coverage& mate) const {
+  if (!mate.testing || worse_) return false;
+  const Health mates = HealthOf(mate);
+  return ours > mates || (ours < mates && rounds_better_ < kRoundsToVerdict);
+}
+
 // The node that does better probes briskly too, so that it notices in time if the peer has failed.
 bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
   const bool is_unknown = remembered_ && ours != Health::kSound && !WordOf(mate);

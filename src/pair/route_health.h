@@ -95,6 +95,8 @@ class Comparison {
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;
   }
+  bool IsInDispute(Health ours, const Coverage& mate) const;
+  uint32_t key() const { return key_; }
   bool fails_on(const Coverage& other) const { return HealthOf(other) != Health::kSound; }
   static bool IsSilent(const IpAddress& address, const Coverage& to);  // as that node's latest probes show
   bool is_losing() const { return rounds_worse_ > 0; }                 // though there may be no verdict yet

@@ -109,10 +109,12 @@ Datagram Prober::AskAt(const Store& store, const Tcb& tcb, const Route& route, I
   return MakeHeartbeat(store, tcb, route, now, full_size);
 }
 
-Datagram Prober::AskAt(const IpAddress& peer, uint16_t port, uint8_t dscp, const Route& route, Instant now) {
+Datagram Prober::AskAt(const IpAddress& peer, uint16_t port, uint8_t dscp, const Route& route, Instant now,
+                       size_t size) {
   packets_.clear();
-  const VerificationTag tag = NoteQuestion({now, peer, route.local, route.remote, false, /*stateless=*/true});
-  return {.route = route, .packet = MakeStateless(kStatelessPort, port, tag), .dscp = dscp};
+  const VerificationTag tag =
+      NoteQuestion({now, peer, route.local, route.remote, /*full_size=*/size > 0, /*stateless=*/true});
+  return {.route = route, .packet = MakeStateless(kStatelessPort, port, tag, size), .dscp = dscp};
 }
 
 VerificationTag Prober::NoteQuestion(const Answer& answer) {
@@ -120,9 +122,11 @@ VerificationTag Prober::NoteQuestion(const Answer& answer) {
   return questions_.emplace_back(Question{{static_cast<uint32_t>(random_.Next()) | 1}, answer}).tag;
 }
 
-ByteView Prober::MakeStateless(uint16_t from_port, uint16_t to_port, VerificationTag tag) {
+ByteView Prober::MakeStateless(uint16_t from_port, uint16_t to_port, VerificationTag tag, size_t size) {
   Bytes& packet = packets_.emplace_back();
-  wire::BeginPacket(packet, {from_port, to_port, tag}).PutChunk(wire::ChunkType::kShutdownAck);
+  wire::Writer writer = wire::BeginPacket(packet, {from_port, to_port, tag});
+  writer.PutChunk(wire::ChunkType::kShutdownAck);
+  if (size > 0) writer.PutChunk(wire::ChunkType::kPad, Bytes(size - writer.size() - wire::kTlvHeaderSize));
   return wire::SealPacket(packet);
 }
 

@@ -26,6 +26,7 @@ enum class ChunkType : uint8_t {
   kShutdownComplete = 14,
   kAuth = 15,         // RFC 4895
   kAsconfAck = 0x80,  // RFC 5061
+  kPad = 0x84,        // RFC 4820
   kAsconf = 0xc1,
 };
 

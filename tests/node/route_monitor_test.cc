@@ -11,9 +11,12 @@ class StandbyWithBrokenPort : public testing::Test {
  protected:
   void SetUp() override {
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
+      if (answers_stateless_ && packet.Has(sim::ChunkType::kShutdownAck)) NoteStateless(from, packet);
       for (const sim::Chunk& chunk : packet.chunks) {
-        const bool dropped = mute_[Index(from)] || (broken_ && from == Side::kB && chunk.value.size() > 600);
-        if (chunk.type == sim::ChunkType::kHeartbeat && !dropped) questions_.emplace_back(from, chunk.value);
+        const bool dropped = mute_[Index(from)] || pair_.last_source == unanswered_ ||
+                             (broken_ && from == Side::kB && chunk.value.size() > 600);
+        if (chunk.type == sim::ChunkType::kHeartbeat && !dropped)
+          questions_.emplace_back(from, pair_.last_source, chunk.value);
         if (chunk.type == sim::ChunkType::kHeartbeatAck && from == Side::kB) confirmed_tag_ = tag_;
       }
     };
@@ -28,12 +31,13 @@ class StandbyWithBrokenPort : public testing::Test {
   bool IsEverProtected(Duration duration) {
     bool ever = false;
     for (; duration > 0s; duration -= 8ms) {
-      for (auto& [side, information] : std::exchange(questions_, {})) {
-        if (pair_.paused != side) pair_.FromPeer(side, tag_, {sim::ChunkType::kHeartbeatAck, 0, information});
+      for (auto& [side, local, information] : std::exchange(questions_, {})) {
+        if (pair_.paused != side) pair_.FromPeer(side, tag_, {sim::ChunkType::kHeartbeatAck, 0, information}, local);
       }
       if (confirmed_tag_ != tag_) {  // RFC 9260, 5.4
         pair_.FromPeer(Side::kB, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
       }
+      for (auto& [side, packet] : std::exchange(stateless_answers_, {})) pair_.FromStranger(side, packet);
       pair_.RunFor(8ms);
       ever |= pair_.node(Side::kA).status().is_protected;
     }
@@ -50,11 +54,23 @@ class StandbyWithBrokenPort : public testing::Test {
 
   fuzz::SmallPair pair_;
   bool broken_ = false;
-  std::array<bool, 2> mute_{};  // by Side
+  std::array<bool, 2> mute_{};           // by Side
+  std::optional<IpAddress> unanswered_;  // the heartbeats from this address
+  bool answers_stateless_ = false;
+  bool only_inbound_ = false;  // is the port broken
   uint32_t tag_ = 0;
 
  private:
-  std::vector<std::pair<Side, Bytes>> questions_;
+  // RFC 9260, 8.4.
+  void NoteStateless(Side from, const sim::Packet& probe) {
+    if (broken_ && !only_inbound_ && from == Side::kB && probe.Build().size() > 600) return;
+    const sim::Chunk complete{sim::ChunkType::kShutdownComplete, sim::kTagReflected};
+    stateless_answers_.emplace_back(
+        from, sim::Packet{probe.destination_port, probe.source_port, probe.tag, {complete}}.Build());
+  }
+
+  std::vector<std::pair<Side, Bytes>> stateless_answers_;
+  std::vector<std::tuple<Side, IpAddress, Bytes>> questions_;
   uint32_t confirmed_tag_ = 0;
 };
 
@@ -125,14 +141,82 @@ TEST_F(StandbyWithBrokenPort, IdlePathsThroughItShowSoonThatTheyHaveFailed) {
   EXPECT_EQ(reaches(), (std::array{true, false}));
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(StandbyWithBrokenPort, KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported) {
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
-  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
-  broken_ = true;
+class StandbyWhosePeerHasLeft : public StandbyWithBrokenPort {
+ protected:
+  void SetUp() override {
+    StandbyWithBrokenPort::SetUp();
+    answers_stateless_ = true;
+    broken_ = false;
+    ASSERT_TRUE(IsEverProtected(2s));
+    pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+    broken_ = true;
+  }
+};
+
+TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksIsReportedUntilItIsMended) {
   IsEverProtected(2s);
   EXPECT_FALSE(IsEverProtected(1s));
+  broken_ = false;
+  EXPECT_TRUE(IsEverProtected(500ms));
+}
+
+// journal/bug-forgotten-verdicts.md
+TEST_F(StandbyWhosePeerHasLeft, KnownBugPortThatBreaksOnlyInboundIsReported) {
+  only_inbound_ = true;
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(1s));
+}
+
+TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsReportedFromThePeersReturnOn) {
+  only_inbound_ = true;
+  IsEverProtected(2s);
+  tag_ = pair_.Open(Side::kA).value();
+  IsEverProtected(800ms);
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  EXPECT_FALSE(IsEverProtected(5s));
+}
+
+class StandbyWithTwoAddresses : public StandbyWithBrokenPort {
+ protected:
+  StandbyWithTwoAddresses() { unanswered_ = pair_.second_address_of_b = IpAddress::Parse("10.0.0.3"); }
+};
+
+TEST_F(StandbyWithTwoAddresses, KeepsItsVerdictThoughAShortAssociationTestsOnlyTheOther) {
+  answers_stateless_ = only_inbound_ = true;
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  unanswered_ = IpAddress::Parse("10.0.0.2");
+  tag_ = pair_.Open(Side::kA).value();
+  // It ends before the standby's own probes, which have epoch 0, are answered. The primary's through it are.
+  std::vector<Bytes> forwarded;
+  pair_.on_packet = [&, answer = pair_.on_packet](Side from, const sim::Packet& packet) {
+    if (from == Side::kA || !packet.Has(sim::ChunkType::kHeartbeat)) return answer(from, packet);
+    sim::Reader information(packet.chunks.front().value);
+    information.Take(4);
+    if (pair_.last_source != unanswered_ && information.U32() != 0) forwarded.push_back(packet.chunks.front().value);
+  };
+  IsEverProtected(200ms);
+  ASSERT_FALSE(forwarded.empty());
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kHeartbeatAck, 0, forwarded.front()}, pair_.second_address_of_b);
+  IsEverProtected(200ms);
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  EXPECT_FALSE(IsEverProtected(3s));
+}
+
+TEST_F(StandbyWithBrokenPort, ThatBecomesPrimaryWritesToAPeerThatItMissesThroughItsMate) {
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  mute_ = {false, true};
+  IsEverProtected(2s);
+  pair_.FromPeer(Side::kA, tag_, fuzz::DataChunk(1, fuzz::kWholeMessage, 4));
+  ASSERT_EQ(pair_.Switchover(Side::kA), std::nullopt);
+  bool sacked_through_mate = false;
+  pair_.on_packet = [&, answer = pair_.on_packet](Side from, const sim::Packet& packet) {
+    answer(from, packet);
+    const bool has_swapped = pair_.node(Side::kA).role() == Role::kStandby;
+    sacked_through_mate |= has_swapped && from == Side::kA && packet.Has(sim::ChunkType::kSack);
+  };
+  IsEverProtected(160ms);  // less than a peer's timeout
+  EXPECT_TRUE(sacked_through_mate);
 }
 
 TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {
@@ -149,6 +233,65 @@ TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {
   };
   pair.RunFor(5s);
   EXPECT_TRUE(probed);
+}
+
+// Each has an association, and answers the probes that reach it.
+class ThousandPeers : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair_.on_packet = [this](Side from, const sim::Packet& packet) {
+      const sim::Chunk& chunk = packet.chunks.front();
+      const auto peer = numbers_.find(pair_.last_destination);
+      if (chunk.type != sim::ChunkType::kHeartbeat || peer == numbers_.end() || !reaches_(from, peer->second)) return;
+      questions_.emplace_back(from, peer->first, chunk.value);
+    };
+    pair_.Form();
+    for (int number = 0; number < 1000; ++number) {
+      const IpAddress address = pair_.peer =
+          *IpAddress::Parse(fmt::format("10.8.{}.{}", number / 200, 1 + number % 200));
+      numbers_[address] = number;
+      tags_.push_back(pair_.Open(Side::kA).value());
+      Run(8ms);
+    }
+  }
+
+  void Run(Duration duration) {
+    for (; duration > 0s; duration -= 8ms) {
+      for (auto& [side, address, information] : std::exchange(questions_, {})) {
+        pair_.peer = address;
+        pair_.FromPeer(side, tags_[numbers_[address]], {sim::ChunkType::kHeartbeatAck, 0, information});
+      }
+      pair_.RunFor(8ms);
+    }
+  }
+  bool is_protected() const { return pair_.node(Side::kA).status().is_protected; }
+
+  fuzz::SmallPair pair_;
+  std::function<bool(Side, int)> reaches_ = [](Side, int) { return true; };
+
+ private:
+  std::map<IpAddress, int> numbers_;
+  std::vector<uint32_t> tags_;
+  std::vector<std::tuple<Side, IpAddress, Bytes>> questions_;
+};
+
+TEST_F(ThousandPeers, OneThatOnlyTheStandbyMissesIsReportedSoonThoughHalfAreDown) {
+  Run(2s);
+  int missed = -1;
+  reaches_ = [&](Side from, int number) { return number % 2 == 0 && (number != missed || from == Side::kA); };
+  for (Duration passed{}; passed < 3s; passed += 8ms) {
+    Run(8ms);
+    ASSERT_TRUE(is_protected());
+  }
+  for (const int number : {100, 500, 900}) {
+    ASSERT_TRUE(is_protected());
+    missed = number;
+    Duration passed{};
+    for (; passed < 20s && is_protected(); passed += 8ms) Run(8ms);
+    EXPECT_LE(passed / 1ms, 2500);
+    missed = -1;
+    Run(2s);
+  }
 }
 
 }  // namespace

@@ -151,7 +151,7 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk, const IpAddre
   if (!RecordProof(*path)) return std::nullopt;
   path->heartbeat_lost_at = kNever;
   path->suspicion = Path::Suspicion::kNone;
-  paths_.OnAnswer(*path);
+  paths_.OnAnswer(*path, /*to_heartbeat=*/true);
   RetransmissionTimeout& rto = paths_.DestinationOf(*path).rto;
   if (path == paths_.BestTo(path->destination) || rto.smoothed_round_trip() == Duration{}) {
     rto.Measure(context_.now - info->sent_at);

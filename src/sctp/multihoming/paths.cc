@@ -6,6 +6,8 @@
 namespace hitless::sctp {
 namespace {
 
+constexpr Duration kSelfTestIsBelievedFor = 1s;  // as between two of its probes
+
 // Returns whether that made them more than the limit.
 bool CountError(uint16_t& errors, uint16_t limit) { return errors < UINT16_MAX && errors++ == limit; }
 
@@ -23,6 +25,30 @@ Destination::Destination(const Tcb& tcb, const PeerAddress& peer)
       rto(tcb.group),
       congestion(tcb.max_packet_size()),
       errors(peer.unreachable ? tcb.group.path_max_retransmissions + 1 : 0) {}
+
+Paths::Paths(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) {
+  FollowAddresses();
+  HeedSelfTest();
+}
+
+bool Paths::HasFailedSelfTest(const Path& path) const {
+  const Ways& broken = context_.startup.broken_ways;
+  if (broken.empty() || context_.now >= context_.started + kSelfTestIsBelievedFor) return false;
+  const Route route = RouteOf(path);
+  return broken.contains({route.local, route.remote});
+}
+
+// If we waited for a timeout of our own, the peer could have had two, and have turned to the address that is broken.
+void Paths::HeedSelfTest() {
+  for (Path& path : paths_) {
+    if (!HasFailedSelfTest(path)) continue;
+    path.errors = std::max<uint16_t>(path.errors, 2);  // One may be a lost packet.
+    // A path in doubt is probed as soon as the mate serves, and the answer moves what has been sent meanwhile.
+    for (Path& other : paths_) {
+      if (other.destination == path.destination && !IsUsable(other) && other.errors == 0) other.errors = 1;
+    }
+  }
+}
 
 bool Paths::FollowAddresses() {
   EndSteady();
@@ -184,13 +210,15 @@ void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
   }
 }
 
-void Paths::OnAnswer(Path& path) {
+void Paths::OnAnswer(Path& path, bool to_heartbeat) {
   if (steady() && &path == &Best()) return void(path.answered_at = context_.now);
   EndSteady();
   if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {
     context_.log.Write(Severity::kInfo, "path_up", fmt::format("{} answers again.", NameOf(path)));
   }
-  path.errors = DestinationOf(path).errors = 0;
+  // At first a SACK may be for what the predecessor has sent, and shows nothing of this path.
+  if (to_heartbeat || !HasFailedSelfTest(path)) path.errors = 0;
+  DestinationOf(path).errors = 0;
   path.answered_at = context_.now;
   RecordReachability(path.destination, /*unreachable=*/false);
 }

@@ -47,7 +47,7 @@ struct Path : PathEnds {
 // A destination has the same index as its address has in the TCB.
 class Paths {
  public:
-  Paths(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { FollowAddresses(); }
+  Paths(Context& context, const Tcb& tcb);
 
   // Called when the peer has changed its addresses in the TCB. Returns whether any destination's index lost its
   // meaning. No reference to a path survives it.
@@ -97,7 +97,7 @@ class Paths {
   // A chunk that was sent on the path has timed out, or a heartbeat has; or either has been answered.
   void OnTimeout(Path& path);
   void OnHeartbeatLost(Path& path);
-  void OnAnswer(Path& path);
+  void OnAnswer(Path& path, bool to_heartbeat = false);
   // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
   void Suspect(Path& path, Path::Suspicion suspicion);
 
@@ -116,6 +116,8 @@ class Paths {
   std::vector<PathStatus> Describe() const;
 
  private:
+  bool HasFailedSelfTest(const Path& path) const;
+  void HeedSelfTest();
   const Path& FindBest() const;
   bool Works(const Path& path) const;
   void CountAgainst(Path& path);

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <set>
+
+#include "base/address.h"
 #include "base/time.h"
 
 namespace hitless::sctp {
 
 // The longest that we take a packet to live. A router holds one for 3 s while it asks for the next hop's address.
 inline constexpr Duration kLongestPacketLife = 4s;
+
+using Ways = std::set<std::pair<IpAddress, IpAddress>>;  // each from an address of ours to one of a peer's
 
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
 struct Startup {
@@ -22,6 +27,8 @@ struct Startup {
   bool missed_no_packets = false;
   // The predecessor may not have sent what it logged after this TcbTable::touch_count.
   uint64_t doubtful_after = 0;
+  // As standby, this machine has found that these fail while its mate's work.
+  Ways broken_ways;
 };
 
 }  // namespace hitless::sctp

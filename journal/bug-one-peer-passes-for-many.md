@@ -17,6 +17,8 @@ The peer cannot hold up maintenance for good: `--force` overrides the verdict, a
 A key that left a named peer out of the self-test was taken out again, because it let the pair say "protected" when it was not.
 
 **Still open.** With adoption, one peer can force a hitless switchover, once in ten minutes for each machine: `RogueSwitch.KnownBugForcesNoSwitchoverWithAdoption`.
-An honest peer to which the primary has lost its way sends the same packets, and without that switchover [waited 15 s](hold-down.md). So we keep it.
+No rule for the role can mend that. A peer that ignores the primary, and an honest one to which the primary has lost its way, give both machines the same packets at the same times.
+The rule must therefore move the role for both or for neither, and for neither was [built and run](hold-down.md#the-other-order): the honest peer waited 15 s, where it now waits 2. So we keep it.
+Left to try is a standby that adopts the primary's address. The same peer could then move that address in place of the role, which would cost the others no less.
 
 Attacked: an application could [do the same](bug-one-application-moves-the-role.md). The outside check's `block` passed. The rule for two peers was only read, and kept: a verdict of loss also makes a standby ignore the honest one.

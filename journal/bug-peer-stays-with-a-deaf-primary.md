@@ -1,15 +1,25 @@
-# A peer that times out during a change of roles stays with a primary that cannot hear it
+# A peer that timed out during a change of roles stayed with a primary that could not hear it
 
-Review: none. Status: open.
+Review: none. Status: mended.
 
-**How it showed.** With every sync held up for 300 ms in each 2.3 s, `drills/held-down-on-disk` exceeded its 2 s in 4 of 51 runs. One sync that we aimed at the change of roles did so in 2 of 6 runs
-at 300 ms, 2 of 6 at 200 ms and none of 6 at 120 ms. The worst wait was 3.0 s, and nothing was lost. c223497 with `wal.always` did the same in 2 of 4 runs.
+**How it showed.** With every sync held up for 300 ms in each 2.3 s, `drills/held-down-on-disk` exceeded its 2 s in 4 of 51 runs. The worst wait was 3.0 s, and nothing was lost.
 
-**Cause.** It takes three faults. B misses one peer. A loses the application, and gives way to B. The slow sync makes that peer time out on A's address just then, so it turns to B's.
-B answers from its own address, where the peer cannot hear it, and moves its DATA to A's only after its own timeout of 500 ms. By then usrsctp sends new DATA and every SACK to B's address, and
-only repeats to A's. It returns once a heartbeat of its own to A's address is answered, up to 2 s later.
+**Cause.** It takes three faults. B misses one peer. A loses the application, and gives way to B. A slow sync makes that peer time out on A's address just then, so it repeats to B's. Two things of ours kept it there.
 
-**Test.** It shows only by chance, so `make test` does not run it: `test_held_down_bears_slow_syncs`. A short cut in place of the slow sync did not show it in 12 runs.
+- B answered from its own address, though its self-test knew better, and turned to A's only after a timeout of 500 ms.
+- B took A's address for a moment, as it does when a primary gives way for want of the peers. What the peer sent just then was lost, and left a hole.
 
-**Considered, and not built.** B could repeat its first SACK through A as soon as A serves, which might come before the peer's second timeout. That changes every switchover, and would not help when it is
-B's sync that is slow. The whole cure is for a standby to adopt the address of a primary that misses peers.
+**Fix.** A successor to a living primary begins with errors against the ways that its self-test has convicted (`Startup::broken_ways`), and for a second only a heartbeat's answer clears them.
+A primary that gives way though it reaches every peer keeps its address, as in a planned switchover.
+
+**Tests.** `StandbyWithBrokenPort.ThatBecomesPrimaryWrites*` and `HonestApplication.PrimaryThatGivesWayForItKeepsItsAddress`. `test_held_down_bears_slow_syncs` takes minutes, and runs only with `HITLESS_SLOW_TESTS=1`.
+
+| runs of the drill that exceeded 2 s | before | first fix alone | both |
+| --- | --- | --- | --- |
+| A's sync held up for 300 ms at the change | 1 of 9 | 0 of 12 | 0 of 12 |
+| B's sync | | 3 of 12 | 0 of 18 |
+| every sync, as above | 4 of 51 | 2 of 30 | 0 of 30 |
+
+**Cost.** None was seen.
+
+**Limit.** A peer that has turned to the deaf address for another reason still returns only by its own heartbeat.

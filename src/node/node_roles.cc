@@ -35,7 +35,8 @@ const char* Explain(pair::Reason reason) {
 void Node::ChangeRole(Role former) {
   const Instant now = context_.watch.now();
   if (role() != former) AnnounceRole(former);
-  context_.steering.OnRoleChanged(role(), context_.membership.term().reason);
+  const pair::Fitness standbys = role() == Role::kPrimary ? context_.mate.node_status().fitness : self_test_.fitness();
+  context_.steering.OnRoleChanged(role(), context_.membership.term().reason, standbys.reaches_all_peers());
   // What the host has yet to send is of an epoch that is over, even if we were only to forward it. The fence keeps it
   // in.
   if (primary() || role() == Role::kPrimary || role() == Role::kJoining)

@@ -15,16 +15,17 @@ bool Steering::adopting() const {
   return (config_.adoption || borrows) && !shadows();
 }
 
-void Steering::OnRoleChanged(Role role, Reason reason) {
+void Steering::OnRoleChanged(Role role, Reason reason, bool standby_reaches_peers) {
   const bool was_following = following();
-  const bool swapped_roles = (role_ == Role::kPrimary || role == Role::kPrimary) && reason == Reason::kSwitchover;
+  // After a planned switchover no address need move, nor after one for an application's sake.
+  const bool is_well = reason == Reason::kSwitchover || (reason == Reason::kGaveWay && standby_reaches_peers);
+  const bool swapped_roles = (role_ == Role::kPrimary || role == Role::kPrimary) && is_well;
   role_ = role;
   if (was_following && following()) return;
-  // In a planned switchover both machines are well, and no address need move.
   lends_ = swapped_roles;
   segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgoAwake;
   changed_ = holds_;
-  if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay);
+  if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay && !is_well);
 }
 
 void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw) {

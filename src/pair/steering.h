@@ -18,7 +18,8 @@ class Steering {
  public:
   Steering(const Config& config, const Watch& watch, const Mate& mate) : config_(config), watch_(watch), mate_(mate) {}
 
-  void OnRoleChanged(Role role, Reason reason);
+  // `standby_reaches_peers`: the machine that is not the primary now, by its latest self-test.
+  void OnRoleChanged(Role role, Reason reason, bool standby_reaches_peers);
   // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
   // `unanswered`: for how long it has been probing them in vain. `has_flaw`: it misses some of them, or an application.
   void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw);

@@ -40,7 +40,7 @@ def test_promises_are_kept(scenario, seed, tmp_path):
     subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-peer-stays-with-a-deaf-primary.md")
+@pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it takes seven minutes")
 def test_held_down_bears_slow_syncs(tmp_path):
     library = tmp_path / "slow_syncs.so"
     subprocess.run(

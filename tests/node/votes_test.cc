@@ -146,6 +146,15 @@ TEST(HonestApplication, ThatAloneLosesThePrimaryIsFollowedAndSoIsItsWayBack) {
   EXPECT_LT(TimeToFollow(pair, Side::kB, "echo"), 2s);
 }
 
+// Its successor may be unable to hear some of the peers that write there.
+TEST(HonestApplication, PrimaryThatGivesWayForItKeepsItsAddress) {
+  fuzz::SmallPair pair;
+  pair.adoption = true;
+  pair.Form();
+  ASSERT_LT(TimeToFollow(pair, Side::kA, "echo"), 2s);
+  for (int turns = 0; turns < 20; ++turns, pair.RunFor(8ms)) ASSERT_EQ(pair.announced_by[Index(Side::kA)], Side::kA);
+}
+
 // It cannot be told from the honest one above. journal/bug-one-application-moves-the-role.md
 TEST(RogueApplication, KnownBugForcesNoSwitchover) {
   EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0);

@@ -11,7 +11,7 @@ TEST(Adoption, PrimaryAnnouncesItsOwnAddressAgainWhenItsMateReturns) {
   const Watch watch(Instant{1h}, 4ms);
   const Mate mate(config, watch, /*process=*/1);
   Steering steering(config, watch, mate);
-  steering.OnRoleChanged(Role::kPrimary, Reason::kTakeover);
+  steering.OnRoleChanged(Role::kPrimary, Reason::kTakeover, /*standby_reaches_peers=*/false);
   const auto announces = [&](bool linked) {
     steering.Step(linked, /*hears_peers=*/true, 0s, /*has_flaw=*/false);
     return steering.PollChanged(config.side);

@@ -290,7 +290,7 @@ TEST_F(ThousandPeers, OneThatOnlyTheStandbyMissesIsReportedSoonThoughHalfAreDown
     for (; passed < 20s && is_protected(); passed += 8ms) Run(8ms);
     EXPECT_LE(passed / 1ms, 2500);
     missed = -1;
-    Run(2s);
+    Run(4s);  // It has yet to confirm the standby's address, and is given 3 s for that.
   }
 }
 

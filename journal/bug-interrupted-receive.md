@@ -8,18 +8,22 @@ In every language, `Finish` with `auto_commit` took it that the last batch had b
 
 **Fix.** `Finish` consumes nothing, in C++, C and Python. Only `Commit`, or the next `Receive` with `auto_commit`, says that a batch is dealt with.
 In Python the count is stored where no bytecode runs, and the batch stays in the `Client` until `receive()` has returned it. The same holds for `read_spool()`. Meanwhile a commit or a release raises `InvalidRequest`.
-A handler can also raise in the caller, before it has stored the result, as in Python 3.11 after a call with `**arguments`. So a batch that an exception destroys comes again, flagged, however often; no other does.
+A handler can also raise in the caller, before it has stored the result, as in Python 3.11 after a call with `**arguments`. Or it raises on entry to `process(client.receive())`. So a batch that an exception destroys before an event was taken from it comes again, flagged.
 A capsule in the batch finds that out, because its native destructor is the only finalizer from which Python does not hide an exception in flight (`python_guard.cc`).
+A batch in a variable is freed later, with the traceback. The destructor tells that by the traceback's reference to the running frame.
 `fileno()` is readable from before a batch is fetched until the next call has found that it arrived.
 
 **Test.** `tests/client/test_interruptions.py`.
 
 **Cost.** A polite exit takes one call more. A program that does not make it, as none that was written for 1.0.0 does, leaves its last batch to its successor, flagged `maybe_seen`.
-In Python a loop runs over a copy of the batch. A program that waits on `fileno()` without `auto_commit` may wake once for nothing after a batch.
-A batch that is in no variable comes again, flagged, if C code raises while it reads it, as `sorted(client.receive(), key=...)` can.
+A Python program that waits on `fileno()` without `auto_commit` may wake once for nothing after a batch.
+
+**Limits.** A program that keeps some traceback of the running frame and drops a batch unread gets it 16 more times, flagged. Such a program must get on, so a 17th exception in a row on entry to `process` counts as a drop.
+A batch is the program's own once it has been copied, as by `list(client.receive())`, and for as long as a variable or a traceback still has it.
 
 **What failed.** `finish()` first guessed, from whether a loop over the batch had reached its end. Attacks broke that three times: by a loop that had not begun, an inner loop, and a loop over a copy.
 Then a batch came again if it was freed without a look. That missed C code which reads a list directly, and needed a limit for programs that ignore their batches, at which it lost one.
+Then only an exception in flight counted, which missed every batch that was in a variable.
 
-Attacked: SIGTERM and SIGINT at random instants, about 3,800 restarts for each of four programs. With a flag nothing was lost or repeated. Finishing after an exception lost nothing, and flagged each repeat.
-Receiving again lost 28 of 45,568 messages after a call with `**arguments`.
+Attacked: thousands of restarts by SIGTERM and SIGINT lost nothing. Real signals against twelve ways to write the loop lost up to 79 of 5,000 messages in ten of them, while only an exception in flight counted.
+Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy.

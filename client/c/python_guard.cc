@@ -1,24 +1,43 @@
 // What the Python package cannot do for itself. Python hides an exception that is in flight from every finalizer but
-// the destructor of a capsule, which has to be native.
+// the destructor of a capsule, which has to be native. There, too, no signal's handler can run and be ignored.
+
+#include <sys/types.h>
 
 // Of Python's stable interface. They are weak, because only a Python process has them or calls this.
 extern "C" {
 struct PyObject;
 [[gnu::weak]] PyObject* PyCapsule_New(void* pointer, const char* name, void (*destructor)(PyObject*));
 [[gnu::weak]] void* PyCapsule_GetPointer(PyObject* capsule, const char* name);
+[[gnu::weak]] char* PyByteArray_AsString(PyObject* bytes);
+[[gnu::weak]] ssize_t PyByteArray_Size(PyObject* bytes);
 [[gnu::weak]] PyObject* PyErr_Occurred();
-[[gnu::weak]] int PySet_Clear(PyObject* set);
+[[gnu::weak]] PyObject* PyEval_GetFrame();
 [[gnu::weak]] void Py_IncRef(PyObject* object);
 [[gnu::weak]] void Py_DecRef(PyObject* object);
 }
 
-// Returns an object that empties `set` if an exception destroys it. The caller holds the interpreter's lock.
-extern "C" [[gnu::visibility("default")]] PyObject* hitless_python_guard(PyObject* set) {
-  PyObject* const guard = PyCapsule_New(set, nullptr, [](PyObject* capsule) {
+namespace {
+
+enum Fate : char { kIntact, kUnwound, kFreedWithATraceback };  // as in handover.py
+
+// An exception's traceback keeps the variables of the frames that it has left, and refers to the frame that caught it
+// until they have been freed. As a rule only the interpreter refers to the running frame.
+Fate PresentFate() {
+  if (PyErr_Occurred()) return kUnwound;
+  const auto* const references = reinterpret_cast<const ssize_t*>(PyEval_GetFrame());  // an object's first member
+  return references && *references > 1 ? kFreedWithATraceback : kIntact;
+}
+
+}  // namespace
+
+// Returns an object that writes how it was destroyed into that bytearray, unless that is empty by then. The caller
+// holds the interpreter's lock.
+extern "C" [[gnu::visibility("default")]] PyObject* hitless_python_guard(PyObject* fate) {
+  PyObject* const guard = PyCapsule_New(fate, nullptr, [](PyObject* capsule) {
     auto* const held = static_cast<PyObject*>(PyCapsule_GetPointer(capsule, nullptr));
-    if (PyErr_Occurred()) PySet_Clear(held);
+    if (PyByteArray_Size(held) > 0) *PyByteArray_AsString(held) = PresentFate();
     Py_DecRef(held);
   });
-  if (guard) Py_IncRef(set);
+  if (guard) Py_IncRef(fate);
   return guard;
 }

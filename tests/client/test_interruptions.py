@@ -1,5 +1,6 @@
 """No signal, exception or exit consumes what a Python application has not had."""
 
+import contextlib
 import ctypes
 import heapq
 import pickle
@@ -122,6 +123,52 @@ def test_a_batch_that_an_exception_destroys_in_the_caller_comes_again_flagged(pe
         with pytest.raises(ZeroDivisionError):
             print(application.client.receive(TIMEOUT_S), 1 / 0)
     assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
+
+
+def interrupt_on_entry(client):
+    def process(batch):
+        raise Interrupt
+
+    process(client.receive(TIMEOUT_S))
+
+
+def interrupt_after_a_glance(client):
+    if batch := client.receive(TIMEOUT_S):
+        numbered = enumerate(batch)  # noqa: F841
+        raise Interrupt
+
+
+@pytest.mark.parametrize("step", [interrupt_on_entry, interrupt_after_a_glance])
+def test_an_unread_batch_that_goes_with_a_traceback_comes_again_flagged(peer, application, step):
+    peer.send(b"first")
+    for _ in range(5):
+        with contextlib.suppress(Interrupt):
+            step(application.client)
+        with pytest.raises(hitless.InvalidRequest):
+            application.client.commit()
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
+
+
+@pytest.mark.parametrize("take", [list, lambda batch: batch[0], lambda batch: batch.pop(), lambda batch: [] + batch])
+def test_an_exception_after_an_event_was_taken_repeats_nothing(peer, application, take):
+    def process(batch):
+        take(batch)
+        raise Interrupt
+
+    peer.send(b"once")
+    with contextlib.suppress(Interrupt):
+        process(application.client.receive())
+    assert application.client.receive(0) == []
+
+
+def test_a_program_that_keeps_a_traceback_and_ignores_its_batches_gets_on(peer, application):
+    with pytest.raises(Interrupt) as kept:  # noqa: F841
+        raise Interrupt
+    peer.send(b"ignored")
+    application.client.receive()
+    for _ in range(16):
+        application.client.receive(0)
+    assert application.client.receive(0) == []
 
 
 @pytest.mark.parametrize("loop", [iter, reversed, enumerate])

@@ -1,52 +1,71 @@
 """Events between the library, which counts them as received, and the application.
 
-A signal's handler may raise as soon as any call returns, even ours to the application. So there is one rule: a batch
-that an exception destroys has not been received, and is given again. No other is.
+A signal's handler may raise as soon as any call returns, even ours to the application, and on entry to any function.
+So there is one rule: a batch that an exception destroys before an event was taken from it is given again. No other is.
 """
 
-from operator import attrgetter
+from itertools import chain
 
 from . import native
 
-_NOTHING = [], {True}, []
+_UNWOUND, _FREED_WITH_A_TRACEBACK = b"\1", b"\2"  # python_guard.cc
+# A program that keeps some other traceback, and drops its batches unread, looks the same. It must get on.
+_MOST_TRACEBACKS = 16
+_NOTHING = [], b"", [], 0
+
+
+def _looping(method):
+    # The first step of the loop clears the fate. No bytecode runs between that and its event, and so no handler.
+    return lambda self: chain(iter(self._fate.clear, None), method(self))
+
+
+def _taking(method):
+    def take(self, *arguments):
+        taken = method(self, *arguments)
+        del self._fate[:]  # Last, and no call, after which a signal's handler could run.
+        return taken
+
+    return take
 
 
 class _Batch(list):
-    __slots__ = ("_guard",)
+    __slots__ = "_fate", "_guard"
 
-    # A loop runs over a copy, so that an exception in its body does not destroy the batch. No bytecode runs in these,
-    # and so no signal's handler.
-    _copy = property(list.copy)
-    __iter__ = property(attrgetter("_copy.__iter__"))
-    __reversed__ = property(attrgetter("_copy.__reversed__"))
+    __iter__, __reversed__ = _looping(list.__iter__), _looping(list.__reversed__)
+    __getitem__, pop, copy = _taking(list.__getitem__), _taking(list.pop), _taking(list.copy)
+    __radd__ = _taking(lambda *_: NotImplemented)  # The other list then reads this one directly.
+
+    def __add__(self, other):
+        return self.copy() + other
 
     def __reduce__(self):
         return list, (self.copy(),)
 
 
 class Handover:
-    """Each method can be interrupted anywhere, and called again. None has a batch in a variable of its own, where a
-    traceback would keep it from being destroyed."""
+    """Each method can be interrupted anywhere, and called again. None leaves a batch that can be given in a variable of
+    its own, where a traceback would keep it."""
 
     def __init__(self):
         self.counts = []  # at most one: of the events that are still in the library's buffer
-        self._state = _NOTHING  # the events; a set that their batch's guard empties; that batch, until it is given
+        # The events; their batch's fate; that batch, until it is given; how many were freed with a traceback.
+        self._state = _NOTHING
 
-    def keep(self, events: list) -> None:
-        intact, ready = {True}, [_Batch(events)]
-        ready[0]._guard = native.guard(intact)
-        self._state = events, intact, ready
+    def keep(self, events: list, tracebacks: int = 0) -> None:
+        fate, ready = bytearray(1), [_Batch(events)]
+        ready[0]._fate, ready[0]._guard = fate, native.guard(fate)
+        self._state = events, fate, ready, tracebacks
 
     def forget(self) -> None:
         self._state = _NOTHING
 
     def settle(self) -> bool:
         """Decides whether the last batch was received. Returns whether there are events to give."""
-        events, intact, ready = self._state
-        if not intact:
+        events, fate, ready, tracebacks = self._state
+        if fate == _UNWOUND or (fate == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS):
             for event in events:
                 event.maybe_seen = True
-            self.keep(events)
+            self.keep(events, tracebacks + (fate == _FREED_WITH_A_TRACEBACK))
         elif not ready:
             self.forget()
         return self.may_have_events()

@@ -7,8 +7,10 @@ the old file was read in its place, and its messages were spooled again.
 
 **Cause.** Only the name tied the two files together.
 
-**Fix.** The empty file that a revocation leaves is read-only, and only such a file stands for `N.revoked`. No version makes a segment that is read-only. The mode is there before the exchange of names, and takes no block.
+**Fix.** A revocation makes both files read-only, and no version makes a segment so. A writable empty segment does not stand for a read-only `N.revoked`. If both are writable the file is read, since their modes were lost.
 
-**Test.** `WalTest.RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`.
+**Test.** `WalTest.RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`, `WalTest.RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes`.
 
-**Cost.** Whoever moves a `state_dir` must keep the files' modes: a revoked segment whose empty file has been made writable counts as erased. A file that the earlier version left takes room until its number is used again, or it is deleted by hand.
+**Cost.** A file that the earlier version left takes room until its number is used again, or it is deleted by hand. If its mode is lost as well, it can still be repeated, flagged.
+
+Attacked: with only the empty file read-only, `chmod -R u+w`, or a WAL that was revoked before this rule, dropped SACKed messages without a word. That is the second test. Crashes between the steps were only read.

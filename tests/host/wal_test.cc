@@ -101,6 +101,22 @@ TEST_F(WalTest, RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
   EXPECT_EQ(heard, "");
 }
 
+TEST_F(WalTest, RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes) {
+  Live([](Wal& wal) {
+    wal.Append(1, AsBytes("acknowledged"), 1);
+    wal.Revoke(0, 2);
+  });
+  for (const auto& file : std::filesystem::directory_iterator(folder_.path())) chmod(file.path().c_str(), 0600);
+  std::string heard;
+  Wal wal(folder_.path(), 0, log_, {});
+  const auto take = [&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); };
+  const auto on_revoked = [&] { heard += " revoked"; };
+  EXPECT_TRUE(wal.Recover(
+                     take, [] {}, on_revoked)
+                  .ok());
+  EXPECT_EQ(heard, "acknowledged revoked");
+}
+
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), 0, log_, {});

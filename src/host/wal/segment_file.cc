@@ -49,10 +49,10 @@ absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& fol
 std::filesystem::path RevokedPath(std::filesystem::path segment) { return segment.replace_extension(".revoked"); }
 
 bool IsRevoked(const std::filesystem::path& segment) {
-  std::error_code error;
-  struct stat file;
-  return stat(segment.c_str(), &file) == 0 && file.st_size == 0 && (file.st_mode & S_IWUSR) == 0 &&
-         std::filesystem::exists(RevokedPath(segment), error);
+  struct stat left, moved;
+  if (stat(segment.c_str(), &left) != 0 || stat(RevokedPath(segment).c_str(), &moved) != 0) return false;
+  const bool is_a_later_segment = (left.st_mode & S_IWUSR) != 0 && (moved.st_mode & S_IWUSR) == 0;
+  return left.st_size == 0 && !is_a_later_segment;
 }
 
 // It takes no block, so it works on a full disk.
@@ -60,8 +60,12 @@ bool RevokeSegment(const std::filesystem::path& segment) {
   if (IsRevoked(segment)) return true;
   const std::filesystem::path revoked = RevokedPath(segment);
   unlink(revoked.c_str());
-  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0400)).valid() &&
-         renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) == 0;
+  if (!FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)).valid() ||
+      renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) != 0) {
+    return false;
+  }
+  chmod(revoked.c_str(), S_IRUSR);
+  return true;
 }
 
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {

@@ -16,7 +16,8 @@ std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t 
 absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
 
 // A revoked segment has moved to another name, and left an empty file. So to an earlier version it has been erased.
-// That file is read-only, which tells it from an empty segment that any version makes later under the same number.
+// Both files are read-only, which tells that one from an empty segment that any version makes later under the same
+// number. If both are writable, their modes have been lost, and to repeat messages is better than to drop them.
 std::filesystem::path RevokedPath(std::filesystem::path segment);
 bool IsRevoked(const std::filesystem::path& segment);
 bool RevokeSegment(const std::filesystem::path& segment);

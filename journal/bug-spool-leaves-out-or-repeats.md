@@ -23,8 +23,9 @@ which `tests/client/test_spool.py` caught, so it was undone. To leave out the me
 No rule can mend the rest. Take a primary that dies just after a commit, and a standby that takes over and is lost with its disk. The standby may or may not have had that commit, and the primary's WAL is the same.
 If it had, the messages must not come again; if not, they must. A standby's copy has the same two histories, with a primary that resumes from its WAL. To give both checkpoints would only pass that choice to the application.
 Writing to one copy before the other only moves the doubt to the first. So the repeat is impossible to mend, as is that of whatever the lost successor committed.
-*Left to try* is only to make the checkpoint agree with it, which is what the test demands: give the earlier checkpoint, as above, and hold back `Accepted` until both copies have freed the commit, so that no accepted one is lost.
-That adds a round trip and a sync to every acceptance, and `Attached` and `Deposed` would have to wait likewise. It has not been built.
+Nor can the checkpoint be made to agree with it, which is what the test demands. In the first history the successor has said `Accepted`, as it must without the dead primary, and this copy has the only record of that checkpoint.
+In the second, a program that acts only on accepted commits has not acted on the messages. So a spool that lacks either loses something, and no holding back of `Accepted` helps.
+We built the earlier checkpoint again: that test passed, and `InexactOneHasACheckpointThatOnlyItsSuccessorAccepted*`, which is the first history, failed. Only an `exact` spool is promised to agree with its checkpoint. Nothing is left to try.
 
 **Open: twins can both keep one message.** An owner is paused, its twin takes over and commits a message, and the lineage ends before the first hears of that. The first commits the same message, gets `kOk`, and then `Lost`.
 `KnownBugTwinsDoNotBothKeepOneMessage` shows it. No fix is possible: that instance receives the same frames as one that had no twin, and no gateway knows any more. To refuse the commit would lose the message in the second case, unless a spool survives.

@@ -675,6 +675,27 @@ TEST_F(Spools, KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers) {
   EXPECT_NE(covers_it, std::ranges::count(Read(), "one") == 1);
 }
 
+// The copy is the same if the successor lacked that commit, and then nobody has acted on the message.
+TEST_F(Spools, InexactOneHasACheckpointThatOnlyItsSuccessorAcceptedAndTheMessagesToo) {
+  Strand({"one"});
+  Run();
+  application->Receive();
+  a().gate_shut = true;
+  const client::Ticket ticket = application->core.Commit({}, AsBytes("after one")).ticket;
+  Run();
+  const Bytes copy = a().replica->log;
+  machines[0].silent = true;
+  ASSERT_EQ(application->core.Acceptance(ticket), Status::kTimedOut);
+  b().Serve(now, kFirst, {2}, copy);
+  Run(300ms);
+  ASSERT_EQ(application->core.Acceptance(ticket), Status::kOk);
+  Lose();
+  Succeed();
+  ComeBack(copy, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), Contains("one"));
+}
+
 TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {
   const Bytes wal = Strand({"one"});
   Lose();

@@ -28,7 +28,7 @@ class Outage {
   static std::string Trouble(Instant now, const Link& link, bool knows_pair) {
     if (link.has_answered() && link.IsAlive(now)) {
       return knows_pair ? "it is not the primary"
-                        : "the option `pair` is not set, so every endpoint must name the same one first";
+                        : "the option `pair` is not set, and not every endpoint is known to be of its pair";
     }
     return link.refusal().empty() ? "it does not answer" : link.refusal();
   }

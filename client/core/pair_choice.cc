@@ -2,15 +2,22 @@
 
 namespace hitless::client {
 
-PairChoice::PairChoice(const Options& options) : chosen_(options.pair), heard_(options.endpoints.size()) {
+PairChoice::PairChoice(const Options& options, const Transport& transport)
+    : transport_(transport), chosen_(options.pair), heard_(options.endpoints.size()) {
   for (size_t endpoint = 0; endpoint < heard_.size(); ++endpoint) unheard_.insert(endpoint);
 }
 
-std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const std::string& pair) {
+std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const frame::Role& role) {
+  const std::string& pair = role.pair;
   unheard_.erase(endpoint);
   if (pair.empty() || pair == chosen_) return std::nullopt;
   if (!chosen_.empty()) return "it is of the pair '" + pair + "', and not of '" + chosen_ + "'";
   heard_[endpoint] = pair;
+  for (size_t silent = 0; silent < heard_.size(); ++silent) {
+    if (!unheard_.contains(silent) || !transport_.IsAmong(silent, role.endpoints)) continue;
+    unheard_.erase(silent);
+    heard_[silent] = pair;
+  }
   const std::string* const other = FindOtherThan(pair);
   if (!other) return std::nullopt;
   return "it is of the pair '" + pair + "', and another endpoint is of '" + *other + "'";

@@ -10,22 +10,23 @@ namespace hitless::client {
 // lineage.
 //
 // The pair is the one that the options name. Otherwise it is the one on which all endpoints agree at the start. There
-// is none while one has not answered, since that may be the only right one. A gateway that is too old to name its pair
-// passes for any.
+// is none while one has not answered, since that may be the only right one, unless another lists it as its pair's own.
+// A gateway that is too old to name its pair passes for any.
 class PairChoice {
  public:
-  explicit PairChoice(const Options& options);
+  PairChoice(const Options& options, const Transport& transport);
 
   // Returns why that endpoint must not be used, if it must not.
-  std::optional<std::string> OnHeard(size_t endpoint, const std::string& pair);
+  std::optional<std::string> OnHeard(size_t endpoint, const frame::Role& role);
   // Returns whether the library may bid.
   bool Settle();
 
  private:
   const std::string* FindOtherThan(const std::string& pair) const;
 
+  const Transport& transport_;
   std::string chosen_;
-  std::vector<std::string> heard_;  // the latest name from each endpoint, until one is chosen
+  std::vector<std::string> heard_;  // the latest name for each endpoint, until one is chosen
   std::set<size_t> unheard_;
 };
 

@@ -3,15 +3,20 @@
 #include <sys/socket.h>
 
 #include <optional>
+#include <span>
 #include <string>
 
 namespace hitless::client {
 
 struct Endpoint {
   // From the path of a Unix socket, HOST, HOST:PORT or [IPV6]:PORT. A name is looked up now, and only now.
-  static std::optional<Endpoint> Resolve(const std::string& text, std::string& error);
+  // The flags are getaddrinfo's.
+  static std::optional<Endpoint> Resolve(const std::string& text, std::string& error, int flags = 0);
 
   bool local() const { return address.ss_family == AF_UNIX; }
+  // Whether it is one of a pair's endpoints. Any machine may have a socket of the same path, so that counts only on a
+  // machine that has one of the pair's addresses.
+  bool IsAmong(std::span<const std::string> listed) const;
 
   sockaddr_storage address{};
   socklen_t address_size = 0;

@@ -241,12 +241,13 @@ struct Role {
   std::string pair;          // its name; an older gateway gives none
   Seal seal{};
   bool answers_inquiries = false;
+  std::vector<std::string> endpoints;  // of both machines: ADDRESS:PORT, and the paths that their Unix socket may have
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
           Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries),
-          Appended(self.spools.leftovers));
+          Appended(self.spools.leftovers), Appended(self.endpoints));
   }
 };
 

@@ -389,7 +389,8 @@ void Server::Announce(const Connection& connection) {
                    .ping_interval = succession_.ping_interval(),
                    .stamp = std::max(asked_at_, connection.greeted_at),
                    .pair = pair_,
-                   .answers_inquiries = true};
+                   .answers_inquiries = true,
+                   .endpoints = endpoints_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);

@@ -30,6 +30,8 @@ class Server {
 
   // Both machines have them, in every lineage. The first seals vouchers, and a seal of any is accepted.
   void SetKeys(std::vector<sctp::Secret> keys) { keys_ = std::move(keys); }
+  // As in frame::Role.
+  void SetEndpoints(std::vector<std::string> endpoints) { endpoints_ = std::move(endpoints); }
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
   void OnOpened(ConnectionId id, std::string application);
@@ -92,6 +94,7 @@ class Server {
 
   const sctp::Config& config_;
   std::string pair_;
+  std::vector<std::string> endpoints_;
   std::vector<sctp::Secret> keys_;
   Outbox& outbox_;
   Spools& spools_;

@@ -43,9 +43,15 @@ def peer(new_peer):
 
 
 @pytest.fixture
-def run(lab, port):
-    """Starts programs under `hitless exec`, all as one application that no other test has."""
-    name, started = next(_names), []
+def name():
+    """An application that no other test has."""
+    return next(_names)
+
+
+@pytest.fixture
+def run(lab, port, name):
+    """Starts programs under `hitless exec`, all as one application."""
+    started = []
 
     def start(text, *options):
         options = ["-a", name, "--pair", "lab", "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}", *options]

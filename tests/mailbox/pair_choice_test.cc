@@ -15,6 +15,7 @@ class TwoPairs : public Site {
   void GiveToTheOtherPair() {
     Reboot(1);
     machines[1].gateway.emplace("other");
+    b().server.SetEndpoints({"b", "c"});
     b().Serve(now, {.cluster_id = 2, .first_epoch = {1}}, {1});
     b().replica->Arrive(b().replica->Open(), "not ours");
   }
@@ -66,7 +67,7 @@ TEST_F(TwoPairs, LibraryThatIsNotToldItsPairWaitsForThat) {
 
 using OnePair = Site;
 
-TEST_F(OnePair, LibraryThatIsNotToldItsPairSaysWhyItWaitsForASilentMachine) {
+TEST_F(OnePair, LibraryThatIsNotToldItsPairSaysWhyItWaitsForASilentMachineThatIsNotListed) {
   tells_the_pair = false;
   machines[1].silent = true;
   Application& application = Start();
@@ -75,6 +76,15 @@ TEST_F(OnePair, LibraryThatIsNotToldItsPairSaysWhyItWaitsForASilentMachine) {
   machines[1].silent = false;
   Run(1s);
   EXPECT_THAT(application.Drain(), ::testing::Contains("resumed ''"));
+}
+
+TEST_F(OnePair, LibraryThatIsNotToldItsPairStartsWithOneMachineThatListsTheOther) {
+  tells_the_pair = false;
+  a().server.SetEndpoints({"a", "b"});
+  machines[1].silent = true;
+  Application& application = Start();
+  Run(300ms);
+  EXPECT_THAT(application.Drain(), ElementsAre("resumed ''"));
 }
 
 TEST_F(OnePair, LibraryThatIsToldItsPairStartsWithOneMachine) {

@@ -46,7 +46,7 @@ struct Options {
   size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
   // The pair's name. An endpoint of any other is refused. If it is empty, it is the pair that the key file names.
-  // If that names none, the library waits until every endpoint has answered once, and they agree.
+  // If that names none, the library waits until all endpoints agree. One may speak for its pair's others.
   std::string pair;
 };
 

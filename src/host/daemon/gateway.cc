@@ -19,6 +19,14 @@ std::vector<sctp::Secret> VoucherKeys(const Config& config) {
   return keys;
 }
 
+std::vector<std::string> ApplicationEndpoints(const Config& config) {
+  std::vector<std::string> endpoints{config.application_socket_at_home(), config.application_socket_on_spare()};
+  for (const Machine& machine : config.machines) {
+    endpoints.push_back(SocketAddress(machine.management, config.ports.application).ToString());
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
@@ -47,6 +55,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
       connections_(config.io_threads, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
       node_(config.node, *this, Now()) {
   node_.SetVoucherKeys(VoucherKeys(config));
+  node_.SetApplicationEndpoints(ApplicationEndpoints(config));
 }
 
 absl::Status Gateway::Start() {

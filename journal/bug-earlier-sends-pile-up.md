@@ -10,3 +10,5 @@ Review: new, found by attacking [the deposition's fix](bug-deposition-drops-send
 **Test.** `Resender.*`.
 
 **Cost.** 16 bytes for each failed send in a mailbox, and a list appended to `Settled`. An application that leaves one such notice unconsumed still keeps the copies after it; the library consumes an association's events in order, so the gateway holds those too.
+
+Attacked: read for a send that is settled with neither a confirmation nor a committed notice, and none found. The simulator's classes with workers and rollbacks, and the rig's `twins`, accounted for every send.

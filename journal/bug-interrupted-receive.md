@@ -26,4 +26,4 @@ Then a batch came again if it was freed without a look. That missed C code which
 Then only an exception in flight counted, which missed every batch that was in a variable.
 
 Attacked: thousands of restarts by SIGTERM and SIGINT lost nothing. Real signals against twelve ways to write the loop lost up to 79 of 5,000 messages in ten of them, while only an exception in flight counted.
-Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy.
+Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy. The destructor bore threads, cycles, `fork` and the interpreter's exit, in Python 3.11 only.

@@ -1,6 +1,6 @@
 # Our real-time threads starved the thread that sends
 
-Review: new, found by `make promises`. Status: mended.
+Review: new, found by `make promises`. Status: partly mended.
 
 **How it showed.** For seconds after a change of role, the primary's packets left up to 1.4 s late. Peers aborted graceful closes, and a rolling restart stalled for 3.1 s (`operator` seed 3104, `workers` seed 2611).
 Both gateways shared two cores.
@@ -27,6 +27,10 @@ Each run below is 40 s of rolling restarts on five cores, on a host that was its
 
 **Cost.** A loop whose packet threads are overloaded now spends time on sending. The highest rate was not measured again.
 
+**Open: one send queue can still lag.** In `twins` seed 1, for a second after the standby had rejoined, packets to the even-numbered peers left 100 to 400 ms late, and those to the others within about 20 ms.
+Those are the two queues of the one packet thread. A carrier peer aborted its graceful close, and no message was lost. By reading, the thread is preempted while it has claimed a queue, which the loop then cannot serve; that was not profiled.
+`test_promises_are_kept[twins-1]` shows it by chance. A fix is left to try: a claim that lends the loop's priority to its holder, or real time for that thread only while its queue lags.
+
 **Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.
 
-Attacked: held. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.
+Attacked: the rig's `twins` found the above. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.

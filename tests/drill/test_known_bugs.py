@@ -34,6 +34,7 @@ def test_drill_passes(workload, seed):
         known("trials-of-a-bad-port", "lossy-port", 4711),
         known("slow-handshake-spoils-round-trips", "close-plain", 173105),
         known("closes-that-meet-a-dead-path", "holding", 3101),
+        known("starved-packet-thread", "twins", 1),
     ],
 )
 def test_promises_are_kept(scenario, seed, tmp_path):

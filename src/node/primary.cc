@@ -291,6 +291,7 @@ void Primary::MatchFollowersToRules() {
     StartWal(*wanted, erasure_ && erasure_->id == wanted ? erasure_->end.next() : replication::Position{});
     if (was_gated) wal_->RestateFirst(unreplicated());
   }
+  if (gap_ && wal_ && !gated_on_mate_ && !context_.config.pair.wal_optional) RelyOnWal();
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
   if (mate_ && rules().Dismisses(mate_->incarnation())) {
     if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
@@ -334,10 +335,15 @@ void Primary::GiveUpWal() {
   context_.environment.RevokeWal(context_.first_segment, context_.next_segment);
 }
 
+// Output relies on this try alone. So if it is given up, it must be kept, and the next standby be told, as at first.
+// What the last WAL failed to write may still be in the gate, and no stand-in have had it.
+void Primary::RelyOnWal() {
+  if (released_ < gap_->standby_told_at) wal_->HoldNothingUntilWhole();
+  gap_.reset();
+}
+
 // The segments may take the room that the next WAL needs.
 void Primary::TendGap() {
-  // Output relies on this try alone. So if it is given up, it must be kept, and the next standby be told, as at first.
-  if (wal_ && !rules().gating_mate() && !context_.config.pair.wal_optional) gap_.reset();
   if (wal_) return;
   const bool is_over = !rules().wal() && !rules().wal_given_up();  // with memory alone
   const bool is_replaced = mate_gates() && mate_has_it_on_disk_ && mate_->follower().Holds() >= gap_->standby_told_at;

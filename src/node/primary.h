@@ -105,6 +105,7 @@ class Primary final : private sctp::PacketSink {
   void MatchFollowersToRules();
   void StopWal(bool has_successor);
   void GiveUpWal();
+  void RelyOnWal();
   void TendGap();
   bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }
   bool erasing_wal() const { return erasure_ && is_named(erasure_->id) && !erasure_->durable; }

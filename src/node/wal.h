@@ -21,6 +21,7 @@ class Wal {
   // The state is what its earlier segments hold.
   void OnRecovered() { has_all_revealed_ = true; }
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
+  void HoldNothingUntilWhole() { mending_ = mending_ || !whole_; }
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
   // For when there is no live traffic that its snapshot could delay.
   void Hurry() { follower_->feed().pacer().Tolerate(context_.config.pair.slow_wal / 4); }
@@ -75,7 +76,7 @@ class Wal {
   size_t segment_size_ = 0;
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   bool whole_ = false;         // some segment's is
-  bool mending_ = false;       // from the retry after a failure until it is whole again
+  bool mending_ = false;       // from a retry, of this WAL or of one that was given up, until it is whole
   std::optional<Replacement> replacement_;
   std::optional<AwakeTime> failed_at_;
   size_t room_at_retry_ = 0;

@@ -650,31 +650,54 @@ TEST_P(WalThatIsGivenUp, KnownBugLosesNothingWhileBothDisksAreFull) {
 }
 
 // A lone primary's disk is full, and its stand-in will take many turns to write what has waited for it.
-class StandbyThatEndsAStall : public WalOnDisk, public ::testing::WithParamInterface<bool> {};
+class StandbyThatEndsAStall : public WalOnDisk, public ::testing::WithParamInterface<bool> {
+ protected:
+  void DieJustAfterTheFirstSack(int steps_per_turn) {
+    pair.wal_always = true;
+    pair.snapshot_steps_per_turn = steps_per_turn;
+    pair.sound_disk = Side::kB;
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    pair.disk_full = GetParam();
+    ASSERT_TRUE(IsSackedWithin(200ms));
+    pair.Kill(Side::kB);
+    pair.wal(Side::kB).clear();
+    pair.RunFor(1s);
+    pair.disk_full = true;
+    for (int i = 0; i < 500; ++i)
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    const size_t before = pair.sacks;
+    pair.on_event = [this](std::string_view event) {
+      if (event == "wal_given_up") on_give_up();
+    };
+    pair.Start(Side::kB);
+    for (int turn = 0; turn < 1000 && pair.sacks == before; ++turn) pair.RunFor(1ms);
+    ASSERT_GT(pair.sacks, before);
+    for (const Side side : kSides) pair.Kill(side);
+  }
+
+  std::function<void()> on_give_up = [] {};
+};
 
 INSTANTIATE_TEST_SUITE_P(WalWasGivenUpBefore, StandbyThatEndsAStall, ::testing::Bool());
 
 TEST_P(StandbyThatEndsAStall, HasItAllOnItsDiskBeforeItIsSacked) {
-  pair.wal_always = true;
-  pair.snapshot_steps_per_turn = 8;
-  pair.sound_disk = Side::kB;
-  pair.Form();
-  tag = pair.Open(Side::kA).value();
-  pair.disk_full = GetParam();
-  ASSERT_TRUE(IsSackedWithin(200ms));
-  pair.Kill(Side::kB);
-  pair.wal(Side::kB).clear();
-  pair.RunFor(1s);
-  pair.disk_full = true;
-  for (int i = 0; i < 500; ++i)
-    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
-  const size_t before = pair.sacks;
-  pair.Start(Side::kB);
-  for (int turn = 0; turn < 1000 && pair.sacks == before; ++turn) pair.RunFor(1ms);
-  ASSERT_GT(pair.sacks, before);
-  for (const Side side : kSides) pair.Kill(side);
+  ASSERT_NO_FATAL_FAILURE(DieJustAfterTheFirstSack(/*steps_per_turn=*/8));
   pair.Start(Side::kB);
   pair.RunFor(20s);
+  EXPECT_EQ(pair.spooled_messages, tsn);
+}
+
+TEST_P(StandbyThatEndsAStall, AndIsLostAtOnceLeavesItAllToTheNextWalBeforeItIsSacked) {
+  on_give_up = [this] {
+    pair.paused = Side::kB;
+    pair.disk_full = false;
+  };
+  ASSERT_NO_FATAL_FAILURE(DieJustAfterTheFirstSack(/*steps_per_turn=*/1));
+  ASSERT_TRUE(pair.paused);
+  pair.arbiter().record->wal.position += 1000;  // So it is spooled, even if it is whole.
+  pair.Start(Side::kA);
+  pair.RunFor(5s);
   EXPECT_EQ(pair.spooled_messages, tsn);
 }
 

@@ -8,7 +8,8 @@ class OnProbation : public ::testing::Test, protected GatewayAndPeer {
  protected:
   OnProbation() { Connect(); }
 
-  void Resume(const Startup& startup = {}) {
+  void Resume(Startup startup = {}) {
+    startup.from_wal = true;
     gateway.ResumeFromWal(startup);
     gateway.Flush();
     if (!peer.Take(kData).empty()) question = LastData().tsn;
@@ -197,6 +198,23 @@ TEST_F(AfterTheQuietTime, DuplicateOfWhatAPredecessorSentEndsNothing) {
   Send(1);
   gateway.HandOver();
   peer.route.local = kSideB;
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterTheQuietTime, DuplicateEndsNothingAfterAChangeOfRoles) {
+  gateway.HandOver();
+  peer.route.local = kSideB;
+  Send(1);
+  ASSERT_EQ(std::ranges::count(peer.Take(kData), "DATA 1"), 1);
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+// The WAL was whole, and the network has delivered the new send twice.
+TEST_F(AfterTheQuietTime, KnownBugDuplicateThatTheNetworkMadeEndsNothing) {
+  Send(1);
+  peer.Send(peer.Sack(1));
   Answer(1);
   EXPECT_TRUE(inbox().downs.empty());
 }

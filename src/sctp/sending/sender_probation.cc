@@ -78,9 +78,10 @@ Outcome Sender::HearBareShutdown() {
 }
 
 // The quiet time is no proof. If the peer has had twice what we sent once, the other may have been a forgotten send.
-// A network that duplicates looks the same, so this accuses no WAL.
+// A network that duplicates looks the same, so this accuses no WAL, and no successor does it: a change of roles must
+// show the peer no ABORT.
 Outcome Sender::CheckDuplicates(const wire::Sack& sack) const {
-  const bool was_resumed = tcb_.id < context_.store.first_since_wal();
+  const bool was_resumed = context_.startup.from_wal && tcb_.id < context_.store.first_since_wal();
   if (!was_resumed || context_.now >= context_.quiet_until() + kMaximumSegmentLifetime) return std::nullopt;
   const auto was_sent_once = [&](wire::Tsn wrapped) {
     const Tsn tsn = Unwrap(wrapped, outstanding_.horizon());

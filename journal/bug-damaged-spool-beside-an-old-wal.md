@@ -12,3 +12,5 @@ It is none once a successor has gone on without that commit, because the library
 **Fix.** The rule holds in those runs too. It excuses only a message of which *a fault* has left nothing but such a checkpoint, and only to an application that was told. The gateway is unchanged, so there is no cost.
 
 **Test.** The seed passed with this change alone. `Spools.DamageToAnEarlierCopyIsToldThoughTheLatestIsSound` shows the notice without a seed.
+
+Attacked: only read. The excuse needs a fault that took the message itself from that machine, and `CheckDeposed` could not fail in a rollback before either.

@@ -11,18 +11,20 @@ It takes the last fragment, and is then found out. Each node spooled its copy, a
 It keeps up to 32 MiB of them for a spool that comes later. A release stops short of a message that it has begun.
 Where there are several peers, the first to give the WAL away loses only its association, and the lineage ends [when the standby returns](bug-standby-frees-what-the-wal-forgot.md).
 So the store keeps the fragments of a resumed association that ends in doubt (`sctp::Orphans`), through snapshots and restarts.
-A spool that is read without one from another machine is not removed, but cut down to its fragments. Any instance reads that *leftover* beside a later spool of its lineage.
+A spool that is read without one from another machine is not removed, but cut down to its fragments. Any instance reads that *leftover* beside a later spool of its lineage, or another machine's leftover.
 
-**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and four mutants.
+**Tests.** `WalThatWasPutBack.LosesNoMessageOfWhichEachNodeHasAPart`, `WalThatWasPutBack.LosesNoSplitMessage*`, `SplitSpools.*` and five mutants.
 
 **Cost.** A block has one more field at its end, on the disk and in the protocol. Earlier versions see an empty block. `hitless spool export` has the fragments too, in both its formats.
 A copy that has nothing but fragments now makes a spool, which may turn out empty.
 The end of a snapshot has one more field, with the latest 2 MiB of orphans, of at most 256 associations. Older ones are dropped; their `Down` said that messages may be missing.
 
 `Role` and `ReleaseSpool` have one more field each. Any crash leaves unfinished messages, so a machine keeps only eight leftovers, of about 4 MiB at most. A spool that is damaged, or could not be written, leaves none.
+By reading, an earlier version offers a leftover as an empty spool, and removes it at its release.
 
 At first a spool with a checkpoint and no block passed for a leftover, and was never offered: one `rollback` seed in 60,000.
 
 If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
 
-Attacked: `spool export` left fragments out, and is mended. A spool with fragments was read and released in all four pairings of gateway and library with c223497; only the two new ones join them. The rig's `put-back` passed.
+Attacked: a spool with fragments was read in all four pairings of gateway and library with c223497; only the two new ones join them. Unit cases found three bugs of leftovers, all mended.
+Those of two machines that were away in turn were never joined. A crash between the cursor and the cut had the whole spool delivered again. And one that could not be read never counted as damaged, so it held up its lineage's spools for good.

@@ -70,9 +70,9 @@ void Spooler::EndTurn() {
   for (const auto& [number, consignment] : unsafe_) {
     HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
   }
-  const bool due = listed_
-                       ? (incomplete_ || !spools_.empty()) && context_.watch.awake() >= inspected_at_ + kInspectEvery
-                       : inspected_at_ == kLongAgoAwake;
+  const bool has_files = incomplete_ || !spools_.empty() || !leftovers_.empty();
+  const bool due =
+      listed_ ? has_files && context_.watch.awake() >= inspected_at_ + kInspectEvery : inspected_at_ == kLongAgoAwake;
   if (!due) return;
   inspected_at_ = context_.watch.awake();
   context_.environment.OrderSpool(spool::Inspect{});

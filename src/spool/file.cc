@@ -170,6 +170,7 @@ Folder::Error KeepOnlyFragments(Folder& folder, const Index& index) {
   for (const mailbox::SpoolBlock& block : blocks) AppendFrame(frames, label, block);
 
   const std::string partial = PartialName(FileName(label.id));
+  folder.Remove(partial);
   Folder::Error error = WriteCursor(folder, label.id, index.cursor);
   if (!error) error = folder.Append(partial, frames);
   if (!error) error = folder.Rename(partial, FileName(label.id));

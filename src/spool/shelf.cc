@@ -85,6 +85,7 @@ void Shelf::On(const Inspect&) {
     log_.Write(Severity::kAlarm, "spool_damaged", "The folder of the spools cannot be read. Check the disk.");
   } else if (!loaded_) {
     loaded_ = Load(*names);
+    FinishReleases();
   }
   std::erase_if(spools_, [&](const auto& entry) {
     const bool removed = names && !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
@@ -296,6 +297,17 @@ bool Shelf::KeepFragments(Spool& spool) {
   if (!index.is_leftover()) return false;
   spool.index = std::move(index);
   return true;
+}
+
+// A process can die between the cursor and the cut. The spool would then be read again in full, beside a later one.
+void Shelf::FinishReleases() {
+  for (auto next = spools_.begin(); next != spools_.end();) {
+    auto& [id, spool] = *next;
+    const bool is_uncut = spool.index.is_leftover() && spool.index.label.epoch != Epoch{};
+    const bool goes = is_uncut && !KeepFragments(spool);
+    if (goes) RemoveFiles(folder_, id);
+    next = goes ? spools_.erase(next) : std::next(next);
+  }
 }
 
 // Most are of messages that a crash left unfinished, and no spool with the rest will ever come.

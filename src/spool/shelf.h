@@ -53,6 +53,7 @@ class Shelf {
   void NoteIfSafe(Consignment consignment);
   void NoteDamage(Spool& spool);
   bool KeepFragments(Spool& spool);  // false if it has none, or they cannot be kept
+  void FinishReleases();
   void LimitLeftovers();
 
   // Each appends the answer.

@@ -352,6 +352,48 @@ TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
+// The process dies when it has written the cursor, and not yet cut the spool down.
+TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
+  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  const auto [name, whole] = *a().folder.files.begin();
+  application->Receive();
+  Read();
+  Release();
+  a().folder.files.at(name) = whole;
+  RestartWith(sim::SpoolFolder(a().folder));
+  Succeed();
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
+}
+
+TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
+  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  application->Receive();
+  Read();
+  Release();
+  Succeed();
+  machines[0].silent = true;
+  Run(5s);
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ::testing::Not(Contains("ab")));
+  Release();
+  machines[0].silent = false;
+  Run(5s);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
 TEST_F(SplitSpools, LeftoversAreLimited) {
   const Bytes copy = CopyWith({{2, "a", true}});
   Lose();

@@ -343,6 +343,29 @@ TEST(WalThatWasPutBackAtOnce, LosesNoMessageWhoseSyncTheStandbyNeverHeardOf) {
   EXPECT_EQ(pair.spooled_messages, 1u);
 }
 
+// The second send waits behind the first as the association ends. Its peer does not hear of that.
+TEST(WalThatWasPutBackAtOnce, KnownBugRevivesNoSendThatWasCalledNeverSent) {
+  fuzz::SmallPair pair;
+  pair.Start(Side::kA);
+  pair.RunFor(3s);
+  pair.Open(Side::kA).value();
+  pair.Bid(Side::kA, {1}, kMiB);
+  pair.RunFor(100ms);
+  const AssociationId id = pair.node(Side::kA).Describe({}, 1).at(0).id;
+  const Bytes payload(20'000);
+  for (const uint64_t number : {1, 2}) pair.FromApplication(Side::kA, mailbox::frame::Send{{number}, {id, 0, payload}});
+  pair.RunFor(1500ms);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+  pair.Give(Side::kA, sctp::Directive::kReset, {.address = pair.peer});
+  for (int turns = 0; turns < 1000 && pair.never_sent == 0; ++turns) pair.RunFor(1ms);
+
+  pair.Kill(Side::kA);
+  pair.wal(Side::kA) = earlier;
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_TRUE(pair.never_sent == 0 || pair.node(Side::kA).Describe({}, 1).empty());
+}
+
 // The standby has restarted, and has only its spool's word for how far the WAL was synced.
 class ProvisionalSpool : public ::testing::Test {
  protected:
@@ -380,6 +403,16 @@ TEST_F(ProvisionalSpool, EndsALineageThatFellShortOfItsMarkAndIsKept) {
 TEST_F(ProvisionalSpool, IsReplacedByALineageThatReachedItsMark) {
   EXPECT_TRUE(ReturnWithMark(0));
   EXPECT_TRUE(pair.spools.empty());
+}
+
+// The shelf calls a read error damage after so many inspections. Until then, no spool of that lineage can be read.
+TEST(Leftover, IsInspectedThoughNothingIsOnOffer) {
+  fuzz::SmallPair pair;
+  pair.spools = {{.state = spool::State::kOnDisk, .leftover = true}};
+  pair.Form();
+  const size_t before = pair.inspections;
+  pair.RunFor(3s);
+  EXPECT_GT(pair.inspections, before);
 }
 
 TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughTheLineageGoesOn) {

@@ -14,9 +14,10 @@ Or a first try was held up while a second landed, and landed once the store had 
 
 **Tests.** `ArbiterResetTwice.*`, `ArbiterThatReturns.*`, `*DisownedRestoration*`, the simulator's class `resets`, `tests/model/resets.pml`, and mutants.
 
-**Cost.** The standby is `catching-up` for a moment after each reset, also in a planned move to another arbiter. A primary that dies just then is not taken over. With memory alone, a WAL may be begun and dropped.
+**Cost.** The standby is `catching-up` for a moment after each reset, also in a planned move to another arbiter. A primary that dies just then is not taken over, because the standby cannot tell that from one that has gone on alone
+(`*KnownBugPrimaryThatDiesBeforeTheAdmissionIsTakenOver`). Neither node says "protected" meanwhile. With memory alone, a WAL may be begun and dropped.
 
 **What failed.** Rules about each try: that it used up the agreement, and bound the primary to its store. They mended one case each, and could not help a standby that saw only the stale try.
 A swap just above a disowned try met the mate's knock on that try (seed 910200240 then), so it now leaves room for one.
 
-Attacked: the earlier rules, with `resets` and by tests. A record deleted twice under one identity gave two primaries, and so did a former store that came back.
+Attacked: the earlier rules gave two primaries twice. These were attacked with new seeds of `resets`, `spares`, `failsafe`, `timers` and `medley`, and by reading for collisions with knocks and with a spare's claim. No two primaries were found.

@@ -262,6 +262,8 @@ Instant Primary::EndTurn() {
   if (mate_ && wal_ && wal_->has_all_revealed()) mate_->OnSynced(wal_->progress().durable, wal_->Holds(), mate_gates());
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
+  // Not before the mate has everything: a segment that cannot be marked is removed.
+  if (wal_ && mate_gates() && mate_->follower().Holds() >= released_) wal_->RevokeIfItCannotMove();
   const bool released = Release();
   ReportLoad();
 

@@ -28,6 +28,8 @@ class Wal {
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
   void EndTurn();
+  // If it has failed before it could tell of the record's new home. Only a former store could still have it resumed.
+  void RevokeIfItCannotMove();
   // For a try that is given up, and that only the first may outlast: otherwise they would fill the disk.
   void RemoveUnlessWhole();
 
@@ -67,7 +69,8 @@ class Wal {
   std::optional<Follower> follower_;
   replication::Position durable_;
   uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;
-  replication::Position home_from_;  // the first batch to tell of it, if an earlier one has told of another
+  replication::Position home_from_;     // the first batch to tell of it, if an earlier one has told of another
+  std::optional<uint64_t> revocation_;  // the ticket of the marks that take that batch's place
   // Since the last start, each batch has taken the next position and the next ticket.
   replication::Position began_after_;
   uint64_t tickets_before_ = 0;

@@ -16,9 +16,10 @@ constexpr Duration kForgetsDiskAfter = 60s;
 
 void WalDuty::Step(const Progress& progress, bool has_standby, bool mate_in_doubt) {
   if (named_id() != id_) OnVoided();
-  // Without the arbiter a try that fails holds up output for two syncs, so none is made while they are known to be
-  // slow.
-  if (revoked_ && (progress.erasing_wal || progress.disk_is_slow))
+  // A try that hangs stops output for good if the arbiter fails or is reset meanwhile. So none is made while syncs are
+  // known to be slow, if the arbiter is away already or one has failed before.
+  const bool failed_again = has_standby && given_up() && rest_ > Doubled(0s);
+  if ((revoked_ || failed_again) && (progress.erasing_wal || progress.disk_is_slow))
     rests_until_ = std::max(rests_until_, context_.watch.awake() + Doubled(0s));
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
   if (Wanted(has_standby)) {

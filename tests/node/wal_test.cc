@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replication/segment_reader.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -293,6 +294,17 @@ TEST_F(WalBesideItsStandby, ThatHangsIsGivenUpAndThatIsReported) {
   EXPECT_EQ(pair.node(Side::kA).counters().wal_give_ups, 1u);
 }
 
+// Each try would hold up traffic, and for good if the arbiter failed or was reset meanwhile.
+TEST_F(WalBesideItsStandby, ThatGoesOnHangingIsNotTriedAgain) {
+  pair.sound_disk = Side::kB;
+  pair.disk_hangs = true;
+  ASSERT_TRUE(IsSackedWithin(10s));
+  EXPECT_EQ(pair.node(Side::kA).counters().wal_give_ups, 2u);
+  pair.arbiter() = {.arbiter = 2};
+  pair.RunFor(2s);
+  EXPECT_TRUE(IsSackedWithin(100ms));
+}
+
 TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
   for (int hiccup = 0; hiccup < 3; ++hiccup) {
     pair.disk_hangs = true;
@@ -364,22 +376,51 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInThatASingleGatewaySpoolsAndD
   EXPECT_EQ(pair.exact_spools, 0u);
 }
 
-// Its successor went on alone.
-TEST_F(WalBesideItsStandby, OfAFormerPrimaryIsNotResumedByASingleGateway) {
-  ASSERT_TRUE(IsSackedWithin(300ms));
-  pair.Kill(Side::kA);
-  pair.RunFor(10s);
-  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  const size_t before = pair.sacks;
-  pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
-  pair.RunFor(1s);
-  ASSERT_GT(pair.sacks, before);
-  pair.Kill(Side::kB);
-  pair.configure = [](pair::Config& config) { config.single = true; };
-  pair.Start(Side::kA);
-  pair.RunFor(1s);
-  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
-  EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+// Its successor went on alone, and has died too.
+class WalOfAFormerPrimary : public WalBesideItsStandby {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(IsSackedWithin(300ms));
+    before_takeover = pair.arbiter();
+    pair.Kill(Side::kA);
+    pair.RunFor(10s);
+    ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+    const size_t before = pair.sacks;
+    pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    pair.RunFor(1s);
+    ASSERT_GT(pair.sacks, before);
+    pair.Kill(Side::kB);
+  }
+  void ExpectNoResumption(bool single) {
+    pair.configure = [=](pair::Config& config) { config.single = single; };
+    pair.Start(Side::kA);
+    pair.RunFor(single ? 1s : 20s);
+    ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+    EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+  }
+  pair::Reading before_takeover;
+};
+
+TEST_F(WalOfAFormerPrimary, IsNotResumedByASingleGateway) { ExpectNoResumption(/*single=*/true); }
+
+// Its batches tell no home: journal/bug-single-gateway-resumes-a-former-primary.md
+TEST_F(WalOfAFormerPrimary, KnownBugOfAnEarlierVersionIsNotResumedByASingleGateway) {
+  for (auto& [segment, bytes] : pair.wal(Side::kA)) {
+    const Bytes written = std::exchange(bytes, {});
+    replication::SegmentReader reader(segment);
+    reader.Feed(written);
+    while (auto entry = reader.Next()) {
+      if (auto* const batch = std::get_if<replication::WalBatch>(&*entry)) batch->home = 0;
+      AppendEntry(bytes, segment, *entry);
+    }
+  }
+  ExpectNoResumption(/*single=*/true);
+}
+
+// To A it looks as if nobody had taken over: journal/bug-primary-believes-the-former-store.md
+TEST_F(WalOfAFormerPrimary, KnownBugIsNotResumedByAStoreThatWasPutBack) {
+  pair.arbiter() = before_takeover;
+  ExpectNoResumption(/*single=*/false);
 }
 
 // The arbiter runs on an empty folder for a while. Only A's disk can know afterwards that there was another store.
@@ -389,6 +430,9 @@ class WalAfterARestoration : public WalBesideItsStandby {
     EXPECT_TRUE(IsSackedWithin(300ms));
     pair.RunFor(2s);
     former = std::exchange(pair.arbiter(), {.arbiter = 2});
+  }
+  void AwaitRestoration() {
+    while (!pair.arbiter().record) pair.RunFor(1ms);
   }
   pair::Reason RestartPrimary() {
     for (const Side side : kSides) pair.Kill(side);
@@ -424,6 +468,73 @@ TEST_F(WalAfterARestoration, TellsOfItBeforeTheStandbyCanTakeOver) {
   }
   pair.RunFor(3s);
   EXPECT_FALSE(pair.arbiter().record.value().standby);
+}
+
+// The gateway is idle, so the batch that tells of the restoration is the first to meet the fault.
+TEST_F(WalAfterARestoration, ThatIsFullStopsNothing) {
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  AwaitRestoration();
+  EXPECT_TRUE(IsSackedWithin(500ms));
+}
+
+TEST_F(WalAfterARestoration, ThatIsFullIsNotResumedByTheFormerStore) {
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  AwaitRestoration();
+  for (int step = 0; step < 100 && !pair.arbiter().record->standby; ++step) pair.RunFor(1ms);
+  ASSERT_TRUE(pair.arbiter().record->standby);
+  pair.disk_full = false;
+  pair.arbiter() = former;
+  EXPECT_NE(RestartPrimary(), pair::Reason::kResumed);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
+TEST_F(WalAfterARestoration, ThatWasFullIsResumedOnceItIsWholeAgain) {
+  pair.disk_full = true;
+  AwaitRestoration();
+  pair.RunFor(24ms);
+  pair.Kill(Side::kB);
+  pair.disk_full = false;
+  pair.RunFor(3s);
+  EXPECT_EQ(RestartPrimary(), pair::Reason::kResumed);
+}
+
+TEST_F(WalAfterARestoration, ThatHasStoppedALonePrimaryIsGivenUpWhenTheMateReturns) {
+  pair.arbiter() = former;
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  ASSERT_FALSE(IsSackedWithin(1s));
+  pair.arbiter() = {.arbiter = 2};
+  pair.Start(Side::kB);
+  EXPECT_TRUE(IsSackedWithin(3s));
+}
+
+// Nothing can then tell the disk that it is out of date: journal/bug-primary-believes-the-former-store.md
+TEST_F(WalAfterARestoration, KnownBugThatHangsStopsNothing) {
+  pair.disk_hangs = true;
+  AwaitRestoration();
+  EXPECT_TRUE(IsSackedWithin(5s));
+}
+
+TEST_F(WalAfterARestoration, IsNotCalledProtectedUntilTheStandbyIsNamed) {
+  pair.sync_takes = 50ms;
+  for (const Side side : kSides) ASSERT_TRUE(pair.node(side).status().is_protected);
+  AwaitRestoration();
+  for (int step = 0; !pair.arbiter().record->standby; ++step, pair.RunFor(1ms)) {
+    ASSERT_LT(step, 100);
+    for (const Side side : kSides) ASSERT_FALSE(pair.node(side).status().is_protected);
+  }
+}
+
+// The standby cannot tell that from a primary that has gone on alone: journal/bug-arbiter-reset-twice.md
+TEST_F(WalAfterARestoration, KnownBugPrimaryThatDiesBeforeTheAdmissionIsTakenOver) {
+  AwaitRestoration();
+  pair.Kill(Side::kA);
+  pair.RunFor(10s);
+  EXPECT_EQ(pair.arbiter().record->lineage, former.record->lineage);
 }
 
 // The standby left a spool when it was stopped, and no other disk has those messages.

@@ -84,7 +84,8 @@ bool Pipe::Feed() {
 
 void Pipe::FeedAhead(const std::function<bool(const Record&)>& which) {
   for (size_t i = written_; i < records_.size(); ++i) {
-    if (!which(records_[i])) continue;
+    const bool begun = i == 0 && slot_->offset != 0 && records_[i].role == Record::Role::kLive;  // before a peel-off
+    if (!begun && !which(records_[i])) continue;
     if (!Transmit(records_[i])) return;
     if (i != written_) {
       Record passing = std::move(records_[i]);

@@ -210,6 +210,7 @@ class Stack {
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;
+  bool passes_answers_ = false;            // kDraining has seen an open Diameter request
   bool sender_has_waited_ = false;         // for room, since the program was paused
   std::optional<Instant> overtime_began_;  // kDraining has been prolonged, since the program still had to write
   Instant quiet_ends_ = kNever;

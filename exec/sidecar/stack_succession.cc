@@ -218,7 +218,8 @@ void Stack::Pause() {
 }
 
 // A relay cannot finish its requests without their answers, and its successor would drop those. The answers pass the
-// requests that lie before them, each of which would need an answer in its turn. RFC 6733, 2.1.1 expects no order.
+// requests that lie before them, each of which would need an answer in its turn. RFC 6733, 2.1.1 expects no order, but
+// warns of a disconnect that passes a message: the program would close its socket on that.
 void Stack::PassAnswers() {
   std::vector<AssociationRef> answering;
   for (const auto& [id, association] : associations_) {
@@ -234,11 +235,19 @@ void Stack::PassAnswers() {
       Deliver(*association, event);
     }
   }
+  const auto is_answer = [&](const Record& record) {
+    return record.is_message() && IsAnswer(*record.association, record.payload, record.header.info);
+  };
+  const auto disconnects = [&](const Record& record) {
+    return is_answer(record) && ClassifyDiameter(record.payload).effect == Move::Effect::kClose;
+  };
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (!socket || !socket->pipe.TakeBackBacklog([&] { SettleReads(*socket); })) continue;
-    socket->pipe.FeedAhead([&](const Record& record) {
-      return record.is_message() && IsAnswer(*record.association, record.payload, record.header.info);
-    });
+    if (std::ranges::any_of(socket->pipe.records(), disconnects)) {
+      Feed(*socket);
+    } else {
+      socket->pipe.FeedAhead(is_answer);
+    }
     if (socket->pipe.has_unread()) unread_.insert(socket.get());
   }
 }
@@ -285,14 +294,16 @@ void Stack::OnTimeUp() {
 
 // A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
 // waits for a slow peer needs the reserve, which a backlog would use up. Writes behind have that for their last commit.
+// A relay goes on beside a slow peer, since it still needs its answers, and its backlog is taken back.
 Instant Stack::StepDraining() {
   const bool sender_waits = !settings_.write_behind && !backed_up_.empty();
   const Unanswered& unanswered = uplink_->unanswered();
-  if (!commons_.paused && unanswered.has_requests()) PassAnswers();
+  passes_answers_ |= unanswered.has_requests();
+  if (!commons_.paused && passes_answers_) PassAnswers();
   sender_has_waited_ |= commons_.paused && sender_waits;  // A slow peer may have room just when the time is up.
   if (overtime_began_) CutOffCongested();
   if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
-    Pause();
+    if (now_ >= patience_ends_ || !unanswered.has_requests()) Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();
     last_activity_ = now_;
   } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) &&

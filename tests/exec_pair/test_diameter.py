@@ -1,0 +1,152 @@
+"""The answers that a Diameter program is given after SIGTERM."""
+
+import struct
+import threading
+
+import pytest
+from lab import TIMEOUT_S, eventually
+from test_reads import DIAMETER_READER, TWO_WAY_RELAY, diameter
+
+REQUEST, ANSWER = 0xC0, 0x40
+DISCONNECT_ANSWER = struct.pack("!5I", 1 << 24 | 20, 282, 0, 9, 9)
+
+
+def padded(message, size):
+    return struct.pack("!I", 1 << 24 | size) + message[4:].ljust(size - 4, b"\0")
+
+
+@pytest.fixture
+def start(run):
+    return lambda text, finish_within=100: run(text, "--replay", "diameter", "--finish-within", finish_within)
+
+
+def begin_handover(program):
+    program.terminate()
+    eventually(lambda: "Handing over" in program.log())
+
+
+def leaving_reader(start, peer, port):
+    """It has one request open."""
+    first, association = start(DIAMETER_READER % "SOCK_STREAM"), peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0))
+    first.await_saying("read")
+    begin_handover(first)
+    return first, association
+
+
+def test_the_answer_to_a_disconnect_passes_no_request(start, peer, port):
+    """The program would close its socket, and so discard the request (RFC 6733, 2.1.1)."""
+    first, association = leaving_reader(start, peer, port)
+    peer.send(association, diameter(REQUEST, 1))
+    peer.send(association, DISCONNECT_ANSWER)
+    assert first.await_saying("read", 2)[1] == diameter(REQUEST, 1).hex()
+    assert first.await_saying("read", 3)[2] == DISCONNECT_ANSWER.hex()
+
+
+@pytest.mark.xfail(reason="In stream order, a relay with requests both ways would never have all its answers.")
+def test_an_answer_is_not_read_before_an_earlier_request_of_its_stream(start, peer, port):
+    first, association = leaving_reader(start, peer, port)
+    peer.send(association, diameter(REQUEST, 1))
+    peer.send(association, diameter(ANSWER, 1))
+    assert first.await_saying("read", 2)[1] == diameter(REQUEST, 1).hex()
+
+
+def test_an_answer_does_not_pass_a_message_that_was_half_read_at_a_peel_off(start, peer, port):
+    text = """
+import ctypes
+door = listening(kind=socket.SOCK_SEQPACKET)
+door.setsockopt(socket.IPPROTO_SCTP, 11, bytes([1]))  # SCTP_EVENTS
+door.recv(100)
+begun, ((_, _, info),), _, _ = door.recvmsg(4, 100)
+say("begun")
+sys.stdin.readline()
+ours = ctypes.CDLL("libsctp.so.1").sctp_peeloff(door.fileno(), int.from_bytes(info[28:32], sys.byteorder))
+say("peeled")
+say("read", (begun + os.read(ours, 100)).hex())
+say("read", os.read(ours, 100).hex())
+time.sleep(100)
+"""
+    first, association = start(text), peer.connect(port)
+    for number in range(3):
+        peer.send(association, diameter(REQUEST, number))
+    first.await_saying("begun")
+    begin_handover(first)
+    first.tell()
+    first.await_saying("peeled")
+    peer.send(association, diameter(ANSWER, 7))
+    assert first.await_saying("read")[0] == diameter(REQUEST, 1).hex()
+    assert first.await_saying("read", 2)[1] == diameter(ANSWER, 7).hex()
+
+
+def test_the_answers_in_a_socket_are_still_given_once_the_last_request_is_answered(start, peer, port):
+    """A client owes its server only the answer to a watchdog."""
+    text = f"""
+ours = listening().accept()[0]
+ours.recv(100)
+select.select([ours], [], [])
+say("polled")
+sys.stdin.readline()
+ours.send({diameter(ANSWER, 0)})
+while True:
+    say("read", ours.recv(100).hex())
+    time.sleep(0.05)
+"""
+    first, association = start(text), peer.connect(port)
+    answers = [diameter(ANSWER, number) for number in range(1, 6)]
+    for each in diameter(REQUEST, 0), *answers:
+        peer.send(association, each)
+    first.await_saying("polled")
+    begin_handover(first)
+    first.tell()
+    assert first.await_saying("read", 5) == [each.hex() for each in answers]
+
+
+def test_a_relay_is_given_its_answers_beside_a_stuck_peer(start, new_peer, port):
+    filler = f"""
+def fill():
+    stuck = listening(PORT + 1000).accept()[0]
+    stuck.setblocking(False)
+    while select.select([], [stuck], [], 0.5)[1]:
+        try:
+            stuck.send({padded(diameter(REQUEST, 0), 100000)[:20]}.ljust(100000))
+        except BlockingIOError:
+            pass
+    say("full")
+    time.sleep(100)
+threading.Thread(target=fill).start()
+"""
+    first, client, server = start(filler + TWO_WAY_RELAY), new_peer(), new_peer()
+    near, far = client.connect(port), server.connect(port + 1)
+    new_peer().connect(port + 1000)
+    first.await_saying("full")
+    client.send(near, diameter(REQUEST, 0))
+    server.await_messages(1)
+    begin_handover(first)
+    server.send(far, diameter(ANSWER, 0))
+    assert client.await_messages(1) == [diameter(ANSWER, 0)]
+
+
+@pytest.mark.xfail(reason="A restart can neither wait for ever, nor keep any number of requests to get at an answer.")
+@pytest.mark.parametrize("why", ["late", "behind a full window"])
+def test_a_planned_restart_loses_no_answer_that_is_held_up(start, new_peer, port, why):
+    text = TWO_WAY_RELAY.replace("recv(100)", "recv(200000)[:20]")
+    first, client, server = start(text, 2), new_peer(), new_peer()
+    near, far = client.connect(port), server.connect(port + 1)
+    client.send(near, diameter(REQUEST, 0))
+    server.await_messages(1)
+    begin_handover(first)
+
+    def answer():
+        if why == "late":
+            first.wait(TIMEOUT_S)
+        for number in range(1, 1 if why == "late" else 100):
+            server.send(far, padded(diameter(REQUEST, number), 100000))
+        server.send(far, diameter(ANSWER, 0))
+        server.send(far, diameter(REQUEST, 1000))
+
+    sender = threading.Thread(target=answer)
+    sender.start()
+    first.wait(TIMEOUT_S)
+    start(text)
+    sender.join()
+    assert diameter(ANSWER, 0) in client.await_last(diameter(REQUEST, 1000))

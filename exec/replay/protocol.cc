@@ -24,6 +24,16 @@ Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_por
   return is_on(kNgapPort) && opens(Protocol::kNgap, StatedSizeOfNgap(message)) ? Protocol::kNgap : Protocol::kNone;
 }
 
+bool IsSignaling(uint32_t payload_protocol) {
+  constexpr uint32_t kIdentifiers[] = {
+      1,  2,  3,  4,  5,  6,  7,  8,  10,  // IUA, M2UA, M3UA, SUA, M2PA, V5UA, H.248, BICC, DUA
+      18, 19, 20, 24, 25, 27, 29, 31,      // S1AP, RUA, HNBAP, SBc-AP, NBAP, X2AP, LCS-AP, SABP
+      43, 44, 46, 47,                      // M2AP, M3AP, Diameter, and that under DTLS
+      60, 61, 62, 64, 66, 67, 68, 69,      // NGAP, XnAP, F1AP, E1AP, and those under DTLS
+  };
+  return std::ranges::binary_search(kIdentifiers, payload_protocol);
+}
+
 Move Classify(Protocol protocol, ByteView message) {
   Move move = protocol == Protocol::kM3ua       ? ClassifyM3ua(message)
               : protocol == Protocol::kDiameter ? ClassifyDiameter(message)

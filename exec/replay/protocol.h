@@ -40,6 +40,8 @@ struct Move {
 // By the payload protocol identifier or, if that is zero, by an opening request. But for Diameter's, that counts only
 // on the protocol's well-known port.
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
+// Whether the identifier is that of a signaling protocol, each of whose messages stands alone.
+bool IsSignaling(uint32_t payload_protocol);
 Move Classify(Protocol protocol, ByteView message);
 // What any message is for. Only Diameter tells that of all its messages.
 enum class Errand : uint8_t { kOpaque, kRequest, kAnswer };

@@ -103,7 +103,7 @@ struct Association : std::enable_shared_from_this<Association> {
   client::Tuning tuning;
   bool shut_down_here = false;
   Instant last_used;
-  Instant last_part = kLongAgo;  // the last write in a protocol that we do not know, whose answers may have any length
+  uint32_t late_parts = 0;  // writes that may be parts of an answer: in a handover's second half, or its overtime
   std::vector<uint16_t> next_ssn;
 
   Unread unread = Unread::kDiscarded;

@@ -332,8 +332,9 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     if (association.state == Association::State::kConnecting && !may_wait) write.receipt.reset();
     write.early = !write.receipt && !settings_.write_behind;
     const Protocol protocol = ProtocolOf(association, write.payload, write.info);
-    if (protocol == Protocol::kNone && association.transcript.protocol() == Protocol::kNone)
-      association.last_part = now_;
+    const bool stands_alone = protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone ||
+                              IsSignaling(ntohl(write.info.sinfo_ppid));
+    if (phase_ == Phase::kDraining && now_ >= patience_ends_ && !stands_alone) ++association.late_parts;
     write.errand = ErrandOf(protocol, write.payload);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();

@@ -147,7 +147,7 @@ class Stack {
   void PassAnswers();
   void CutOff(Association& association, std::string_view why);
   void CutOffCongested();
-  std::vector<AssociationRef> FindUnfinished(Instant written_since);
+  std::vector<AssociationRef> FindUnfinished();
   void OnTimeUp();
   Instant StepDraining();
   Instant StepSettling();
@@ -210,9 +210,9 @@ class Stack {
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;
-  bool passes_answers_ = false;            // kDraining has seen an open Diameter request
-  bool sender_has_waited_ = false;         // for room, since the program was paused
-  std::optional<Instant> overtime_began_;  // kDraining has been prolonged, since the program still had to write
+  bool passes_answers_ = false;     // kDraining has seen an open Diameter request
+  bool sender_has_waited_ = false;  // for room, since the program was paused
+  bool overtime_ = false;           // kDraining has been prolonged, since the program still had to write
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;

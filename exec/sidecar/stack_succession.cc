@@ -270,22 +270,26 @@ void Stack::CutOffCongested() {
   }
 }
 
-// Those to which the program may be in the middle of an answer.
-std::vector<AssociationRef> Stack::FindUnfinished(Instant written_since) {
+// Those to which the program may be in the middle of an answer. Unless a thread is at work, one whose parts come more
+// seldom than `rest_for` could not be told from a finished one anyway, and is more likely a heartbeat.
+std::vector<AssociationRef> Stack::FindUnfinished() {
   std::vector<AssociationRef> unfinished;
-  if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && CountThreadsAtWork() == 0)) return {};
+  const bool at_work = CountThreadsAtWork() != 0;
+  if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && !at_work)) return {};
   for (const auto& [id, association] : associations_) {
-    if (association->last_part >= written_since) unfinished.push_back(association);
+    const bool streams = association->late_parts * settings_.rest_for >= settings_.finish_within / 2;
+    if (association->late_parts != 0 && (streams || at_work || !overtime_)) unfinished.push_back(association);
   }
   return unfinished;
 }
 
 // An overtime lets the program go on to its other peers if one was stuck, and shows to which it is still writing.
 void Stack::OnTimeUp() {
-  if (overtime_began_) {
-    for (const AssociationRef& each : FindUnfinished(*overtime_began_)) CutOff(*each, "may lack the end of an answer");
-  } else if ((sender_has_waited_ && counters_.messages_read != 0) || !FindUnfinished(patience_ends_).empty()) {
-    overtime_began_ = now_;
+  if (overtime_) {
+    for (const AssociationRef& each : FindUnfinished()) CutOff(*each, "may lack the end of an answer");
+  } else if ((sender_has_waited_ && counters_.messages_read != 0) || !FindUnfinished().empty()) {
+    overtime_ = true;
+    for (const auto& [id, association] : associations_) association->late_parts = 0;
     phase_deadline_ = now_ + settings_.finish_within / 2;
     return;
   }
@@ -301,7 +305,7 @@ Instant Stack::StepDraining() {
   passes_answers_ |= unanswered.has_requests();
   if (!commons_.paused && passes_answers_) PassAnswers();
   sender_has_waited_ |= commons_.paused && sender_waits;  // A slow peer may have room just when the time is up.
-  if (overtime_began_) CutOffCongested();
+  if (overtime_) CutOffCongested();
   if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
     if (now_ >= patience_ends_ || !unanswered.has_requests()) Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();

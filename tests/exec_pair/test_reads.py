@@ -816,3 +816,33 @@ def test_a_planned_restart_gives_a_relay_its_answers_and_not_its_backlog(run, ne
         server.send(far, diameter(0x40, number))
     assert client.await_messages(100) == [diameter(0x40, number) for number in range(100)]
     assert server.got() == [diameter(0xC0, number) for number in range(100)]
+
+
+@pytest.mark.parametrize(
+    "payload_protocol, every_s, rest_for_s",
+    [
+        pytest.param(18, 0.002, 1, id="s1ap"),
+        pytest.param(0, 0.2, 0.03, id="heartbeats"),
+        pytest.param(0, 0.002, 1, id="stream", marks=pytest.mark.xfail(reason="It looks like a long answer.")),
+    ],
+)
+def test_a_planned_restart_keeps_the_association_of_a_busy_program(run, peer, port, payload_protocol, every_s, rest_for_s):
+    text = f"""
+ours = listening().accept()[0]
+ours.send(ours.recv(100))
+select.select([ours], [], [], 0.001)
+threading.Thread(target=exec, args=["while True: pass"], daemon=True).start()
+info = bytes(8) + ({payload_protocol}).to_bytes(4, "big") + bytes(20)
+while True:
+    ours.sendmsg([b"data"], [(socket.IPPROTO_SCTP, 1, info)])  # SCTP_SNDRCV
+    time.sleep({every_s})
+"""
+    first = run(text, "--finish-within", 2, "--rest-for", rest_for_s)
+    association = peer.connect(port)
+    peer.send(association, b"hello")
+    peer.await_messages(3)
+    first.stop()
+    assert "Shutting the association down" not in first.log()
+    run(ECHO % "")
+    peer.send(association, b"again")
+    peer.await_last(b"again")

@@ -21,7 +21,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580005;
+inline constexpr uint32_t kChannelVersion = 0x48580006;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 

@@ -89,7 +89,9 @@ bool ReachByLine(Owned& connection) {
   if (!IsLine(descriptor) || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return false;
   connection = Owned(ends[0]);
   const Owned theirs(ends[1]);
-  msghdr message{};
+  Token token = TheSidecar().token;
+  iovec piece{token.data(), token.size()};
+  msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
   Enclosure enclosure;
   enclosure.Enclose(message, theirs.get());
   return RawSend(descriptor, &message, MSG_NOSIGNAL) >= 0;
@@ -123,8 +125,11 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
     while (const dirent* const entry = readdir(folder)) {
       if (entry->d_name[0] == '.') continue;
       const int descriptor = atoi(entry->d_name);
-      if (IsLine(descriptor)) line = descriptor;
-      NoteIfOurs(descriptor);
+      if (IsLine(descriptor)) {
+        line = descriptor;
+      } else {
+        NoteIfOurs(descriptor);
+      }
     }
     closedir(folder);
   }

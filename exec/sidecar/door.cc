@@ -1,6 +1,7 @@
 #include "sidecar/door.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/un.h>
 
 #include <random>
@@ -56,9 +57,10 @@ Door::Door(Poller& poller, Handler handler)
   OpenLine();
 }
 
+// A datagram socket would not do: whoever inherits one can connect it elsewhere, for the program too.
 void Door::OpenLine() {
   int ends[2];
-  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends) != 0) return;
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return;
   line_ = Descriptor(ends[0]);
   programs_line_ = Descriptor(ends[1]);
   socklen_t size = sizeof line_cookie_;
@@ -96,14 +98,21 @@ Door::~Door() {
   for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
 }
 
-// What comes over the line must show the token like any other, since the program's children inherit that.
+// The program's children inherit the line, so nothing that comes over it without the token may become ours.
 Descriptor Door::Accept(int listener) {
   if (listener != line_.get()) return Descriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!Descriptor(dup(listener))) return {};  // as accept would, and before the connection is lost
   const host::Impatience impatience;
+  Token token{};
+  const ssize_t seen = recv(listener, token.data(), token.size(), MSG_DONTWAIT | MSG_PEEK);
+  if (pollfd watch{listener, POLLRDHUP}; seen == 0 && poll(&watch, 1, 0) > 0) {
+    poller_.Forget(listener);  // A child has shut it down.
+    line_ = Descriptor();
+    return {};
+  }
   msghdr message{};
   Enclosure enclosure;
-  enclosure.Expect(message);
+  if (std::ranges::equal(token, token_)) enclosure.Expect(message);
   if (recvmsg(listener, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return {};
   const Descriptor surplus(Enclosure::Of(message, 1));
   return Descriptor(Enclosure::Of(message));

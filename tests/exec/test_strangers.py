@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import select
 import signal
 import socket
 import struct
@@ -13,6 +14,8 @@ from pathlib import Path
 
 import pytest
 from places import *
+
+LINE = 200  # the descriptor that a program gets when it changes its root
 
 # For each line that it reads, it makes calls that the sidecar must answer.
 _PROGRAM = """
@@ -103,9 +106,9 @@ while True:
 def connected_sockets(process):
     own = set()
     with contextlib.suppress(FileNotFoundError):
-        own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if int(each.name) > 2}
+        own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if 2 < int(each.name) < LINE}
     rows = [row.split() for row in Path("/proc/net/unix").read_text().splitlines()]
-    return [row for row in rows if f"socket:[{row[6]}]" in own and row[4:6] == ["0005", "03"]]  # SOCK_SEQPACKET
+    return [row for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"]
 
 
 _OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to it.")
@@ -149,3 +152,30 @@ def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):
         for flood in floods:
             flood.kill()
             flood.wait()
+
+
+# A helper that the program runs as another user, and without the token, inherits the descriptor too.
+@pytest.mark.parametrize("abuse", ["connect", "shutdown", "enclose"])
+def test_a_child_cannot_abuse_the_descriptor_of_a_program_that_has_changed_its_root(run, abuse):
+    first = f"""
+zero = os.open("/dev/zero", os.O_RDONLY)
+os.chroot("/usr")
+line = socket.socket(fileno=os.dup({LINE}))
+thief = socket.socket(socket.AF_UNIX, line.type)
+thief.bind("")
+if line.type != socket.SOCK_DGRAM:
+    thief.listen()
+if {abuse == "connect"}:
+    line.connect_ex(thief.getsockname())
+if {abuse == "shutdown"}:
+    line.shutdown(socket.SHUT_RDWR)
+if {abuse == "enclose"}:
+    socket.send_fds(line, [b""], [zero])
+    socket.send_fds(line, [b"x"], [zero, zero])
+"""
+    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"{first}print(", 1))
+    sidecar.stdout.readline()
+    sidecar.tell("")
+    assert select.select([sidecar.stdout], [], [], TIMEOUT_S)[0] and sidecar.stdout.readline() == b"answered\n"
+    assert descriptors_of(sidecar, "/dev/zero") == []
+    eventually(lambda: Path(f"/proc/{sidecar.pid}/stat").read_text().split()[2] == "S")

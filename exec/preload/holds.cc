@@ -7,10 +7,25 @@
 namespace hitless::exec {
 namespace {
 
+constexpr uint64_t kCookieMask = (1 << 21) - 1;
+
 struct Holding {
-  uint32_t thread : 31 = 0;  // zero while the entry is free
-  uint32_t is_copy : 1 = 0;
-  int descriptor = 0;
+  uint64_t thread : 22 = 0;  // zero while the entry is free
+  uint64_t is_copy : 1 = 0;
+  uint64_t descriptor : 20 = 0;
+  uint64_t cookie : 21 = 0;  // since the number may have gone to another socket
+
+  static Holding Of(uint64_t thread, bool is_copy, int descriptor, uint64_t cookie) {
+    return {thread, is_copy, static_cast<uint64_t>(descriptor), cookie & kCookieMask};
+  }
+  int number() const { return static_cast<int>(descriptor); }
+  bool IsOf(const Handle& handle) const {
+    return thread != 0 && number() == handle.descriptor && cookie == (handle.cookie & kCookieMask);
+  }
+  std::optional<Handle> FindCopy() const {
+    const std::optional<Handle> copy = is_copy ? Find(number()) : std::nullopt;
+    return copy && IsOf(*copy) ? copy : std::nullopt;
+  }
 };
 
 // Not on the threads' stacks, since a signal handler may jump out of a call.
@@ -18,14 +33,6 @@ std::array<std::atomic<Holding>, 1 << 14> holdings;
 std::atomic<size_t> holdings_used;
 thread_local std::atomic<Holding>* own_holding = nullptr;
 thread_local size_t last_holding = 0;
-
-void Release() {
-  if (!own_holding) return;
-  const Holding held = std::exchange(own_holding, nullptr)->exchange({});
-  const int saved = errno;
-  if (const std::optional<Handle> copy = held.is_copy ? Find(held.descriptor) : std::nullopt) Close(*copy);
-  errno = saved;
-}
 
 // One that is taking a record still uses the old number. It may be this very thread, if we are in a signal handler.
 void AwaitReader(SocketSlot& slot) {
@@ -42,7 +49,7 @@ void ForgetAfterFork() {
   const int saved = errno;
   for (size_t i = 0; i < holdings_used; ++i) {
     const Holding held = holdings[i].exchange({});
-    if (held.is_copy && Find(held.descriptor)) syscall(SYS_close, held.descriptor);
+    if (held.FindCopy()) syscall(SYS_close, held.number());
   }
   own_holding = nullptr;
   errno = saved;
@@ -52,9 +59,17 @@ void ForgetAfterFork() {
 
 }  // namespace
 
+void ReleaseHold() {
+  if (!own_holding) return;
+  const Holding held = std::exchange(own_holding, nullptr)->exchange({});
+  const int saved = errno;
+  if (const std::optional<Handle> copy = held.FindCopy()) Close(*copy);
+  errno = saved;
+}
+
 Hold::Hold(const Handle& handle) {
-  Release();
-  const Holding ours{.thread = static_cast<uint32_t>(gettid()), .descriptor = handle.descriptor};
+  ReleaseHold();
+  const Holding ours = Holding::Of(gettid(), /*is_copy=*/false, handle.descriptor, handle.cookie);
   for (size_t step = 0; step < holdings.size(); ++step) {
     const size_t index = (last_holding + step) % holdings.size();
     for (size_t used = holdings_used; used <= index && !holdings_used.compare_exchange_weak(used, index + 1);) {
@@ -65,24 +80,25 @@ Hold::Hold(const Handle& handle) {
   }
 }
 
-Hold::~Hold() { Release(); }
+Hold::~Hold() { ReleaseHold(); }
 
 int HeldCopy() {
   const Holding held = own_holding ? own_holding->load() : Holding{};
-  return held.is_copy ? held.descriptor : -1;
+  return held.is_copy ? held.number() : -1;
 }
 
 void CopyForHolders(const Handle& handle) {
-  Release();  // The number is about to be free for another socket.
+  ReleaseHold();  // The number is about to be free for another socket.
   bool any = false;
   for (size_t i = 0; i < holdings_used; ++i) {
     Holding held = holdings[i];
-    if (held.thread == 0 || held.descriptor != handle.descriptor) continue;
+    if (!held.IsOf(handle)) continue;
     if (tgkill(getpid(), held.thread, 0) != 0) continue;  // It has ended, or we are a child of vfork.
     const int copy = static_cast<int>(syscall(SYS_fcntl, handle.descriptor, F_DUPFD_CLOEXEC, handle.descriptor));
     if (copy < 0) break;
     NoteCopy(handle.descriptor, copy);
-    if (!holdings[i].compare_exchange_strong(held, {held.thread, true, copy})) syscall(SYS_close, copy);
+    const Holding given = Holding::Of(held.thread, /*is_copy=*/true, copy, handle.cookie);
+    if (!holdings[i].compare_exchange_strong(held, given)) syscall(SYS_close, copy);
     any = true;
   }
   if (any) AwaitReader(handle.slot());

@@ -14,6 +14,8 @@ class Hold {
   ~Hold();
 };
 
+// Ends this thread's hold, if it has one.
+void ReleaseHold();
 // The copy that this thread's call has been given, or -1.
 int HeldCopy();
 // Before a descriptor is closed or replaced.

@@ -266,3 +266,60 @@ while True:
     for times, number in enumerate((signal.SIGALRM, signal.SIGRTMIN), 1):
         program.send_signal(number)
         program.await_saying("signal", times)
+
+
+# A thread waits in a read of the first association, and the main thread closes that socket in some way.
+READER = r"""
+#include <arpa/inet.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <unistd.h>
+int door, ours;
+sigjmp_buf out;
+pthread_t reader;
+void Jump(int number) { siglongjmp(out, 1); }
+void Nothing(int number) {}
+void* Read(void* unused) {
+  char text[9];
+  if (sigsetjmp(out, 1) == 0) read(ours, text, sizeof text);
+  for (;;) pause();
+}
+void Signal(void handler(int)) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handler}, 0), pthread_kill(reader, SIGUSR1);
+}
+void CloseWithNoneToSpare() {
+  struct rlimit limit;
+  getrlimit(RLIMIT_NOFILE, &limit), setrlimit(RLIMIT_NOFILE, &(struct rlimit){ours + 1, limit.rlim_max});
+  close(ours), setrlimit(RLIMIT_NOFILE, &limit);
+}
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  ours = accept(door, 0, 0);
+  pthread_create(&reader, 0, Read, 0), usleep(300000);
+  CLOSE;
+  sleep(100);
+}
+"""
+CLOSES = {
+    "cancel": "close(ours), pthread_cancel(reader)",
+    "interrupt": "close(ours); for (;;) Signal(Nothing), usleep(50000)",
+    "jump": "Signal(Jump), usleep(300000), close(ours)",
+    "jump later": "close(ours), Signal(Jump)",
+    "next of its number": "CloseWithNoneToSpare(), close(accept(door, 0, 0))",
+}
+
+
+@pytest.mark.parametrize("how", CLOSES)
+def test_a_closed_socket_is_not_kept_open_for_a_call_that_does_not_wait_on_it(run, peer, port, tmp_path, how):
+    command = ["cc", "-w", "-pthread", f"-DCLOSE={CLOSES[how]}", "-o", tmp_path / "server", "-x", "c", "-"]
+    subprocess.run(command, input=READER, text=True, check=True)
+    run(tmp_path / "server")
+    association = peer.connect(port)
+    if how == "next of its number":
+        association = peer.connect(port)
+    eventually(lambda: peer.of(hitless.Down, association))

@@ -826,7 +826,9 @@ def test_a_planned_restart_gives_a_relay_its_answers_and_not_its_backlog(run, ne
         pytest.param(0, 0.002, 1, id="stream", marks=pytest.mark.xfail(reason="It looks like a long answer.")),
     ],
 )
-def test_a_planned_restart_keeps_the_association_of_a_busy_program(run, peer, port, payload_protocol, every_s, rest_for_s):
+def test_a_planned_restart_keeps_the_association_of_a_busy_program(
+    run, peer, port, payload_protocol, every_s, rest_for_s
+):
     text = f"""
 ours = listening().accept()[0]
 ours.send(ours.recv(100))

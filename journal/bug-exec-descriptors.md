@@ -7,12 +7,12 @@ With one descriptor free, each `accept` threw an association away.
 
 **Cause.** A wait went on by number, the child overwrote the parent's table, and the new socket found no descriptor.
 
-**Fix.** Each call notes the descriptor that it uses. `close` and `dup2` first give every such call a copy, which it closes when it ends. A child of `fork` closes the copies at once.
+**Fix.** Each call notes the descriptor that it uses. `close` and `dup2` first give every such call a copy, which it closes when it ends, or when a signal's handler jumps out of it. A child of `fork` closes the copies at once.
 The cookie is checked after each wait, and looked up again if it differs from the table's. The connection on which `socket`, `accept` or `sctp_peeloff` asks the sidecar becomes the new socket, so they need no second descriptor.
 
 **Tests.** `tests/exec_pair/test_processes.py`. **Cost.** A system call for each call, and one after each wait.
 
 **Limits.** The waiting call still fails with `EBADF` if no descriptor is free for the copy, or if the socket is closed by `close_range` or a raw system call. A process's first `socket` needs a second descriptor, for the shared memory.
 
-Attacked: by reading. A send that had waited for its handshake went on by number too, and now checks the cookie. That has no test. A send that waited on a full socket, or for a handshake, was then run while its number was reused: nothing reached the wrong peer.
-Both were before the copies.
+Attacked: a closed socket stayed open for a call that `siglongjmp` had left, and for one that waited on an earlier socket of its number. Both are mended, and cancellation and `EINTR` held (`test_a_closed_socket_is_not_kept_open*`).
+Before the copies, a waiting send whose number was reused reached no wrong peer.

@@ -22,4 +22,5 @@ The tests are `test_the_programs_calls_do_not_queue_behind_a_strangers` and `tes
 `doctor` also names a user who is in the socket's group only by systemd's `SupplementaryGroups`, while a process of that user runs (`test_doctor_names_a_user_whose_process*`).
 
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. An upgrade from c223497, with an application that came in by the group, stopped safely after one machine, but nothing had warned of it.
-Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does.
+Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does. A child that inherited the socket without an address could connect it to one of its own, and so take the program's calls.
+Now that socket cannot be connected again, and takes no descriptor without the token (`test_a_child_cannot_abuse*`).

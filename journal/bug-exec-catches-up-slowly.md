@@ -16,3 +16,6 @@ A restart's own waits can also add up to more than 3 s: 1.5 s for a stuck peer, 
 With a stuck peer, and a small program that ignored SIGTERM, a healthy peer waited for 2.5 s.
 
 **Tests.** `exec-hot` with seed 4 and `exec-hurried` with seed 2, in `tests/drill/test_known_bugs.py`. `exec` has an even load and lets the program catch up after a restart. It still counts every wait.
+
+Attacked: the stall follows the host, and not the version. A minute of seed 4 passed with 36d93bf9 and with 01fba43b, one after the other on the same cores, and each stalled for 1.4 s.
+In five minutes 36d93bf9 stalled for 54 s on a busy host. 01fba43b stalled for 1.9 s on a quieter one, and three times had not caught up in 10 s.

@@ -278,13 +278,14 @@ READER = r"""
 #include <sys/resource.h>
 #include <unistd.h>
 int door, ours;
+volatile int reads;
 sigjmp_buf out;
 pthread_t reader;
 void Jump(int number) { siglongjmp(out, 1); }
 void Nothing(int number) {}
 void* Read(void* unused) {
   char text[9];
-  if (sigsetjmp(out, 1) == 0) read(ours, text, sizeof text);
+  if (sigsetjmp(out, 1) == 0) reads = 1, read(ours, text, sizeof text);
   for (;;) pause();
 }
 void Signal(void handler(int)) {
@@ -300,7 +301,9 @@ int main(int count, char** words) {
   door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
   bind(door, (void*)&any, sizeof any), listen(door, 9);
   ours = accept(door, 0, 0);
-  pthread_create(&reader, 0, Read, 0), usleep(300000);
+  pthread_create(&reader, 0, Read, 0);
+  while (!reads) usleep(1000);
+  usleep(300000);
   CLOSE;
   sleep(100);
 }

@@ -556,7 +556,7 @@ while True:
     ours.send(bytes(100000))
     say("sent")
 """
-    first = run(text, "--finish-within", 4)
+    first = run(text, "--finish-within", 4, "--rest-for", 1)
     association = peer.connect(port)
     peer.send(association, b"hello")
     peer.await_messages(1)

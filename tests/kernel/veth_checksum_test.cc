@@ -23,7 +23,7 @@ class VethChecksums : public Site {
   }
 
   // With a zero for its checksum. `left_to_hardware` marks it as Linux's SCTP does; otherwise it is as from a wire.
-  void SendWithoutChecksum(wire::ChunkType type, uint8_t fill, bool left_to_hardware) {
+  void SendWithoutChecksum(wire::ChunkType type, uint8_t fill, bool left_to_hardware, size_t count = 1) {
     constexpr uint8_t kEthernetSize = 14, kSize = 32;
     const Bytes ip = ipv4() ? Bytes{0x08, 0, 0x45, 0, 0, 20 + kSize, 0, 0, 0, 0, 64, IPPROTO_SCTP, 0xf5, 0xe0}
                             : Bytes{0x86, 0xdd, 0x60, 0, 0, 0, 0, kSize, IPPROTO_SCTP, 64};
@@ -39,8 +39,10 @@ class VethChecksums : public Site {
     const FileDescriptor socket = peer_.Socket(AF_PACKET, SOCK_RAW, 0);
     ASSERT_TRUE(host::SetOption(socket.get(), SOL_PACKET, PACKET_VNET_HDR, 1));
     const sockaddr_ll to = {.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex("eth0"))};
-    ASSERT_GT(sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
-              0);
+    for (; count > 0; --count) {
+      ASSERT_GT(sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+                0);
+    }
   }
 
   // Whether each of the next packets has a valid checksum.
@@ -71,6 +73,19 @@ TEST_P(VethChecksums, AreFilledInOnlyIfLeftToHardware) {
   SendWithoutChecksum(wire::ChunkType::kData, 3, false);
   EXPECT_EQ(Verdicts(3, socket, Queue::kEstablished), (std::vector{false, true, false}));
   EXPECT_EQ(Verdicts(1, socket, Queue::kInits), std::vector{true});
+}
+
+// As when all of a peer's associations come back at once. INITs are read last.
+TEST_P(VethChecksums, AreFilledInThoughThousandsWaitInAnotherQueue) {
+  constexpr size_t kInits = 3000;
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const PeerSocket socket = OpenSocket();
+  if (!host::SetOption(socket.error_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, 1))
+    GTEST_SKIP() << "the queues are short";
+  for (int burst = 0; burst < 10; ++burst) SendWithoutChecksum(wire::ChunkType::kInit, 1, true, kInits / 10);
+  SendWithoutChecksum(wire::ChunkType::kData, 2, true);
+  EXPECT_EQ(Verdicts(1, socket, Queue::kEstablished), std::vector{true});
+  EXPECT_EQ(std::ranges::count(Verdicts(kInits, socket, Queue::kInits), true), kInits);
 }
 
 TEST_P(VethChecksums, AreFilledInLikewiseInARing) {

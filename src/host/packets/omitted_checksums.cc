@@ -15,7 +15,8 @@ namespace hitless::host {
 namespace {
 
 constexpr int kWitnessBuffer = 16 * kMiB;
-constexpr size_t kMostDigests = 1024;
+constexpr size_t kMostReadsForOne = 4096;
+constexpr size_t kDigestsInGeneration = 65536;  // more than the witness's buffer holds
 
 size_t IpHeaderSize(Family family) { return family == Family::kIpv4 ? sizeof(iphdr) : sizeof(ip6_hdr); }
 
@@ -70,11 +71,17 @@ void OmittedChecksums::FillIn(std::span<uint8_t> packet) {
   if (!wire::LacksChecksum(packet)) return;
   const size_t digest = DigestOfPacket(packet);
   const std::lock_guard lock(mutex_);
-  for (size_t reads = 0; !std::ranges::count(digests_, digest); ++reads) {
-    if (reads == kMostDigests || !ReadOne()) return;
+  for (size_t reads = 0; !Take(young_, digest) && !Take(old_, digest); ++reads) {
+    if (reads == kMostReadsForOne || !ReadOne()) return;
   }
-  digests_.erase(std::ranges::find(digests_, digest));
   wire::FillInChecksum(packet);
+}
+
+bool OmittedChecksums::Take(Digests& digests, size_t digest) {
+  const auto found = digests.find(digest);
+  if (found == digests.end()) return false;
+  if (--found->second == 0) digests.erase(found);
+  return true;
 }
 
 // Returns false if there was none.
@@ -86,8 +93,8 @@ bool OmittedChecksums::ReadOne() {
   const ssize_t size = recvmsg(socket_.get(), &message, 0);
   if (size < 0) return false;
   if (!IsNotedAsOmitted(message)) return true;
-  if (digests_.size() == kMostDigests) digests_.pop_front();
-  digests_.push_back(DigestOfPacket(ByteView(buffer_).first(size).subspan(IpHeaderSize(family_))));
+  if (young_.size() == kDigestsInGeneration) old_ = std::exchange(young_, {});
+  ++young_[DigestOfPacket(ByteView(buffer_).first(size).subspan(IpHeaderSize(family_)))];
   return true;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
-#include <deque>
 #include <mutex>
 
 #include "base/address.h"
@@ -23,15 +23,20 @@ class OmittedChecksums {
   void FillIn(std::span<uint8_t> packet);
 
  private:
+  using Digests = absl::flat_hash_map<size_t, uint32_t>;  // and how many packets have each
+
   explicit OmittedChecksums(Family family) : family_(family) {}
 
+  static bool Take(Digests& digests, size_t digest);
   bool ReadOne();
 
   const Family family_;
   FileDescriptor socket_;
   std::mutex mutex_;
   Bytes buffer_;
-  std::deque<size_t> digests_;  // of packets that the raw sockets have yet to deliver
+  // Of packets that the raw sockets have yet to deliver. Some they never will, so the old ones are forgotten.
+  Digests young_;
+  Digests old_;
 };
 
 }  // namespace hitless::host

@@ -56,6 +56,14 @@ TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatHasLeftWithTheMate) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
 }
 
+// A standby that is catching up does not count as serving, though a handshake may come through it.
+TEST_F(RoundTripSamples, HandshakeShowsThatTheMatesAddressWorksThoughTheMateDoesNotServe) {
+  gateway.HandOver();
+  gateway.Advance(100ms);
+  Connect();
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 60u);
+}
+
 // The peer may have given up on the dialled address, which only it knows to be dead, and would return to it.
 TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatThePeerHasNotReachedLately) {
   gateway.engine().SetMateServes(gateway.now(), true);

@@ -21,8 +21,10 @@ bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
          std::ranges::equal(info.subspan(kUsrsctpAddressAt, sent_to.bytes().size()), sent_to.bytes());
 }
 
-bool HasJustOpened(const Context& context, const Tcb& tcb) {
-  return std::chrono::abs(context.config.clock_origin + context.now.time_since_epoch() - tcb.opened_at) < kLately;
+// Another machine's clock may have stamped it.
+Instant OpenedAt(const Context& context, const Tcb& tcb) {
+  const Instant opened_at(tcb.opened_at - context.config.clock_origin);
+  return opened_at < context.now + kLately ? opened_at : kLongAgo;
 }
 
 }  // namespace
@@ -44,8 +46,9 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   if (dialled_us) bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, info);
 
   // The samples also say that the dialled address works, so this very peer must just have shown that.
-  if (!dialled_us && context.mate_serves_since == kNever) return;
-  if (!HasJustOpened(context, tcb) && data_at_dialled <= context.now - kLately) return;
+  const Instant reached_at = std::max(OpenedAt(context, tcb), data_at_dialled);
+  const bool may_have_left = !dialled_us && context.mate_serves_since == kNever && reached_at <= context.mate_left_at;
+  if (may_have_left || reached_at <= context.now - kLately) return;
   Bytes answer(info.begin(), info.end());
   std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
   for (int count = 0; count < kRoundTripSamples; ++count)

@@ -175,6 +175,7 @@ pair::Fitness SelfTest::fitness() const {
                                       .lacks_route = host_.route}};
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
   fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
+  fitness.awaits_confirmations = confirmations_.are_awaited();
   context_.reachability.FillIn(fitness);
   return fitness;
 }

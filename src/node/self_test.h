@@ -44,7 +44,8 @@ class SelfTest {
   bool IsPaired() const;  // The record names both nodes.
   // None, unless it is paired.
   pair::Flaws flaws() const;
-  bool awaits_confirmations() const { return confirmations_.are_awaited(); }
+  // Either node may have seen a silence that the other has not.
+  bool awaits_confirmations() const { return confirmations_.are_awaited() || mate_fitness().awaits_confirmations; }
   bool gives_way() const;
   // Strikes from each association's `reaches` a machine that is known to miss its peer.
   void Amend(std::span<sctp::AssociationStatus> associations) const;

@@ -57,6 +57,7 @@ struct Fitness {
   Coverage coverage;         // not among the Fields: an older version has none, so it travels last in the Node status
   Equipment equipment;       // likewise
   bool keeps_quiet = false;  // likewise: as primary it would hold back new sends, for the quiet time after a WAL
+  bool awaits_confirmations = false;  // likewise: see node::Confirmations
 
   bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
 

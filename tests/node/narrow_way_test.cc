@@ -103,6 +103,18 @@ TEST_F(NarrowWay, AnswersAgainWhenTheStandbyHasGone) {
   EXPECT_TRUE(TakesData(Side::kA, victim_));
 }
 
+TEST_F(NarrowWay, AnswersAgainAsSoleSurvivorThoughItWasTheStandby) {
+  Begin();
+  ASSERT_EQ(pair_.Switchover(Side::kA), std::nullopt);
+  Run(1s);
+  ASSERT_EQ(pair_.node(Side::kA).role(), pair::Role::kStandby);
+  EXPECT_FALSE(AnswersHeartbeat(Side::kA, victim_));
+  pair_.paused = Side::kB;
+  Run(300ms);
+  EXPECT_TRUE(AnswersHeartbeat(Side::kA, victim_));
+  EXPECT_TRUE(TakesData(Side::kA, victim_));
+}
+
 TEST_F(NarrowWay, ServesAPeerThatHasNoOther) {
   Begin(/*has_reached_standby=*/false);
   EXPECT_TRUE(TakesData(Side::kA, victim_));

@@ -118,6 +118,31 @@ TEST_F(StandbysReturn, WaitsNotForEverForAPeerThatNeverAsks) {
   EXPECT_EQ(NodesThatSayProtected(), 2);
 }
 
+TEST_F(StandbysReturn, NodesAgreeThoughOnlyOneHasSeenTheOtherGo) {
+  OpenMeanwhile();
+  AnswerProbesFor(3s);
+  pair.arbiter_away = true;
+  pair.paused = Side::kB;
+  AnswerProbesFor(100ms);
+  pair.paused.reset();
+  pair.arbiter_away = false;
+  AnswerProbesFor(1s);
+  EXPECT_NE(NodesThatSayProtected(), 1);
+  AnswerProbesFor(3s);
+  EXPECT_EQ(NodesThatSayProtected(), 2);
+}
+
+TEST_F(StandbysReturn, HoldsUpNeitherASwitchoverNorATakeover) {
+  OpenMeanwhile();
+  EXPECT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  AnswerProbesFor(500ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), pair::Role::kPrimary);
+  ASSERT_EQ(NodesThatSayProtected(), 0);
+  pair.Kill(Side::kB);
+  pair.RunFor(500ms);
+  EXPECT_EQ(pair.node(Side::kA).role(), pair::Role::kPrimary);
+}
+
 TEST_F(StandbysReturn, ProtectsAtOnceWithAdoption) {
   pair.adoption = true;
   OpenMeanwhile();

@@ -40,13 +40,13 @@ int CountTestedPaths(const sctp::Tcb& tcb) {
 }  // namespace
 
 void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
+  if (trial_.Step(mate)) ProbeForTrial(store, mate);
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
   Discover(store.table());
   ProbeDisputed(store, mate);
   ProbeThoseDue(store, mate);
   if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
-  if (trial_.Step(mate)) ProbeForTrial(store, mate);
   WalkOn(mate);
 }
 

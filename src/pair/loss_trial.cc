@@ -7,6 +7,7 @@ namespace hitless::pair {
 namespace {
 
 constexpr Duration kBetweenProbes = 12ms;
+constexpr Duration kBetweenProbesIfUrgent = kBetweenProbes / 3;
 constexpr Duration kBetweenProbesIfLossy = 2 * kBetweenProbes;
 constexpr Duration kBetweenProbesOutsideTrial = 100ms;
 constexpr Duration kRestIfBothLose = 1s;
@@ -32,11 +33,19 @@ bool LossTrial::Step(const Coverage& mate) {
   Tally(mate);
   if (trial_) trial_->confirming ? Confirm(mate) : Judge(mate);
   if (!trial_ && (suspected_ || lossy_ || tally_.in_doubt()) && watch_.AwakeSince(both_lost_at_) >= kRestIfBothLose) {
-    trial_ = {.began_at = watch_.now(), .mate_answered = mate.answered, .mate_lost = mate.lost};
+    trial_ = {.began_at = watch_.now(), .lost = lost_, .mate_answered = mate.answered, .mate_lost = mate.lost};
   }
   suspected_ = false;
-  const Duration pause = lossy_ || mate.half_works ? kBetweenProbesIfLossy : kBetweenProbes;
-  return watch_.AwakeSince(sent_at_) >= (trial_ || mate.on_trial ? pause : kBetweenProbesOutsideTrial);
+  return watch_.AwakeSince(sent_at_) >= Pause(mate);
+}
+
+// Where only this machine loses, the verdict should come before the peers' first timeout, which RFC 9260 puts at 1 s.
+Duration LossTrial::Pause(const Coverage& mate) const {
+  if (!trial_ && !mate.on_trial) return kBetweenProbesOutsideTrial;
+  if (lossy_ || mate.half_works) return kBetweenProbesIfLossy;
+  const bool is_urgent =
+      trial_ && lost_ - trial_->lost >= kLossesToConfirm && mate.lost - trial_->mate_lost <= kMostLostIfSound;
+  return is_urgent ? kBetweenProbesIfUrgent : kBetweenProbes;
 }
 
 void LossTrial::Forget() {

@@ -52,13 +52,15 @@ class LossTrial {
   };
   struct Trial {
     Instant began_at;
-    uint32_t mate_answered = 0;  // as its counts stood then
+    uint32_t lost = 0;  // as the counts stood then
+    uint32_t mate_answered = 0;
     uint32_t mate_lost = 0;
     bool confirming = false;  // the loss has been heavy, and must now be seen to go on
     std::vector<Probe> probes;
     absl::flat_hash_map<Ends, Instant> reached;  // and when the latest probe that was answered there had been sent
   };
 
+  Duration Pause(const Coverage& mate) const;
   void Settle();
   void Tally(const Coverage& mate);
   void Judge(const Coverage& mate);

@@ -326,6 +326,21 @@ TEST_F(Covering, TrialThatIsUndecidedKeepsItsEvidence) {
   EXPECT_TRUE(ours_.trial.lossy());
 }
 
+// That loses 36% of the probes. See journal/bug-trials-of-a-bad-port.md.
+TEST_F(Covering, PortThatLosesAFifthEachWayIsMostlyConvictedBeforeThePeersTimeOut) {
+  std::mt19937 dice;
+  int in_time = 0;
+  for (int turn = 0; turn < 200; ++turn) {
+    ours_.is_answered = [&](bool) { return dice() % 100 >= 36; };
+    ours_.trial.Suspect();
+    Run(1s);
+    in_time += ours_.trial.lossy();
+    ours_.is_answered = [](bool) { return true; };
+    Run(5s);
+  }
+  EXPECT_GE(in_time, 190);
+}
+
 TEST_F(Covering, CutThatBeginsDuringATrialIsNotLoss) {
   ours_.trial.Suspect();
   ours_.is_answered = [count = 0](bool) mutable { return ++count < 6; };

@@ -13,6 +13,7 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
   **Mended:** such a SHUTDOWN draws a heartbeat to its source, and the answer moves our DATA there. The SHUTDOWN ACK goes both ways. It costs one early retransmission, or one more packet, in a close whose SHUTDOWN comes from another address.
   `TwoNetworks.*AClosingPeer*` and `ShutdownIsAnsweredOnTheNetworkThatItCameByToo` show it. In `tests/drills/known-bugs/close-on-a-lost-network.toml` the pair lost 6 associations before, and none with two seeds after. `--baseline` lost 83.
   `two-networks` seed 3103, which first showed it, passes. Its aborts after a kill fit [a starved packet thread](bug-starved-packet-thread.md).
+  Attacked: only read.
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
 
 **What is the peer's.** usrsctp aborts a close five times RTO.Max after it began (T5-shutdown-guard, RFC 9260, 9.2), which is 0.6 s with carrier timers. Nothing that it is sent puts that off:
@@ -21,6 +22,8 @@ Linux has the same guard: it aborted one close at 2% loss, when a chunk of ours 
 
 **The attempt that failed.** We answered each repeated SHUTDOWN with a COOKIE ACK, which clears usrsctp's error count. It aborted all the same.
 
-**Still open: back-pressure.** `test_promises_are_kept[holding-3101]` shows it by chance, since a close must meet the burst, so it is not run. It lost one association again when last run, around a kill of the primary, which was not traced. A fix is left to try: while the primary reads no packets, let those pass that add next to nothing to the log.
+**Still open: back-pressure.** `test_promises_are_kept[holding-3101]` shows it by chance, since a close must meet the burst, so it is not run. In its last run the abort came during the burst, 8 s before the kill. The peer's last two chunks waited 0.33 and 0.39 s for their SACKs,
+so its first SHUTDOWN left with 0.25 s to spare. Two sends that the application had made 0.6 s earlier were still to leave. Our SHUTDOWN ACK came 58 ms after the ABORT.
+A fix is left to try: while the primary reads no packets, let those pass that add next to nothing to the log. It would not shorten the wait for the log itself.
 
 A successor never sends from the address that it has adopted. In one run of `multihomed` that was the only path that worked both ways, and a close was aborted. That has no test of its own.

@@ -1,6 +1,6 @@
 # An association whose handshake met one fault stalled for up to 11 s at the next
 
-Review: new, found by `make promises`; akin to B73. Status: partly mended.
+Review: new, found by `make promises`; akin to B73. Status: mended.
 
 **How it showed.** With faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stalled for 3 to 11 s, and those that were closing were aborted. With adoption, one stalled for 6.5 s in `at-once-always`.
 
@@ -8,19 +8,17 @@ Review: new, found by `make promises`; akin to B73. Status: partly mended.
 It takes dozens of samples to set that right, and a young association has had few.
 
 **Fix.** See `GiveRoundTripSamples`. Right after the handshake usrsctp sends a heartbeat to our other address. The primary answers it 60 times more, with the dialled address in place of that one, and the peer takes each for a sample.
-Only a heartbeat with usrsctp's layout is treated so, and only if the dialled address is served and the peer has reached it in the last second.
+Only a heartbeat with usrsctp's layout is treated so, and only if the peer has reached the dialled address in the last second, and since the mate left if it is the mate's.
+The first form demanded that the mate serve. In `close-plain` 173105 a handshake came through a standby that was still catching up, got no samples, and aborted at one lost chunk. Its next heartbeat never came, so they cannot be put off.
 
 **Tests.** `RoundTripSamples.*` check the packets. With real peers, `cuts-twins` seed 1 had a worst stall of 8.3 s and lost 21 associations before. With the samples it had 1.3 s and lost one, whose peer had
-[not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too, and seed 1 now passes.
+[not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too, and seed 1 now passes. So does `close-plain` 173105, though it showed the bug only by chance.
 Seed 831 had no stall over 1.4 s, but lost four closing associations to other bugs.
 
 **Cost.** We cannot see the lost INITs, so every new association of usrsctp costs two full packets. It is a departure from RFC 9260, 8.3, which wants a heartbeat's bytes back unchanged, and it rests on that library's layout.
-The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero.
+The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero. If the dialled address has died just after the handshake, they can cost one more timeout.
 
 **Limits.** If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it, and not at all if the peer is idle then. FreeBSD has the same layout, and gets them too.
-
-**Still open.** If the dialled address is the standby's, and that is catching up at the first heartbeat, no samples are ever given. In `close-plain` 173105 such a peer then lost one chunk, did not resend it for 1.5 s
-while we were closing, and aborted (`test_promises_are_kept[close-plain-173105]`, by chance). Left to try: give them once the standby serves.
 
 **Considered, and not built.** With a closed window usrsctp resends a chunk of any age, but only if less than a packet is in flight, and we would not know when to close it.
 

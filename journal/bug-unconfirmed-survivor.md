@@ -7,7 +7,7 @@ Review: B71 (its second half), and what B64 leaves. Status: partly mended.
 **Cause.** A peer sends DATA and SHUTDOWN only to addresses that its own heartbeat has confirmed (RFC 9260, 5.4), and usrsctp asks about once a second. The pair said "protected" before it had.
 
 **Fix.**
-- The pair has the flaw `unconfirmed` until those peers have asked, for at most 3 s (`node::Confirmations`). A peer that takes longer is listed as exposed.
+- The pair has the flaw `unconfirmed` until those peers have asked, for at most 3 s (`node::Confirmations`). Each node tells the other that it waits. A peer that takes longer is listed as exposed.
 - A successor sends three COOKIE ACKs, 0.4 s apart, to a peer that has never written to it. Each [clears usrsctp's error count](bug-peer-never-resends.md), so the peer lasts until its next heartbeat.
 - A node that has just started keeps the peers' first heartbeats for 0.2 s, and has them answered once it is the standby.
 - The primary repeats the standby's answer to usrsctp's first heartbeat from its own address. In `cuts-twins`, a standby that could not send had left its address unconfirmed.
@@ -24,3 +24,6 @@ A plain endpoint does no better. We gave `hitless-drill --baseline` the workload
 The pair had lost some with three of four. The remedy is adoption, which `hitless init` chooses.
 
 **Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation. Nor would we learn which of our last sends had arrived.
+
+Attacked: a silence that only one node saw made the two disagree for 3 s, if some peer never probes. They now share the flaw (`StandbysReturn.NodesAgree*`); beside an earlier version they can still differ for that long.
+It holds up neither a switchover nor a takeover (`StandbysReturn.HoldsUp*`). `cuts-twins` 9103 passed; an earlier run of it, which shared its cores with another, had lost 361 associations.

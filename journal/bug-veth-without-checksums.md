@@ -14,3 +14,7 @@ such a packet, the sum is filled in if that witness has seen the same bytes with
 **Cost.** Directly over IP, each IP packet that the host receives passes one more short filter for each service address. Such a peer's packets each take one more system call.
 
 **Limits.** A packet with IP options or extension headers, or one that the host's own NAT has rewritten, has no witness. The NAT sets a sum only if the packet had one, so that peer still needs `ethtool -K IFACE tx-checksum-sctp off`.
+
+Attacked: with over 1,024 packets waiting, as when all of a peer's associations return at once, the witness forgot them and they were dropped. It now remembers 65,536 or more, and reads 4,096 ahead for one packet
+(`VethChecksums.AreFilledInThoughThousandsWaitInAnotherQueue`). By reading, nothing from a wire can pass, and the packaged unit allows the socket. A flood of zeros that no raw socket takes can fill the witness,
+and then costs such a peer packets. Linux's own SCTP, and its segmentation offload, were not run.

@@ -32,7 +32,6 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("trials-of-a-bad-port", "lossy-port", 4711),
-        known("slow-handshake-spoils-round-trips", "close-plain", 173105),
         known("closes-that-meet-a-dead-path", "holding", 3101),
         known("starved-packet-thread", "twins", 1),
     ],

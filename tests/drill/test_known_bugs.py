@@ -1,4 +1,7 @@
-"""Open bugs that show only by chance, or in minutes. `--runxfail` runs them, as root, on five idle cores."""
+"""Bugs that show only by chance, or in minutes. They need root and five idle cores.
+
+`--runxfail` runs the open ones, and HITLESS_SLOW_TESTS those that are mended.
+"""
 
 import os
 import subprocess
@@ -13,9 +16,13 @@ def known(bug, *values):
     return pytest.param(*values, marks=pytest.mark.xfail(run=False, reason=f"journal/bug-{bug}.md"))
 
 
+def mended(*values):
+    return pytest.param(*values, marks=pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it is slow"))
+
+
 @pytest.mark.parametrize(
     "workload, seed",
-    [known("unconfirmed-survivor", "unconfirmed-survivor", 2)],
+    [known("unconfirmed-survivor", "unconfirmed-survivor", 2), mended("close-on-a-lost-network", 1)],
 )
 def test_drill_passes(workload, seed):
     drill = Path(os.environ["HITLESS_BIN"]) / "hitless-drill"
@@ -34,6 +41,10 @@ def test_drill_passes(workload, seed):
         known("trials-of-a-bad-port", "lossy-port", 4711),
         known("closes-that-meet-a-dead-path", "holding", 3101),
         known("starved-packet-thread", "twins", 1),
+        mended("close-plain", 173105),
+        mended("cuts-twins", 831),
+        mended("narrow-way", 1),
+        mended("two-networks", 3103),
     ],
 )
 def test_promises_are_kept(scenario, seed, tmp_path):
@@ -49,7 +60,10 @@ def test_held_down_bears_slow_syncs(tmp_path):
     drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / "tests/drills/held-down.toml"]
     for _ in range(40):
         subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)
+
+
 @pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
 @pytest.mark.parametrize("seed", [2208, 3010, 3042, 3199])
 def test_surges_keep_the_standby_and_the_three_seconds(seed):
+    simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
     subprocess.run([simulator, "--class", "surges", "--seed", str(seed), "--seeds", "1"], check=True)

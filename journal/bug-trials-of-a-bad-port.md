@@ -17,8 +17,12 @@ Once the probes have convicted the way, and while the mate reaches every peer, t
 `NarrowWay.*` show it. In `narrow-way` seed 1 the worst wait fell from 4.6 to 1.3 s, and three more seeds passed.
 It costs that peer one more timeout, even if it sends nothing large. One with RFC 9260's timers and no quick failover stays, since it would take a minute to leave, and each of its large packets still waits for a timeout.
 
-**Still open: a port that loses a fifth.** `lossy-port` seed 4711 failed again with 3.1 s, this time behind the standby. One association lost a whole flight, and after its timeout of 1 s the next, just before the verdict at about 1.2 s. Its second timeout took 2 s.
-A plain endpoint does no better: with `tests/drills/known-bugs/lossy-port.toml`, where the loss goes on, `--baseline` still had 908 messages waiting 20 s after the last was due.
-A fix is left to try: probe twice as fast during a trial of loss, so that the verdict comes before the peers' first timeout.
+**A port that loses a fifth: partly mended.** In `lossy-port` seed 4711 an association lost a whole flight, and after its timeout of 1 s the next, just before the verdict at 1.2 s. It waited 3.1 s.
+A machine that has lost three probes of a trial, while its mate has lost at most one, now probes every 4 ms and not every 12. In `LossyPort.IsSeldomConvictedLate`, one verdict of 200 takes over a second, and 31 did before; of 1,000, 11 do.
+Seeds 4711 and 4712 pass, with waits of at most 1.4 s. It costs up to 250 probes a second during such a trial. To speed up every trial failed `Covering.LossCountsOnlyIfTheMateDoesNotShareIt`.
 
-Attacked: in one of two runs of the outside check's `lossy-port` (seed 4711), peers with factory timers waited 3.1 s behind a primary that lost 20% of its packets. That took 2.1 s to convict, and their first repeat came before. No trial was the cause, and it is not mended: `test_promises_are_kept[lossy-port-4711]`.
+**What remains.** The probes may be lucky for any length of time, and the port then looks like a sound one: `LossyPort.KnownBugIsNeverConvictedLate`. More probes would only make that rarer.
+A plain endpoint does no better: with `tests/drills/known-bugs/lossy-port.toml`, where the loss goes on, `--baseline` still had 908 messages waiting 20 s after the last was due.
+
+Attacked: with carrier peers, the mate was killed while either machine played dead, and 0.4 s after that had ended. No association was lost, and none waited over 1.5 s; without the fix they waited 4.9 s.
+`NarrowWay.AnswersAgainAsSoleSurvivor*` keeps one of those cases. A flapping verdict was only read.

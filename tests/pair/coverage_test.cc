@@ -326,20 +326,27 @@ TEST_F(Covering, TrialThatIsUndecidedKeepsItsEvidence) {
   EXPECT_TRUE(ours_.trial.lossy());
 }
 
-// That loses 36% of the probes. See journal/bug-trials-of-a-bad-port.md.
-TEST_F(Covering, PortThatLosesAFifthEachWayIsMostlyConvictedBeforeThePeersTimeOut) {
-  std::mt19937 dice;
-  int in_time = 0;
-  for (int turn = 0; turn < 200; ++turn) {
-    ours_.is_answered = [&](bool) { return dice() % 100 >= 36; };
-    ours_.trial.Suspect();
-    Run(1s);
-    in_time += ours_.trial.lossy();
-    ours_.is_answered = [](bool) { return true; };
-    Run(5s);
+// It loses a fifth each way, and so 36% of the probes. See journal/bug-trials-of-a-bad-port.md.
+class LossyPort : public Covering {
+ protected:
+  int VerdictsAfterThePeersTimeout(int faults) {
+    std::mt19937 dice;
+    int late = 0;
+    for (; faults > 0; --faults) {
+      ours_.is_answered = [&](bool) { return dice() % 100 >= 36; };
+      ours_.trial.Suspect();
+      Run(1s);
+      late += !ours_.trial.lossy();
+      ours_.is_answered = [](bool) { return true; };
+      Run(5s);
+    }
+    return late;
   }
-  EXPECT_GE(in_time, 190);
-}
+};
+
+TEST_F(LossyPort, IsSeldomConvictedLate) { EXPECT_LE(VerdictsAfterThePeersTimeout(200), 10); }
+
+TEST_F(LossyPort, KnownBugIsNeverConvictedLate) { EXPECT_EQ(VerdictsAfterThePeersTimeout(1000), 0); }
 
 TEST_F(Covering, CutThatBeginsDuringATrialIsNotLoss) {
   ours_.trial.Suspect();

@@ -26,4 +26,4 @@ With an earlier version on either side there is no proof.
 
 What a primary confirms after it has dropped its standby is in the WAL alone, and [is lost with it](bug-old-wal.md).
 
-Attacked: no false accusation in 120 random honest crashes (full and slow disks, no arbiter, switchovers, torn writes), which do catch a mark that is off by one, nor in 1,200 new seeds each of `outage`, `multiple`, `medley`, `spares` and `stops`. 2,400 of `rollback` and the rig's `upgrade` from c223497 passed.
+Attacked: no false accusation in 120 random honest crashes, which do catch a mark that is off by one. The wait for the receipt failed none of 5,000 new seeds, nor the rig's `upgrade` from c223497, nor the drills `poor-link`, `link-fallback`, `hiccups`, `switchover` and `resume` on disk.

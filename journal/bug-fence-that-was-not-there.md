@@ -15,4 +15,4 @@ Review: B59. Status: mended.
 **What failed.** Our first version opened libnftables anew for each look. That library ends the process if it has no descriptor, so a gateway at its limit died. One that is kept open grows with
 every listing. So the look is now a plain netlink request: `HostChanges.ProcessThatHasRunOutOfDescriptorsGoesOn`.
 
-Attacked: `nft flush table`, or the deletion of one rule, went unnoticed, because only the table was looked for. Mended: `HostChanges.RulesThatAreTakenOutOfTheirTableArePutBack`. A table that another program owns is reported: `test_doctor_and_the_verdict_name_rules_*`.
+Attacked: `nft flush table`, or the deletion of one rule, went unnoticed, because only the table was looked for. Mended: `HostChanges.RulesThatAreTakenOutOfTheirTableArePutBack`. A table that another program owns is reported: `test_doctor_and_the_verdict_name_rules_*`. The table `arp` [broke interfaces with alternative names](bug-arp-dropped-under-an-alternative-name.md).

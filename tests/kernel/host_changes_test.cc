@@ -105,6 +105,17 @@ TEST_P(HostChanges, DeadProcessesHostDoesNotAnswerByAnotherInterface) {
   EXPECT_EQ(PeersIdeaOf(kA), "");
 }
 
+TEST_P(HostChanges, InterfaceThatIsNamedByAnAlternativeNameIsAnsweredOn) {
+  a_.Run("ip link property add dev eth0 altname enp0s3");
+  Config config = ConfigOf(Side::kA);
+  config.interfaces = {"enp0s3"};
+  const auto a = StartServing(config);
+  Send(at_peer_, kPeer, kA);
+  EXPECT_EQ(Count(at_a_, 1), 1);
+  // An announcement may have stood in for the reply.
+  EXPECT_EQ(a_.Run("nft list ruleset arp | grep -c 'packets [1-9]' || true"), "0\n");
+}
+
 TEST_P(HostChanges, HookTakesAnAddressAgainThatTheMateMayHaveTaken) {
   const std::string calls = testing::TempDir() + "calls-" + std::to_string(getpid());
   Config config = ConfigOf(Side::kA);

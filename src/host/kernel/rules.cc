@@ -4,6 +4,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <net/if.h>
 #include <nftables/libnftables.h>
 
 #include <algorithm>
@@ -52,6 +53,12 @@ constexpr char kArpTable[] = R"(
     }}
   }})";
 
+// The kernel finds an interface by its alternative names too, but nftables compares only this one.
+std::string MainName(const std::string& interface) {
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(if_nametoindex(interface.c_str()), name.data()) ? name.data() : interface;
+}
+
 std::string ArpRuleset(const Config& config) {
   std::vector<std::string> addresses;
   for (const auto& networks : config.service) {
@@ -60,7 +67,9 @@ std::string ArpRuleset(const Config& config) {
     }
   }
   if (addresses.empty()) return "";
-  return fmt::format(kArpTable, TableName(config), fmt::join(addresses, ", "), fmt::join(config.interfaces, "\", \""));
+  std::vector<std::string> interfaces;
+  std::ranges::transform(config.interfaces, std::back_inserter(interfaces), MainName);
+  return fmt::format(kArpTable, TableName(config), fmt::join(addresses, ", "), fmt::join(interfaces, "\", \""));
 }
 
 // One to a line.

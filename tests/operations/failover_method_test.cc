@@ -33,6 +33,21 @@ TEST(FailoverMethod, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine
   EXPECT_EQ(census.exposed_to[Index(Side::kB)], 0) << "to stop the machine that has no path takes none away";
 }
 
+// journal/bug-drain-refuses-for-a-new-association.md
+TEST(FailoverMethod, AdoptionCoversAnAssociationWhoseFirstHeartbeatIsUnderWay) {
+  AssociationStatus fresh = {.paths = {{}, {.state = sctp::PathState::kUnconfirmed}}, .reaches = {true, false}};
+  EXPECT_TRUE(OutlookOf(fresh, {.adoption = true}).exposed()) << "it has had time enough";
+  const auto is_exposed_at_once = [&](const pair::Config& pair) {
+    fresh.opened_at = std::chrono::system_clock::now().time_since_epoch();
+    return OutlookOf(fresh, pair).exposed();
+  };
+  EXPECT_TRUE(is_exposed_at_once({}));
+  EXPECT_FALSE(is_exposed_at_once({.adoption = true}) && is_exposed_at_once({.adoption = true}))
+      << "twice, since the host may stand still";
+  fresh.paths.back().state = sctp::PathState::kUnavailable;
+  EXPECT_TRUE(is_exposed_at_once({.adoption = true}));
+}
+
 TEST(FailoverMethod, CensusShowsAnAddressThatReachesNobody) {
   const IpAddress first = *IpAddress::Parse("192.0.2.1"), second = *IpAddress::Parse("198.51.100.1");
   using enum sctp::PathState;

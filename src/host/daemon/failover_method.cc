@@ -47,6 +47,15 @@ pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Sett
   return settings;
 }
 
+// The first heartbeat by its other path may still be under way.
+bool HasJustOpened(const sctp::AssociationStatus& association) {
+  constexpr Duration kFirstAnswerWithin = 250ms;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - association.opened_at;
+  return std::chrono::abs(age) < kFirstAnswerWithin && std::ranges::all_of(association.paths, [](const auto& path) {
+           return path.state == sctp::PathState::kActive || path.state == sctp::PathState::kUnconfirmed;
+         });
+}
+
 Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStatus& association,
                      const pair::Config& pair, std::optional<Side> lost = std::nullopt) {
   Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
@@ -67,7 +76,9 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
   if (outlook.failover_method == FailoverMethod::kNone) outlook.stall = kFactoryStall;
   // Two paths from one machine would be lost together.
   const auto& reaches = association.reaches;
-  if (!pair.single && !(lost ? reaches[Index(Other(*lost))] : reaches[0] && reaches[1])) {
+  const bool survivor_has_path = (lost ? reaches[Index(Other(*lost))] : reaches[0] && reaches[1]) ||
+                                 (settings.steering != pair::SteeringMethod::kPlain && HasJustOpened(association));
+  if (!pair.single && !survivor_has_path) {
     outlook = {.probed = outlook.probed, .stall = kFactoryStall, .remedy = kMendPath};
   } else if (outlook.exposed()) {
     outlook.failover_method = FailoverMethod::kNone;

@@ -94,6 +94,12 @@ class EveryKey : public testing::Test {
 // Reload applies each part that differs, or refuses it by name.
 TEST_F(EveryKey, ChangesTheSettings) { ExpectEachNoticed(""); }
 
+// The gateway asks bird about the routers that it was started with, and pings them.
+TEST(Differences, InTheRouterNeedARestartButNotTheMatesAgreement) {
+  EXPECT_FALSE(IsReloadable("nodes.router"));
+  EXPECT_FALSE(MustMatchMate("nodes.router"));
+}
+
 TEST(Differences, InWalAlwaysAreExcusedOnlyForTheFirstVersionsDefault) {
   Config file;
   std::vector<std::string> differences = {"limits", "wal.always"};

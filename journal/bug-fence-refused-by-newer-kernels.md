@@ -11,3 +11,5 @@ Review: new, found by `tests/fresh`. Status: mended.
 **Test.** `tests/packaging/test_debians_kernel.py` now also loads the fence on the running kernel, with the unit's capabilities.
 
 **Cost.** None that we know of.
+
+Attacked: the eight bytes lie within the least IPv4 and ARP headers, and IPv6 is read as before. `tests/kernel` passed on Linux 7.3 in both families. No truncated packet was sent.

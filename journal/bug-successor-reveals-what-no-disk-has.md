@@ -25,3 +25,4 @@ No later version can change that. It could only refuse to feed such a mate until
 
 Attacked: the simulator ran with `wal.always` in every seed, with spares, races and stops, and found nothing. Nor did the rig, with up to three changes of role just before both machines died.
 Beside c223497, in either role, such deaths still lost 17 to 1,336 messages, and the application was told.
+With 600 MB unread and disks of 100 MB/s, a takeover from c223497 stalled sends for 272 ms, and one from this version for 246 ms. A second application's backlog was not tried: `Unreplicated` counts deliveries for all mailboxes together, so more of it would come first.

@@ -18,3 +18,5 @@ So a node stops only for the answer to a knock that still stood when it had been
 Ignoring every answer of the first 3 s kept a real second machine running for too long.
 
 **Limit.** A primary of c223497 still goes by its own timeout.
+
+Attacked: by reading, and with a real second machine on either side under load (`impostor`). It stopped each time, and nothing was lost.

@@ -461,6 +461,23 @@ TEST_F(WalAfterARestoration, IsNotResumedByTheFormerStore) {
   EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
+// The former store shows no successor to A, though B was one.
+TEST_F(WalAfterARestoration, MakesNoExactSpoolIfTheFormerStoreEndsTheLineage) {
+  pair.RunFor(2s);
+  pair.paused = Side::kA;
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.Kill(Side::kB);
+  pair.wal(Side::kB).clear();
+  pair.arbiter() = former;
+  pair.Start(Side::kB);
+  pair.RunFor(5s);
+  pair.paused.reset();
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+  EXPECT_EQ(pair.exact_spools, 0u);
+}
+
 TEST_F(WalAfterARestoration, TellsOfItBeforeTheStandbyCanTakeOver) {
   for (int step = 0; step < 2000 && !pair.node(Side::kA).status().reading.record->restorations(); ++step) {
     if (pair.arbiter().record) pair.disk_stalls = Side::kA;

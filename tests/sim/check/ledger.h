@@ -29,6 +29,7 @@ class Ledger : public Witness {
   void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
   void OnAcknowledged(uint32_t letter) override;
+  void OnProbeTaken(Conversation conversation, Duration waited) override;
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
 
   // The application's side.
@@ -174,6 +175,7 @@ class Ledger : public Witness {
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.
   std::map<std::pair<Conversation, uint16_t>, std::map<Instant, uint32_t>> latest_from_spools_;
+  std::map<Conversation, std::map<Instant, Duration>> probes_;  // what each has cost, by when it was taken
   Instant told_of_wal_at_ = kLongAgo;
   Duration worst_stall_{};
 };

@@ -34,6 +34,9 @@ bool PeerReceiver::OnData(const Chunk& chunk) {
     return true;
   }
 
+  const Duration waited = run_.now() - std::exchange(taken_at_, run_.now());
+  if (reading_ && window() < reader.rest().size()) witness_.OnProbeTaken(conversation_, waited);
+
   const bool had_gaps = checksums_.size() > cumulative_count_;
   if (index >= checksums_.size()) checksums_.resize(index + 1);
   checksums_[index] = checksum;

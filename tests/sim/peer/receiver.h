@@ -41,6 +41,7 @@ class PeerReceiver {
   std::vector<std::optional<uint32_t>> checksums_;  // of every chunk taken, up to the highest
   std::vector<uint32_t> duplicates_;
   Fragments held_;
+  Instant taken_at_;  // the last new chunk
   size_t held_bytes_ = 0;
   size_t unread_bytes_ = 0;
   bool reading_ = true;

@@ -26,6 +26,8 @@ class Witness {
   virtual void OnEstablished(Conversation conversation) = 0;
   virtual void OnEnded(Conversation conversation, Ending ending) = 0;
   virtual void OnAcknowledged(uint32_t letter) = 0;  // every fragment, cumulatively or in a gap block
+  // It has taken the one chunk that may be sent into a full window, `waited` after the chunk before.
+  virtual void OnProbeTaken(Conversation conversation, Duration waited) = 0;
   virtual void OnReachedPeer(Conversation conversation, const Arrival& arrival) = 0;
 };
 

@@ -30,5 +30,5 @@ It costs a field appended to `SteeringChanged` and to the image. The association
 
 **Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.
 
-Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers with a heartbeat every second outlasted three drills with full memory and a takeover.
+Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers outlasted drills with full memory, a switchover and a takeover, with a heartbeat every 1 s or 30 s. They did so without the successor's knowledge too, so only the scripted endpoint shows the need for it.
 So did usrsctp on two networks with 2% loss, where c223497 lost 41 associations. With a round trip of 0.4 s the backlog took 5.5 s to clear, against 4.1 s with c223497, in one run each.

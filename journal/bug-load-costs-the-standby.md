@@ -10,22 +10,21 @@ Review: B69 and B74. Status: partly mended.
 
 **Fix.**
 - Time in which the link is the limit, and carries 32 KiB after 32 KiB, is not lateness. One commit may then take 550 ms in all.
-- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms.
+- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
+- Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
 
-**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`; `workloads/large-messages.toml`.
+**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `sim.lets_no_packets_crowd_out_the_log`; `workloads/large-messages.toml`.
 In drills with a burst for 7 s and then a power cut, mostly inbound in one and both ways in the other, the standby was kept and no `tuned` or `carrier` peer lost an association.
 
 **Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to, counts as sound.
 
 **An attempt that failed.** The standby reported each 32 KiB of a batch that it had. But behind a long queue one lost datagram holds up all that follows for 250 ms, so 15 of 600 seeds still dropped it. The transport counts what arrives beyond a hole too.
 
-**What no rule can keep.**
-- The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
-- A primary whose term begins amid the load has never seen its standby keep up. That looks the same as a sick machine that has just become the standby, which must be dropped.
+**What no rule can keep.** The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 
-**Still seen.** Of 2,000 new seeds of `surges`, 2208 dropped its standby in a flood, which is not traced. 3010, 3042 and 3199 stalled for 3.0 to 3.4 s, each towards a peer with a window of 8 KB. In 3042 it took one chunk in each round trip of 9 ms, which is its own limit; the others are not traced further.
+**Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet, or before the mate rejoined, is never blamed. `Pressure.KnownBug...` show both.
 
-**Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
+**Left to try.** Judge the link by its measured capacity, and keep the best of that across terms. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 
 ## Starved gateways (open)
 
@@ -35,14 +34,17 @@ In drills with a burst for 7 s and then a power cut, mostly inbound in one and b
 1. Both loops go to real time, and fill the core. Their `streams`, `acceptor` and `arbiter` threads starve, and so does the arbiter, so the standby enters failsafe mode.
 2. The primary blames the back-pressure on its standby, and drops it after 2 s.
 
-With `realtime_priority = 0` and the second rule switched off there was a takeover, and 4 associations ended. With either alone, 1,455 and 1,507 did. That is one run each, on five cores.
+With `realtime_priority = 0` and the second rule switched off there was a takeover, and 4 associations ended. With either alone, 1,455 and 1,507 did. That is one run each, on five cores. More cores would not help during the fault: the two gateways want about two at this load, and the scenario leaves them one.
 
-**Attempts that failed.** In both, the loop gave up real time for 30 s, and a primary that had done so did not blame its standby.
+**Attempts that failed.** In each, the loop gave up real time for 30 s, and a primary that had done so did not blame its standby.
 - It did so when it was busy and a helper stood still. But helpers often crawl without standing still. The four faults cost 4,840 associations, against 5,717.
 - It did so when `schedstat` showed that another real-time thread filled its core. They cost 236, 4, 1,617 and 1,354. The one fault in which both loops gave way at once cost 4. A loop that alone is in real time never waits, and starves the other.
+- It did so when it was awake for three quarters of 0.2 s. They cost 6,686, against 5,947. A standby's loop takes only 30 to 40% of the core, so it keeps real time, and that is enough to starve the rest.
 
-**Left to try.** Any loop that is saturated for 0.2 s gives up real time. That needs measuring against busy neighbours, which real time is there for.
+**Left to try.** A loop gives up real time when its helpers wait for the core most of the time, as `schedstat` shows that they do (5% running, 90% waiting). That needs measuring against busy neighbours, which real time is there for.
 
 **The peer's part.** While one of our addresses is dead, usrsctp walks its whole send queue for each packet. And in the association that waited longest in `rated-holding`, 6.6 s, the starved peer took 0.2 s and more over most SACKs, while we answered within about 25 ms.
 
 **Test.** `test_promises_are_kept[overload-1]`. It needs a starved machine, so it is not run.
+
+Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. `surges` fails 14 of 130 seeds without the first fixes, and now passes 4,000, and 1,200 with floods from the start and several faults.

@@ -11,6 +11,7 @@ constexpr size_t kConnectionBacklog = 16 * kMiB;
 
 // A link that carries this much is moving, though it may take long over one batch.
 constexpr size_t kPiece = 32 * kKiB;
+constexpr Duration kLongestPiece = 250ms;
 
 // A snapshot has so much in flight that even then most of its batches wait for some loss.
 constexpr double kNoticeableLoss = 0.0002;
@@ -90,12 +91,14 @@ void MateFeed::EndTurn(bool gating) {
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
   const Duration disk_wait = saved_.given_up ? StandIn::LongestWait(context_.config.pair) : 0s;
+  const bool link_is_limit = context_.watch.AwakeSince(piece_carried_at_) < kLongestPiece;
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,
                                                                  .requests_wait = context_.requests_wait,
                                                                  .disk_wait = disk_wait,
-                                                                 .gating = gating});
+                                                                 .gating = gating,
+                                                                 .link_is_limit = link_is_limit});
 }
 
 void MateFeed::MeasureLink() {
@@ -104,6 +107,13 @@ void MateFeed::MeasureLink() {
   const uint64_t pieces = link.carried_at_limit / kPiece;
   if (std::exchange(pieces_carried_, pieces) < pieces) piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
+}
+
+// They queue with the log, and one peer's window can be more than a thin link carries in the time that a commit has.
+bool MateFeed::HasRoomForPackets() const {
+  if (back_pressure_.HeldBack(context_.watch.awake()) == 0s) return true;
+  const size_t queued = context_.environment.Backlog(session_.connection);
+  return !back_pressure_.HoldsRequests(queued - std::min(queued, backlog()));
 }
 
 void MateFeed::SendUpTo(size_t backlog) {

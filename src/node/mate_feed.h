@@ -34,6 +34,8 @@ class MateFeed {
   const Follower& follower() const { return follower_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
+  // For those that the mate is to send for us.
+  bool HasRoomForPackets() const;
   const replication::BackPressure& back_pressure() const { return back_pressure_; }
   replication::BackPressure& back_pressure() { return back_pressure_; }
   // With the facts of this turn.

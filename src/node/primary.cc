@@ -405,7 +405,8 @@ void Primary::Transmit(sctp::Datagram datagram) {
   const bool held_here = context_.steering.Holds(Other(side));
   // A mate that seems cut off may only be waiting for us to confirm the one address that it can reach.
   const bool hopeless = (own || held_here) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
-  if (MateServes() && !hopeless && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
+  const bool by_mate = MateServes() && !hopeless && mate_->HasRoomForPackets();
+  if (by_mate && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
     ++context_.counters.packets_sent_through_mate;
   } else if (held_here) {
     context_.environment.SendPacket(datagram);

@@ -19,9 +19,10 @@ class BackPressure {
     size_t backlog = 0;
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
-    Duration requests_wait{};  // as their libraries tell
-    Duration disk_wait{};      // the most that the mate may wait for its disk before it acknowledges
-    bool gating = true;        // Otherwise the mate is catching up, at whatever rate the link has.
+    Duration requests_wait{};   // as their libraries tell
+    Duration disk_wait{};       // the most that the mate may wait for its disk before it acknowledges
+    bool gating = true;         // Otherwise the mate is catching up, at whatever rate the link has.
+    bool link_is_limit = true;  // Otherwise whatever waits, waits for the mate itself.
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}

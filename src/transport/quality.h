@@ -13,8 +13,8 @@ struct Quality {
   double loss = 0;  // the share of segments that had to be sent again
   double load = 0;
   double capacity = 0;  // zero until it has been measured
-  uint64_t carried_at_limit =
-      0;  // bytes in all, that arrived while others waited for the link: for room, or for a repeat
+  // Bytes in all, that arrived while others waited for the link: for room, or for a repeat.
+  uint64_t carried_at_limit = 0;
 };
 
 }  // namespace hitless::transport

@@ -23,7 +23,11 @@ class Pressure : public testing::Test {
       }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
-      pressure_.Note(now_, {backlog_, delay, round_trip_, std::min(RequestsWait(), longest_seen_)});
+      pressure_.Note(now_, {.backlog = backlog_,
+                            .delay = delay,
+                            .round_trip = round_trip_,
+                            .requests_wait = std::min(RequestsWait(), longest_seen_),
+                            .link_is_limit = !standby_is_limit_});
     }
   }
 
@@ -48,6 +52,7 @@ class Pressure : public testing::Test {
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
+  bool standby_is_limit_ = false;  // and so `link_rate_` is its rate
   size_t commit_size_ = kMessage;
   Duration longest_seen_ = 300ms;  // The application keeps the rest to itself.
   Duration round_trip_ = 100us;
@@ -111,6 +116,33 @@ TEST_F(Pressure, LoadThatGrowsIsToldFromALinkThatSlowsDownEvenInTheMiddleOfIt) {
 TEST_F(Pressure, StandbyThatIsALittleTooSlowFromTheStartIsNotExcused) {
   packet_rate_ = request_rate_ = 16'500;
   Run(5s);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, StandbyThatFellSickWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  request_rate_ = 100;
+  Run(1s);
+  standby_is_limit_ = true;
+  link_rate_ = 3000;
+  request_rate_ = 10'000;
+  Run(2s);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+// journal/bug-load-costs-the-standby.md
+TEST_F(Pressure, KnownBugLoadThatIsThereFromTheStartIsNotBlamedOnASoundLink) {
+  request_rate_ = 40'000;
+  Run(3s);
+  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
+}
+
+// The same file.
+TEST_F(Pressure, KnownBugLinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  request_rate_ = 100;
+  Run(1s);
+  link_rate_ = 3000;
+  request_rate_ = 10'000;
+  Run(2s);
   EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
 }
 

@@ -23,8 +23,9 @@ In drills with a burst for 7 s and then a power cut, mostly inbound in one and b
 **What no rule can keep.** The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 
 **Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet, or before the mate rejoined, is never blamed. `Pressure.KnownBug...` show both.
+The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed.
 
-**Left to try.** Judge the link by its measured capacity, and keep the best of that across terms. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
+**Left to try.** Judge the link by its measured capacity, and keep the best of that across terms. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 
 ## Starved gateways (open)
 

@@ -22,7 +22,11 @@ def mended(*values):
 
 @pytest.mark.parametrize(
     "workload, seed",
-    [known("unconfirmed-survivor", "unconfirmed-survivor", 2), mended("close-on-a-lost-network", 1)],
+    [
+        known("load-costs-the-standby", "flood", 1),
+        known("unconfirmed-survivor", "unconfirmed-survivor", 2),
+        mended("close-on-a-lost-network", 1),
+    ],
 )
 def test_drill_passes(workload, seed):
     drill = Path(os.environ["HITLESS_BIN"]) / "hitless-drill"

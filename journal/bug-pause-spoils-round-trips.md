@@ -25,4 +25,4 @@ A primary that wakes and is still the primary drops the heartbeats too. It takes
 
 **Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays: one seed of 1,500 took 3.4 s on a path through a standby 20 ms away. So in that class each chunk that a peer takes into a full window excuses one round trip on idle wires, and no more.
 
-Attacked: with every burst clearing its backlog, 52,500 seeds of 21 classes passed, `rollback`, `rejoin`, `outage` and `races` among them. No mate of the version before was run, but no fact has changed. Without this fix, 4 of 600 seeds of `surges` still fail.
+Attacked: with every burst clearing its backlog, 52,500 seeds of 21 classes passed, `rollback`, `rejoin`, `outage` and `races` among them. So did an upgrade from the version before and back, with messages of 60 KB into windows of 16 KB. Without this fix, 4 of 600 seeds of `surges` still fail.

@@ -13,4 +13,4 @@ On a shared interface the admin port hangs up on any address that could open an 
 
 **Cost.** An application whose key is replaced, or which is removed from the file, is cut off at the reload. Its messages wait. One new key. On a shared interface, a monitor or `hitless fleet` at any address that could be a peer's must be listed in it, or is blind from the upgrade on.
 
-Attacked: the reproducer of the key was run again, and held. `monitors` shut out the mate's commands where a machine has an address besides its side's, as with spares. They now call from the side's address: `test_monitors_do_not_shut_out_a_mate*`.
+Attacked: the reproducer of the key held. `monitors` shut out the mate's commands, which is mended: `test_monitors_do_not_shut_out_a_mate*`. An upgrade from c223497 cut a load balancer in another subnet off from `/health`, and nothing had warned. `hitless check` now does: `test_check_warns_that_monitors*`.

@@ -15,4 +15,4 @@ No password leaves the machine without TLS unless the file has `password_in_clea
 A pair that followed deployment.md under 1.0.0 must have the key added between the install and the restart, and taken out to go back. `hitless drain` reads the file, so an upgrade by hand stops before it has begun.
 `fleet roll` stops after one machine, unprotected, and a gateway that crashes before the key is there stays down.
 
-Attacked: the arbiter's key gave no command and admitted no follower. `reload` and `doctor` held, and now have a test: `test_reload_does_not_begin_to_send_the_password*`.
+Attacked: the arbiter's key gave no command and admitted no follower. `reload` and `doctor` held. A pair on a bare etcd went from c223497 to this version and back with its associations; `check` and `drain` named the missing key first.

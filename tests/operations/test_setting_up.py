@@ -158,6 +158,19 @@ def test_a_peer_that_no_setting_names_cannot_read_the_status_on_a_shared_interfa
     assert is_answered(PEER)
 
 
+def test_check_warns_that_monitors_on_a_shared_interface_must_be_listed(make_site):
+    site = make_site()
+
+    def warns(host):
+        result = host.run("hitless", "check", site.a.config)
+        assert result.returncode == 0
+        return "`monitors`" in result.stderr
+
+    assert warns(site.a.host) and not warns(site.office)
+    site.a.config.write_text(f'monitors = ["{OFFICE}"]\n{site.a.config.read_text()}')
+    assert not warns(site.a.host)
+
+
 def test_monitors_do_not_shut_out_a_mate_that_has_an_address_of_its_own(make_site):
     """With spares every machine has one, beside its side's."""
     site = make_site()

@@ -69,6 +69,14 @@ PeersSide::Way PeersSide::WayOf(int connection) {
   return verdict->second;
 }
 
+std::optional<PeersSide::Way> PeersSide::SharedWay() const {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(), if_freenameindex);
+  for (const auto* each = all.get(); each && each->if_index != 0; ++each) {
+    if (const Way way = Judge(each->if_index); way.facing == Facing::kBoth && !way.is_local) return way;
+  }
+  return std::nullopt;
+}
+
 PeersSide::Way PeersSide::Judge(unsigned interface) const {
   char name[IF_NAMESIZE];
   if (!if_indextoname(interface, name)) return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 #include "host/config/config.h"
 
@@ -28,6 +29,8 @@ class PeersSide {
   static void Prepare(int listener);
   Way WayOf(int connection);
   bool Contains(int connection) { return WayOf(connection).facing == Facing::kPeers; }
+  // If peers use the interface that has the management address.
+  std::optional<Way> SharedWay() const;
 
  private:
   Way Judge(unsigned interface) const;

@@ -12,6 +12,8 @@ class Readers {
   // `may_be_peer`: the caller came in on an interface that peers use too. Whoever could open an association then counts
   // as a peer, unless no setting names it and it `is_neighbour`, on a subnet that is only for management.
   bool Include(const IpAddress& caller, bool may_be_peer, bool is_neighbour = false) const;
+  // On a shared interface it refuses callers that no setting names, though `monitors` does not ask for that.
+  bool suspects_strangers() const { return monitors_.empty() && (admits_anyone_ || !sites_.empty()); }
 
  private:
   std::vector<IpAddress> machines_;

@@ -53,7 +53,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | W16 | A removed fence is no flaw. | B59 |
 | W18 | "Protected" is said for a second after the arbiter was wiped. | Impossible to know before the next read. With the record and the primary both gone, the standby cannot know that it was not dropped, and two failures excuse the restart |
 | W19 | "Unprotected" is said of a sound pair. | No promise: it errs on the safe side |
-| W20 | `status` trusts routes that the router may have refused. | [Mended](bug-routes-taken-on-trust.md) |
+| W20 | `status` trusts routes that the router may have refused. | [Partly mended](bug-routes-taken-on-trust.md) |
 | W21 | A stock Linux peer is shown as exposed, and a truly exposed one late. | Impossible for the first: a peer's timers cannot be seen. The second is [mended](bug-exposed-too-late.md) |
 | W22 | `PathChanged` is missing, and `Answered` goes to the wrong worker. | No promise: the guide says both |
 | W23 | A spare is named for two sides. | [Open](bug-spare-claims-in-vain.md) |

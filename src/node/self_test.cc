@@ -49,8 +49,12 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   if (has_established) had_established_at_ = context_.watch.awake();
   FollowRecord();
   CallWitnesses();
-  tests_peers() ? TestPeers(store) : context_.reachability.Suspend();
-  tests_peers() && CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
+  const bool diverted = IsDiverted();
+  if (std::exchange(was_diverted_, diverted) && !diverted) context_.reachability.ProbeNow();
+  if (tests_peers()) TestPeers(store);
+  const bool judges_peers = tests_peers() && !diverted;
+  if (!judges_peers) context_.reachability.Suspend();
+  judges_peers&& CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
@@ -92,6 +96,12 @@ void SelfTest::FollowRecord() {
 
 bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
+}
+
+// The answers to our probes go to the mate, so their absence means nothing. If BFD is down, the fault is ours after
+// all.
+bool SelfTest::IsDiverted() const {
+  return context_.mate.alive() && context_.mate.node_status().fitness.diverts && !host_.bfd;
 }
 
 void SelfTest::TestPeers(const sctp::Store& store) {
@@ -176,6 +186,7 @@ pair::Fitness SelfTest::fitness() const {
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
   fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
   fitness.awaits_confirmations = confirmations_.are_awaited();
+  fitness.diverts = host_.diverts;
   context_.reachability.FillIn(fitness);
   return fitness;
 }

@@ -15,10 +15,11 @@ namespace hitless::node {
 
 // What only the host can know to be wrong with it.
 struct HostFaults {
-  bool fence = false;   // or its rules: something has removed them, and they cannot be put back
-  bool socket = false;  // for associations directly over IP
-  bool bfd = false;     // with some router
-  bool route = false;   // to the mate's address, in some router
+  bool fence = false;    // or its rules: something has removed them, and they cannot be put back
+  bool socket = false;   // for associations directly over IP
+  bool bfd = false;      // with some router
+  bool route = false;    // to the mate's address, in some router
+  bool diverts = false;  // the packets for that address, while it tries the route
 };
 
 // Keeps testing whether this machine could serve, for as long as the record names both nodes, and compares what it
@@ -60,6 +61,7 @@ class SelfTest {
   void TestApplications();
   void Report();
   bool CanProbe() const;
+  bool IsDiverted() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
   bool tests_applications() const {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
@@ -81,6 +83,7 @@ class SelfTest {
   bool reads_packets_ = true;
   bool reads_requests_ = true;
   bool could_probe_ = false;
+  bool was_diverted_ = false;
   AwakeTime had_established_at_ = kLongAgoAwake;
   bool has_established_ = false;
   bool mate_heard_segment_ = false;

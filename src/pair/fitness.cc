@@ -25,8 +25,8 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "BFD is not up between the primary and a router",
     "new sends wait for the quiet time after a resumption from the WAL",
     "some peers have yet to confirm the address of the machine that was away",
-    "a router has not taken the standby's route to the primary's address",
-    "a router has not taken the primary's route to the standby's address",
+    "a router does not answer the standby's pings, or has not taken its route to the primary's address",
+    "a router does not answer the primary's pings, or has not taken its route to the standby's address",
 };
 
 }  // namespace

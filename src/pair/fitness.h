@@ -58,6 +58,7 @@ struct Fitness {
   Equipment equipment;       // likewise
   bool keeps_quiet = false;  // likewise: as primary it would hold back new sends, for the quiet time after a WAL
   bool awaits_confirmations = false;  // likewise: see node::Confirmations
+  bool diverts = false;               // likewise: it draws the mate's address for a moment, to try its route
 
   bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
 

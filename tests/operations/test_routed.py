@@ -84,8 +84,33 @@ def test_pair_is_not_protected_while_the_router_answers_no_ping(make_site):
     site.office.shell("echo 1 >/proc/sys/net/ipv4/icmp_echo_ignore_all")
     start_routed(site, ROUTER)
     eventually(lambda: site.b.status().get("flaws") == ["standby-route", "primary-route"])
+    assert "pings" in site.b.status()["why_unprotected"]
     site.office.shell("echo 0 >/proc/sys/net/ipv4/icmp_echo_ignore_all")
     await_protection(site.a, site.b)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-routes-taken-on-trust.md")
+def test_pair_is_not_protected_once_the_router_begins_to_refuse_a_route(make_site):
+    site = start_with_router(make_site, ROUTER)
+    await_protection(site.a, site.b)
+    (site.folder / "bird.conf").write_text(ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1))
+    site.office.shell("birdc -s bird.ctl configure")
+    eventually(lambda: not site.a.status()["protected"], 2)
+
+
+# Copies bird's routes from table 100 to the main one, 1.2 s late.
+SLOW_FORWARDING = """
+ip -4 monitor route | while read -r address via hop rest; do
+  case "$via $rest" in via*"table 100"*) (sleep 1.2; ip route replace $address via $hop proto bird) & esac
+done
+"""
+
+
+def test_pair_behind_a_slow_router_is_protected(make_site):
+    site = make_site(steering="adoption", peers=ROUTED)
+    site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_FORWARDING)
+    start_routed(site, ROUTER.replace("protocol kernel {", "protocol kernel { kernel table 100;"))
+    eventually(lambda: site.a.status()["protected"], 30)
 
 
 def test_pair_is_not_protected_until_bfd_is_up(make_site):

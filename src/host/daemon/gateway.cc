@@ -147,7 +147,8 @@ void Gateway::FollowHost(Instant now) {
   node_.OnHostFaults({.fence = kernel_->damaged(),
                       .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo,
                       .bfd = kernel_->lacks_bfd(),
-                      .route = kernel_->lacks_route()});
+                      .route = kernel_->lacks_route(),
+                      .diverts = kernel_->diverts()});
 }
 
 node::HostLoad Gateway::MeasureLoad(Instant now) {

@@ -63,6 +63,10 @@ bool Announcer::lacks_route() const {
   return tries_routes() && (trials_.empty() || !std::ranges::all_of(trials_, &RouteTrial::proven));
 }
 
+bool Announcer::diverts(Instant now) const {
+  return std::ranges::any_of(trials_, [&](const RouteTrial& trial) { return trial.diverts(now); });
+}
+
 Instant Announcer::Step(Instant now) {
   if (fence_.IsOpen(now)) fence_open_at_ = now;
   const Instant trials_due = StepTrials(now);  // First, so that a trial that is over is withdrawn at once.

@@ -34,6 +34,8 @@ class Announcer {
   bool lacks_bfd() const;
   // A router has yet to show that it takes our route to an address of the mate's.
   bool lacks_route() const;
+  // For that, it may just now be sending us what is for the mate.
+  bool diverts(Instant now) const;
 
  private:
   using Routes = std::map<IpAddress, Rank>;

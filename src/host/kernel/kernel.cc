@@ -87,6 +87,7 @@ class Managed : public Kernel {
   bool damaged() const override { return lacks_fence_ || lacks_rules_; }
   bool lacks_bfd() const override { return lacks_bfd_; }
   bool lacks_route() const override { return lacks_route_; }
+  bool diverts() const override { return diverts_; }
   uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
  private:
@@ -170,6 +171,7 @@ class Managed : public Kernel {
     }
     if (announcer_) next = std::min(next, announcer_->Step(now));  // only now, when the addresses can receive
     lacks_route_ = announcer_ && announcer_->lacks_route();
+    diverts_ = announcer_ && announcer_->diverts(now);
     lacks_bfd_ = announcer_ && announcer_->lacks_bfd();
     return next;
   }
@@ -185,6 +187,7 @@ class Managed : public Kernel {
   std::atomic<bool> lacks_fence_ = false;
   std::atomic<bool> lacks_rules_ = false;
   std::atomic<bool> lacks_route_ = false;
+  std::atomic<bool> diverts_ = false;
   std::atomic<bool> lacks_bfd_ = false;
   std::atomic<uint64_t> interfaces_renewed_ = 0;
   Instant look_at_ = kLongAgo;

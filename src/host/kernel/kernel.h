@@ -39,6 +39,8 @@ class Kernel {
   virtual bool lacks_bfd() const { return false; }
   // Some router has not shown that it would let us adopt the mate's address.
   virtual bool lacks_route() const { return false; }
+  // To find that out, we are drawing that address.
+  virtual bool diverts() const { return false; }
   // How often an interface has been made anew, and set up again.
   virtual uint64_t interfaces_renewed() const { return 0; }
 };

@@ -5,11 +5,12 @@
 namespace hitless::host::kernel {
 namespace {
 
-// The answers to the mate's probes come here meanwhile, and it takes itself for cut off after 60 ms without them.
 constexpr Duration kPingInterval = 5ms;
 constexpr Duration kGreetingInterval = 50ms;
 constexpr Duration kTrial = 1s;
-constexpr Duration kRest = 9s;
+constexpr Duration kSlowestRouter = 2s;
+constexpr Duration kRoutersJitter = 100ms;
+constexpr Duration kBetweenTrials = 10s;
 // RFC 792, with its checksum, and RFC 4443, which Linux sums itself.
 constexpr std::array<uint8_t, 8> kEcho4 = {8, 0, 0xf7, 0xff};
 constexpr std::array<uint8_t, 8> kEcho6 = {128};
@@ -18,15 +19,25 @@ constexpr uint8_t kEchoReply6 = 129;
 
 }  // namespace
 
+bool RouteTrial::draws(Instant now) const { return stage_ == Stage::kTrying && now < began_at_ + kTrial; }
+
+void RouteTrial::OnAnswer(Instant now) {
+  socket_ = {};
+  ping_at_ = now;
+  if (stage_ == Stage::kTrying) diverts_until_ = now + std::min(now - began_at_, kSlowestRouter) + kRoutersJitter;
+  stage_ = stage_ == Stage::kGreeting ? Stage::kTrying : Stage::kGivingBack;
+}
+
 Instant RouteTrial::Step(Instant now) {
-  if (stage_ != Stage::kProven && IsAnswered()) {
-    stage_ = stage_ == Stage::kGreeting ? Stage::kTrying : Stage::kProven;
-    socket_ = {};
-    ping_at_ = now;
-  }
+  if (IsAnswered()) OnAnswer(now);
+  if (stage_ == Stage::kGivingBack && diverts(now)) return diverts_until_;
+  if (stage_ == Stage::kGivingBack) stage_ = Stage::kProven;
   if (stage_ == Stage::kProven) return kNever;
-  if (stage_ == Stage::kTrying && now >= tries_until_ + kRest) tries_until_ = now + kTrial;
-  if (stage_ == Stage::kTrying && !draws(now)) return tries_until_ + kRest;
+  if (stage_ == Stage::kTrying && now >= began_at_ + kBetweenTrials) {
+    began_at_ = now;
+    diverts_until_ = now + kTrial + kSlowestRouter;
+  }
+  if (stage_ == Stage::kTrying && !diverts(now)) return began_at_ + kBetweenTrials;
   if (now >= ping_at_) {
     Ping(stage_ == Stage::kGreeting ? own_ : mates_);
     ping_at_ = now + (stage_ == Stage::kGreeting ? kGreetingInterval : kPingInterval);

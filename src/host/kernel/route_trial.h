@@ -19,19 +19,23 @@ class RouteTrial {
   Instant Step(Instant now);
 
   const IpAddress& address() const { return mates_; }
-  bool draws(Instant now) const { return stage_ == Stage::kTrying && now < tries_until_; }
+  bool draws(Instant now) const;
+  // The router may be sending us what is for the mate. It takes as long to give the address back as it took to move it.
+  bool diverts(Instant now) const { return now < diverts_until_; }
   bool proven() const { return stage_ == Stage::kProven; }
 
  private:
-  enum class Stage { kGreeting, kTrying, kProven };
+  enum class Stage { kGreeting, kTrying, kGivingBack, kProven };
 
+  void OnAnswer(Instant now);
   void Ping(const IpAddress& from);
   bool IsAnswered();
 
   IpAddress router_, own_, mates_;
   Stage stage_ = Stage::kGreeting;
   FileDescriptor socket_;  // bound to the address of this stage
-  Instant tries_until_ = kLongAgo;
+  Instant began_at_ = kLongAgo;
+  Instant diverts_until_ = kLongAgo;
   Instant ping_at_ = kLongAgo;
 };
 

@@ -38,8 +38,8 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 **Still open.**
 - While no association is established, a port that drops only the large packets that come *in* is not found: `StandbyWhosePeerHasLeft.KnownBug*`. No probe can show it. Without an association a peer that does not listen sends only ABORT and SHUTDOWN COMPLETE (RFC 9260, 8.4),
   so the sound port and the broken one get the same packets. No call can suffer meanwhile, and it is reported within 0.8 s of the next one's opening.
+- If a path begins to drop large packets on their way to both machines, and its last association ends when only one has noticed, that one is doubted for up to 10 s.
 - An address that has never answered a machine is not known to be one that should work.
 - Loss takes time to measure, and under about 5% is not reported.
 
-Attacked: twelve `churn` seeds of about 17,000 failed. Seven were traced, which gave the fifth row above, and one still fails. 10,000 new seeds of `ports` passed, and 1,000 of `single` and `noisy` raised no more alarms than before.
-Without that row's fixes seeds 4513 and 4554 fail, and 597 no longer does. Seed 2541 fails with them too.
+Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`.

@@ -22,7 +22,7 @@ The end of a snapshot has one more field, with the latest 2 MiB of orphans, of a
 `Role` and `ReleaseSpool` have one more field each. Any crash leaves unfinished messages, so a machine keeps only eight leftovers, of about 4 MiB at most. A spool that is damaged, or could not be written, leaves none.
 By reading, an earlier version offers a leftover as an empty spool, and removes it at its release.
 
-At first a spool with a checkpoint and no block passed for a leftover, and was never offered: one `rollback` seed in 60,000.
+At first a spool with a checkpoint and no block passed for a leftover, and was never offered: one `rollback` seed in 60,000. Nor was it written again after a full disk, so a displaced machine never became a spare (`spares` seed 76).
 
 If no standby had the forgotten fragment, nothing can help: the peer has freed it, and the only disk that had it has lost it. The simulator's `rollback` class excuses all of these.
 

@@ -23,3 +23,5 @@ A primary that gives way though it reaches every peer keeps its address, as in a
 **Cost.** None was seen.
 
 **Limit.** A peer that has turned to the deaf address for another reason still returns only by its own heartbeat.
+
+Attacked: in twelve drills the primary that gave way lost all or a third of its peers, from 0.1 s before the change to 0.2 s after. None lost a message, and the worst stall was 1.0 s.

@@ -384,7 +384,7 @@ void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage&
     }
     survey_.in_doubt |= address.health.has_failed_by_size() &&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
-                        (address.comparison.is_losing() || peer.comparison.is_losing());
+                        (address.comparison.is_losing_by_size(mate) || peer.comparison.is_losing_by_size(mate));
   }
   survey_.all_proven &= IsProven(peer, mate);
   if (!peer.name.empty()) ++survey_.namesakes[peer.name];

@@ -100,6 +100,8 @@ class Comparison {
   bool fails_on(const Coverage& other) const { return HealthOf(other) != Health::kSound; }
   static bool IsSilent(const IpAddress& address, const Coverage& to);  // as that node's latest probes show
   bool is_losing() const { return rounds_worse_ > 0; }                 // though there may be no verdict yet
+  // A path that is narrow for the mate too is no fault of this machine's.
+  bool is_losing_by_size(const Coverage& mate) const { return is_losing() && HealthOf(mate) != Health::kOnlySmall; }
   bool worse() const { return worse_; }
 
  private:

@@ -13,8 +13,8 @@ class StandbyWithBrokenPort : public testing::Test {
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
       if (answers_stateless_ && packet.Has(sim::ChunkType::kShutdownAck)) NoteStateless(from, packet);
       for (const sim::Chunk& chunk : packet.chunks) {
-        const bool dropped = mute_[Index(from)] || pair_.last_source == unanswered_ ||
-                             (broken_ && from == Side::kB && chunk.value.size() > 600);
+        const bool dropped =
+            mute_[Index(from)] || pair_.last_source == unanswered_ || (IsNarrow(from) && chunk.value.size() > 600);
         if (chunk.type == sim::ChunkType::kHeartbeat && !dropped)
           questions_.emplace_back(from, pair_.last_source, chunk.value);
         if (chunk.type == sim::ChunkType::kHeartbeatAck && from == Side::kB) confirmed_tag_ = tag_;
@@ -54,6 +54,7 @@ class StandbyWithBrokenPort : public testing::Test {
 
   fuzz::SmallPair pair_;
   bool broken_ = false;
+  bool path_is_narrow_ = false;          // for both machines
   std::array<bool, 2> mute_{};           // by Side
   std::optional<IpAddress> unanswered_;  // the heartbeats from this address
   bool answers_stateless_ = false;
@@ -61,9 +62,11 @@ class StandbyWithBrokenPort : public testing::Test {
   uint32_t tag_ = 0;
 
  private:
+  bool IsNarrow(Side side) const { return path_is_narrow_ || (broken_ && side == Side::kB); }
+
   // RFC 9260, 8.4.
   void NoteStateless(Side from, const sim::Packet& probe) {
-    if (broken_ && !only_inbound_ && from == Side::kB && probe.Build().size() > 600) return;
+    if (IsNarrow(from) && !only_inbound_ && probe.Build().size() > 600) return;
     const sim::Chunk complete{sim::ChunkType::kShutdownComplete, sim::kTagReflected};
     stateless_answers_.emplace_back(
         from, sim::Packet{probe.destination_port, probe.source_port, probe.tag, {complete}}.Build());
@@ -176,6 +179,20 @@ TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsReportedFromThePeersR
   EXPECT_FALSE(IsEverProtected(5s));
 }
 
+TEST_F(StandbyWhosePeerHasLeft, IsNotBlamedForAPathThatIsNarrowForBoth) {
+  broken_ = false;
+  pair_.on_event = [](std::string_view event) { EXPECT_NE(event, "unfit"); };
+  for (Duration life = 8ms; life < 2s; life = life * 3 / 2) {
+    path_is_narrow_ = false;
+    tag_ = pair_.Open(Side::kA).value();
+    IsEverProtected(1500ms);
+    path_is_narrow_ = true;
+    IsEverProtected(life);
+    pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+    IsEverProtected(4s);
+  }
+}
+
 class StandbyWithTwoAddresses : public StandbyWithBrokenPort {
  protected:
   StandbyWithTwoAddresses() { unanswered_ = pair_.second_address_of_b = IpAddress::Parse("10.0.0.3"); }
@@ -217,6 +234,39 @@ TEST_F(StandbyWithBrokenPort, ThatBecomesPrimaryWritesToAPeerThatItMissesThrough
   };
   IsEverProtected(160ms);  // less than a peer's timeout
   EXPECT_TRUE(sacked_through_mate);
+}
+
+// Behind a slow router, the answers to the primary's probes go to the standby for seconds.
+class TrialOfARoute : public StandbyWithBrokenPort {
+ protected:
+  void SetUp() override {
+    StandbyWithBrokenPort::SetUp();
+    broken_ = false;
+    ASSERT_TRUE(IsEverProtected(2s));
+    pair_.OnHostFaults(Side::kB, {.route = true, .diverts = true});
+    mute_ = {true, false};
+  }
+};
+
+TEST_F(TrialOfARoute, ConvictsNobody) {
+  IsEverProtected(3s);
+  EXPECT_EQ(pair_.node(Side::kA).role(), Role::kPrimary);
+  mute_ = {};
+  pair_.OnHostFaults(Side::kB, {});
+  EXPECT_TRUE(IsEverProtected(200ms));
+}
+
+TEST_F(TrialOfARoute, ExcusesNothingOnceItIsOver) {
+  IsEverProtected(1s);
+  pair_.OnHostFaults(Side::kB, {});
+  IsEverProtected(400ms);
+  EXPECT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
+}
+
+TEST_F(TrialOfARoute, DoesNotExcuseAMachineWhoseBfdIsDown) {
+  pair_.OnHostFaults(Side::kA, {.bfd = true});
+  IsEverProtected(2s);
+  EXPECT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
 }
 
 TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {

@@ -24,6 +24,7 @@ In drills with a burst for 7 s and then a power cut, mostly inbound in one and b
 
 **Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet, or before the mate rejoined, is never blamed. `Pressure.KnownBug...` show both.
 The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). In 52246 the peer is closing, so each chunk waits for a commit again. 52611 is not traced.
 
 **Left to try.** Judge the link by its measured capacity, and keep the best of that across terms. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 
@@ -48,4 +49,4 @@ With `realtime_priority = 0` and the second rule switched off there was a takeov
 
 **Test.** `test_promises_are_kept[overload-1]`. It needs a starved machine, so it is not run.
 
-Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. `surges` fails 14 of 130 seeds without the first fixes, and now passes 4,000, and 1,200 with floods from the start and several faults.
+Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. `surges` fails 14 of 130 seeds without the first fixes, and now passes all but two of 8,000, and 1,200 with floods from the start and several faults.

@@ -64,3 +64,10 @@ def test_held_down_bears_slow_syncs(tmp_path):
     drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / "tests/drills/held-down.toml"]
     for _ in range(40):
         subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
+@pytest.mark.parametrize("seed", [52246, 52611])
+def test_surges_keep_the_three_seconds(seed):
+    simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
+    subprocess.run([simulator, "--class", "surges", "--seed", str(seed), "--seeds", "1"], check=True)

@@ -68,7 +68,7 @@ groups:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its WAL."
 
       - alert: HitlessWalGivenUp
-        expr: increase(hitless_wal_give_ups_total[1m]) > 0
+        expr: increase(hitless_wal_give_ups_total[1m]) > 0 or hitless_wal_given_up == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its disk, so only its standby can save messages."

@@ -82,6 +82,11 @@ def test_nothing_fires_on(case, scrapes, tmp_path):
     _expect_firing(tmp_path, promtool.series_of(scrapes, _HARMLESS[case]), [])
 
 
+def test_a_disk_that_is_not_tried_again_is_still_given_up(scrapes, tmp_path):
+    series = promtool.series_of(scrapes, {"a hitless_wal_given_up": steady(1)})
+    _expect_firing(tmp_path, series, ["HitlessWalGivenUp"])
+
+
 def test_one_idle_spare_is_enough(scrapes, tmp_path):
     series = promtool.series_of(scrapes, {". hitless_takes_spares": steady(1)})
     series += [{"series": f'hitless_spare_idle{{spare="{idle}"}}', "values": steady(idle)} for idle in (0, 1)]

@@ -89,6 +89,7 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.Gauge("side_vacant", "Whether the primary waits for a spare to claim its mate's side",
                record && record->holders.vacant);
   scrape.Gauge("failsafe", "Whether the standby is in failsafe mode, and will not take over", status.failsafe);
+  scrape.Gauge("wal_given_up", "Whether the primary goes on without its disk", status.wal_given_up);
   scrape.Gauge("kept_bytes", "Payloads in earlier copies of the state, kept until a catch-up ends", status.kept_bytes);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
   scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was not protected",

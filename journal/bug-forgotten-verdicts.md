@@ -14,6 +14,7 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | That doubt lapsed while the standby was held down, and an address that only the probes had tested was not compared. | The doubt lasts until a full-size answer. Any address that has answered is compared, on the mate's word. |
 | Those probes were small. | They are padded to full size (RFC 4820). Their answers end only a doubt that they have raised themselves. |
 | A new association that had tested only the machine's other address replaced the convicted way with a clean one (`churn` 2541). | The new way inherits the verdict. |
+| A cut just before the COOKIE ACK left the peer in its handshake, where it ignores both machines' heartbeats (`churn` 8002788). | A silent peer whose association has carried nothing gets stateless probes too. |
 | Among 1,000 peers a disputed one was probed once a second, and seldom listed, so its verdict took 10 s. | It is probed out of turn, and every other list begins with one such. With 500 down, nine verdicts took 0.8 to 2.5 s. |
 | One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
 | Each trial of loss began from nothing (W11, W17). | `LossTally` keeps a score. Its verdict is reported, and has a held-down standby lent its address, but moves no role. |
@@ -42,4 +43,4 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 - An address that has never answered a machine is not known to be one that should work.
 - Loss takes time to measure, and under about 5% is not reported.
 
-Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`.
+Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake, which is mended. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`.

@@ -250,6 +250,8 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   peer.probed_on = tcb ? tcb->id : AssociationId{};
   peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
   peer.comparison.SetRemembered(!tcb);
+  peer.may_be_opening =
+      tcb && sctp::HasCarriedNothing(*tcb) && (peer.may_be_opening || HealthOf(peer) == Health::kSilent);
   // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
   if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
@@ -265,7 +267,8 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
     if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
     Send(store, *tcb, address, /*full_size=*/true);
-    if (health != Health::kSound) Send(store, *tcb, address, /*full_size=*/false);
+    if (health != Health::kSound || peer.may_be_opening) Send(store, *tcb, address, /*full_size=*/false);
+    if (peer.may_be_opening) SendStateless(name, peer, address, /*full_size=*/true);
   }
 }
 
@@ -279,7 +282,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const bool may_yield = peer.namesakes > 1 && tries < most;
     if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
-    if (!tcb || peer.addresses.empty()) continue;
+    if (!tcb || peer.addresses.empty() || peer.may_be_opening) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     if (!sctp::RouteLike(*tcb, address.route)) continue;
     const Health health = address.health.At(context_.watch);
@@ -314,6 +317,7 @@ void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Addres
 void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   const auto peer = peers_.find(answer.peer);
   if (peer == peers_.end()) return;
+  peer->second.may_be_opening &= answer.stateless;
   for (Address& address : peer->second.addresses) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;

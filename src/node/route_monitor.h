@@ -60,6 +60,7 @@ class RouteMonitor {
     pair::MomentInSecond moment;
     AwakeTime seen_at = kLongAgoAwake;
     bool silent = false;
+    bool may_be_opening = false;  // It may lack our COOKIE ACK, and then answers only stateless probes.
     std::vector<Address> addresses;
   };
   // The machines differ on a peer or an address, and there is no verdict yet.

@@ -193,6 +193,20 @@ TEST_F(StandbyWhosePeerHasLeft, IsNotBlamedForAPathThatIsNarrowForBoth) {
   }
 }
 
+// The association is established here, while the peer waits for its COOKIE ACK and ignores heartbeats.
+TEST_F(StandbyWhosePeerHasLeft, BrokenWayIsReportedWhileItsNextHandshakeIsStuck) {
+  broken_ = false;
+  tag_ = pair_.Open(Side::kA).value();
+  mute_ = {true, true};
+  IsEverProtected(2s);
+  ASSERT_TRUE(IsEverProtected(8ms));
+  pair_.on_packet = [answer = pair_.on_packet](Side from, const sim::Packet& packet) {
+    if (from == Side::kB || packet.Build().size() < 600) answer(from, packet);  // or it would be wholly cut off
+  };
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(1s));
+}
+
 class StandbyWithTwoAddresses : public StandbyWithBrokenPort {
  protected:
   StandbyWithTwoAddresses() { unanswered_ = pair_.second_address_of_b = IpAddress::Parse("10.0.0.3"); }

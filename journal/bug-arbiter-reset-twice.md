@@ -1,6 +1,6 @@
 # An arbiter that was reset twice could leave two primaries, or no protection for ever
 
-Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: mended.
+Review: new, found by the simulator (`timers`, seed 910004614 at ee027ed). Status: partly mended.
 
 **How it showed.** The primary restored the record, missed the answer, and was paused. The standby took over. The store was reset again, and the primary restored that too, and served beside its successor.
 Or a first try was held up while a second landed, and landed once the store had been emptied again: the standby, dropped meanwhile, took over by it. Or the two held different records of one sequence number, and never agreed again.

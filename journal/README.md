@@ -83,14 +83,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
-- [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): A message whose last copy was in a damaged spool is not delivered.
+- [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
-- [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone can cost the standby, and starved gateways lose associations.
-- [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that times out during a change of roles stays with a primary that cannot hear it.
-- [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left can be taken for a later one.
-- [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that is restarted as a single gateway resumes its stale WAL.
+- [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrives after a WAL is put back.
 
 ### Partly mended
 
@@ -98,56 +95,54 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
-- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
+- [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
-- [false-side-taken](bug-false-side-taken.md): A restarted standby that cannot hear a slower primary takes itself for a second machine.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
-- [handshake-and-close](bug-handshake-and-close.md): Five wrong answers in the handshake and the close.
-- [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
+- [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
-- [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
-- [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
-- [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
 - [one-application-moves-the-role](bug-one-application-moves-the-role.md): One application kept the role moving.
 - [one-packet-crashes-both](bug-one-packet-crashes-both.md): A bug that a packet reaches cost both machines.
 - [one-peer-passes-for-many](bug-one-peer-passes-for-many.md): One peer passed for many, and forced switchovers.
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
-- [pause-blamed-on-the-disk](bug-pause-blamed-on-the-disk.md): A node blamed its own pause on its disk, and erased its WAL.
-- [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
-- [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A primary that had tried a restoration went on in the former store.
+- [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A former store came back, and the primary went on in it or resumed its WAL by it.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
-- [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
-- [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
+- [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
-- [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
+- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
-- [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth cannot connect over IP.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
 
 ### Mended
 
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
+- [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
+- [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
+- [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
+- [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
+- [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
+- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
@@ -166,7 +161,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path had failed was listed as exposed only after half a minute.
 - [failsafe-mode-with-a-wal](bug-failsafe-mode-with-a-wal.md): With `wal.always`, failsafe mode did not work.
+- [false-side-taken](bug-false-side-taken.md): A restarted standby that cannot hear a slower primary takes itself for a second machine.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
+- [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
 - [flipped-bit-in-the-last-batch](bug-flipped-bit-in-the-last-batch.md): A flipped bit in the WAL's last batch passed for a torn write.
@@ -178,29 +175,42 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
+- [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
+- [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
+- [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
+- [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
+- [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
 - [one-application-ends-the-lineage](bug-one-application-ends-the-lineage.md): Nine bytes from any application ended every association.
 - [one-id-for-two-peers](bug-one-id-for-two-peers.md): A former primary's probes took one peer for another.
 - [one-peer-condemns-the-wal](bug-one-peer-condemns-the-wal.md): One peer's false SACK ended every association.
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.
+- [pause-blamed-on-the-disk](bug-pause-blamed-on-the-disk.md): A node blamed its own pause on its disk, and erased its WAL.
+- [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
 - [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
+- [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that timed out during a change of roles stayed with a primary that could not hear it.
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
+- [probe-from-a-foreign-address](bug-probe-from-a-foreign-address.md): A probe from an address that its association lacks ends that association.
 - [probe-shows-a-new-tag](bug-probe-shows-a-new-tag.md): A probe could show a peer a new tag on a live association.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
+- [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
+- [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
+- [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
+- [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
@@ -210,9 +220,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
+- [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
-- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.
@@ -221,6 +231,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.

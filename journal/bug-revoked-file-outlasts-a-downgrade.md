@@ -9,8 +9,8 @@ the old file was read in its place, and its messages were spooled again.
 
 **Fix.** A revocation makes both files read-only, and no version makes a segment so. A writable empty segment does not stand for a read-only `N.revoked`. If both are writable the file is read, since their modes were lost.
 
-**Test.** `WalTest.RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`, `WalTest.RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes`.
+**Test.** `WalTest.RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment`, `WalTest.RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes`, `CrashInARevocation.*`.
 
 **Cost.** A file that the earlier version left takes room until its number is used again, or it is deleted by hand. If its mode is lost as well, it can still be repeated, flagged.
 
-Attacked: with only the empty file read-only, `chmod -R u+w`, or a WAL that was revoked before this rule, dropped SACKed messages without a word. That is the second test. Crashes between the steps were only read.
+Attacked: with only the empty file read-only, `chmod -R u+w`, or a WAL that was revoked before this rule, dropped SACKed messages without a word. That is the second test. A crash at each step lost nothing. One after the exchange left the file writable, and so a repeat after a downgrade; the mode is now set first. Losses of power were only read.

@@ -1,7 +1,10 @@
 #include "host/wal/wal.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <map>
@@ -16,6 +19,20 @@ static std::atomic<off_t> durable_size = 0;
 extern "C" int fdatasync(int file) {
   durable_size = lseek(file, 0, SEEK_CUR);
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+// A process that gets to that step ends before it.
+static std::atomic<int> steps_until_crash = -1;
+
+static int Step(long call, auto... arguments) {
+  if (steps_until_crash >= 0 && steps_until_crash-- == 0) _exit(1);
+  return static_cast<int>(syscall(call, arguments...));
+}
+
+extern "C" int unlink(const char* path) noexcept { return Step(SYS_unlinkat, AT_FDCWD, path, 0); }
+extern "C" int chmod(const char* path, mode_t mode) noexcept { return Step(SYS_fchmodat, AT_FDCWD, path, mode); }
+extern "C" int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) noexcept {
+  return Step(SYS_renameat2, from_folder, from, to_folder, to, flags);
 }
 
 namespace hitless::host {
@@ -116,6 +133,37 @@ TEST_F(WalTest, RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes) {
                   .ok());
   EXPECT_EQ(heard, "acknowledged revoked");
 }
+
+class CrashInARevocation : public WalTest, public testing::WithParamInterface<int> {
+ protected:
+  CrashInARevocation() {
+    Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+    const pid_t child = fork();
+    if (child == 0) {
+      steps_until_crash = GetParam();
+      _exit(!RevokeSegment(segment_));
+    }
+    waitpid(child, nullptr, 0);
+  }
+
+  const std::filesystem::path segment_ = SegmentPath(folder_.path(), 1);
+};
+
+TEST_P(CrashInARevocation, LosesNothingAndTheNextProcessCompletesIt) {
+  EXPECT_EQ(Live([](Wal& wal) { wal.Revoke(0, 2); }), (Contents{{1, "a"}}));
+  EXPECT_TRUE(IsRevoked(segment_));
+  EXPECT_EQ(Live([](Wal& wal) { wal.Remove(0, 2); }), (Contents{{1, "a"}}));
+  EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
+}
+
+TEST_P(CrashInARevocation, LeavesNothingThatPassesForALaterSegment) {
+  std::filesystem::remove(segment_);  // as an earlier version does
+  Live([](Wal& wal) { wal.Append(1, {}, 2); });
+  EXPECT_EQ(Live(), (Contents{{1, ""}}));
+  EXPECT_FALSE(IsRevoked(segment_));
+}
+
+INSTANTIATE_TEST_SUITE_P(BeforeStep, CrashInARevocation, testing::Range(0, 4));
 
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");

@@ -60,12 +60,9 @@ bool RevokeSegment(const std::filesystem::path& segment) {
   if (IsRevoked(segment)) return true;
   const std::filesystem::path revoked = RevokedPath(segment);
   unlink(revoked.c_str());
-  if (!FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)).valid() ||
-      renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) != 0) {
-    return false;
-  }
-  chmod(revoked.c_str(), S_IRUSR);
-  return true;
+  chmod(segment.c_str(), S_IRUSR);
+  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)).valid() &&
+         renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) == 0;
 }
 
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {

@@ -3,7 +3,7 @@
 namespace hitless::client {
 
 PairChoice::PairChoice(const Options& options, const Transport& transport)
-    : transport_(transport), chosen_(options.pair), heard_(options.endpoints.size()) {
+    : transport_(transport), endpoints_(options.endpoints), chosen_(options.pair), heard_(options.endpoints.size()) {
   for (size_t endpoint = 0; endpoint < heard_.size(); ++endpoint) unheard_.insert(endpoint);
 }
 
@@ -13,7 +13,9 @@ std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const frame::Rol
   if (pair.empty() || pair == chosen_) return std::nullopt;
   if (!chosen_.empty()) return "it is of the pair '" + pair + "', and not of '" + chosen_ + "'";
   heard_[endpoint] = pair;
-  for (size_t silent = 0; silent < heard_.size(); ++silent) {
+  // Behind NAT, its addresses may be those of another pair here.
+  const bool is_direct = IsLocal(endpoints_[endpoint]) || transport_.IsAmong(endpoint, role.endpoints);
+  for (size_t silent = 0; is_direct && silent < heard_.size(); ++silent) {
     if (!unheard_.contains(silent) || !transport_.IsAmong(silent, role.endpoints)) continue;
     unheard_.erase(silent);
     heard_[silent] = pair;

@@ -25,6 +25,7 @@ class PairChoice {
   const std::string* FindOtherThan(const std::string& pair) const;
 
   const Transport& transport_;
+  const std::vector<std::string> endpoints_;
   std::string chosen_;
   std::vector<std::string> heard_;  // the latest name for each endpoint, until one is chosen
   std::set<size_t> unheard_;

@@ -1,12 +1,10 @@
 #include "posix/endpoint.h"
 
-#include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/un.h>
 
 #include <algorithm>
 #include <cstring>
-#include <filesystem>
 
 #include "core/link.h"
 
@@ -23,36 +21,6 @@ std::pair<std::string, std::string> SplitHostAndPort(const std::string& text) {
   const size_t colon = text.find(':');
   if (colon == std::string::npos || colon != text.rfind(':')) return {text, kDefaultPort};
   return {text.substr(0, colon), text.substr(colon + 1)};
-}
-
-bool IsSame(const Endpoint& one, const Endpoint& other) {
-  if (!one.local() || !other.local()) return std::memcmp(&one.address, &other.address, sizeof one.address) == 0;
-  const auto path_of = [](const Endpoint& endpoint) {
-    const char* const given = reinterpret_cast<const sockaddr_un&>(endpoint.address).sun_path;
-    std::error_code error;
-    const std::filesystem::path path = std::filesystem::weakly_canonical(given, error);
-    return error ? given : path;
-  };
-  return path_of(one) == path_of(other);
-}
-
-ByteView HostOf(const sockaddr* address) {
-  const auto bytes = [](const auto& host) { return ByteView(reinterpret_cast<const uint8_t*>(&host), sizeof host); };
-  if (!address) return {};
-  if (address->sa_family == AF_INET) return bytes(reinterpret_cast<const sockaddr_in*>(address)->sin_addr);
-  if (address->sa_family == AF_INET6) return bytes(reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
-  return {};
-}
-
-bool IsOfThisMachine(const Endpoint& endpoint) {
-  ifaddrs* all = nullptr;
-  if (endpoint.local() || getifaddrs(&all) != 0) return false;
-  const ByteView host = HostOf(reinterpret_cast<const sockaddr*>(&endpoint.address));
-  bool found = false;
-  for (const ifaddrs* each = all; each; each = each->ifa_next)
-    found |= std::ranges::equal(HostOf(each->ifa_addr), host);
-  freeifaddrs(all);
-  return found;
 }
 
 }  // namespace
@@ -84,13 +52,11 @@ std::optional<Endpoint> Endpoint::Resolve(const std::string& text, std::string& 
 }
 
 bool Endpoint::IsAmong(std::span<const std::string> listed) const {
-  std::vector<Endpoint> others;
-  for (const std::string& text : listed) {
+  return !local() && std::ranges::any_of(listed, [&](const std::string& text) {
     std::string ignored;
-    if (const std::optional<Endpoint> other = Resolve(text, ignored, AI_NUMERICHOST)) others.push_back(*other);
-  }
-  return std::ranges::any_of(others, [&](const Endpoint& other) { return IsSame(*this, other); }) &&
-         (!local() || std::ranges::any_of(others, IsOfThisMachine));
+    const std::optional<Endpoint> other = Resolve(text, ignored, AI_NUMERICHOST);
+    return other && std::memcmp(&address, &other->address, sizeof address) == 0;
+  });
 }
 
 }  // namespace hitless::client

@@ -14,8 +14,7 @@ struct Endpoint {
   static std::optional<Endpoint> Resolve(const std::string& text, std::string& error, int flags = 0);
 
   bool local() const { return address.ss_family == AF_UNIX; }
-  // Whether it is one of a pair's endpoints. Any machine may have a socket of the same path, so that counts only on a
-  // machine that has one of the pair's addresses.
+  // Whether it is one of a pair's addresses. A socket never is: another pair may have the same path.
   bool IsAmong(std::span<const std::string> listed) const;
 
   sockaddr_storage address{};

@@ -241,7 +241,7 @@ struct Role {
   std::string pair;          // its name; an older gateway gives none
   Seal seal{};
   bool answers_inquiries = false;
-  std::vector<std::string> endpoints;  // of both machines: ADDRESS:PORT, and the paths that their Unix socket may have
+  std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {

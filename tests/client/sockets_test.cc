@@ -48,11 +48,8 @@ TEST(EndpointOfAPair, HasOneOfItsAddressesAndItsPort) {
   for (const char* other : {"192.0.2.2", "192.0.2.1:7", "127.0.0.1"}) EXPECT_FALSE(IsAmong(other, listed)) << other;
 }
 
-TEST(EndpointOfAPair, IsAUnixSocketOfItsPathOnlyOnOneOfItsMachines) {
-  EXPECT_TRUE(IsAmong("/run/../run/p.sock", {"/run/p.sock", "127.0.0.1:7411"}));
-  EXPECT_FALSE(IsAmong("/run/other.sock", {"/run/p.sock", "127.0.0.1:7411"}));
-  EXPECT_FALSE(IsAmong("/run/p.sock", {"/run/p.sock", "192.0.2.1:7411"}));
-}
+// A machine may hold a side of one pair, and have that path for another.
+TEST(EndpointOfAPair, IsNeverAUnixSocket) { EXPECT_FALSE(IsAmong("/run/p.sock", {"/run/p.sock", "127.0.0.1:7411"})); }
 
 TEST_F(LibrarySockets, HungUpStreamDoesNotHideThatItsSuccessorHasConnected) {
   const Instant now{1s};

@@ -65,6 +65,13 @@ TEST_F(TwoPairs, LibraryThatIsNotToldItsPairWaitsForThat) {
   EXPECT_THAT(application.Drain(), ::testing::Not(::testing::Contains("not ours")));
 }
 
+TEST_F(TwoPairs, GatewayBehindNatDoesNotSpeakForAnAddressThatBothPairsHave) {
+  b().server.SetEndpoints({"a", "c"});
+  Application& application = Start();
+  Pause(0, 1s);
+  EXPECT_THAT(application.Drain(), ::testing::Not(::testing::Contains("not ours")));
+}
+
 using OnePair = Site;
 
 TEST_F(OnePair, LibraryThatIsNotToldItsPairSaysWhyItWaitsForASilentMachineThatIsNotListed) {

@@ -127,9 +127,8 @@ struct Config {
   const Machine& mate() const { return machines.at(Index(Other(node.pair.side))); }
   // The socket asks for no key, so on a machine that may serve several pairs its path must say which.
   std::filesystem::path application_socket() const {
-    return seat && !seat->own_pair ? application_socket_on_spare() : application_socket_at_home();
+    return seat && !seat->own_pair ? application_socket_on_spare() : run_dir / "application.sock";
   }
-  std::filesystem::path application_socket_at_home() const { return run_dir / "application.sock"; }
   std::filesystem::path application_socket_on_spare() const { return run_dir / ("for-" + pair + ".sock"); }
   std::filesystem::path admin_socket() const { return run_dir / "admin.sock"; }
 };

@@ -20,7 +20,7 @@ std::vector<sctp::Secret> VoucherKeys(const Config& config) {
 }
 
 std::vector<std::string> ApplicationEndpoints(const Config& config) {
-  std::vector<std::string> endpoints{config.application_socket_at_home(), config.application_socket_on_spare()};
+  std::vector<std::string> endpoints;
   for (const Machine& machine : config.machines) {
     endpoints.push_back(SocketAddress(machine.management, config.ports.application).ToString());
   }

@@ -1,5 +1,5 @@
 # A polite exit lost a batch
-Review: B29. Status: mended.
+Review: B29. Status: partly mended.
 
 **How it showed.** A Python application that stopped on SIGTERM and called `finish()` lost one acknowledged message at each restart.
 
@@ -18,12 +18,18 @@ A batch in a variable is freed later, with the traceback. The destructor tells t
 **Cost.** A polite exit takes one call more. A program that does not make it, as none that was written for 1.0.0 does, leaves its last batch to its successor, flagged `maybe_seen`.
 A Python program that waits on `fileno()` without `auto_commit` may wake once for nothing after a batch.
 
-**Limits.** A program that keeps some traceback of the running frame and drops a batch unread gets it 16 more times, flagged. Such a program must get on, so a 17th exception in a row on entry to `process` counts as a drop.
-A batch is the program's own once it has been copied, as by `list(client.receive())`, and for as long as a variable or a traceback still has it.
+The package needs CPython, and says so on import.
+
+**Open: a batch that is only counted can repeat.** While a traceback or a debugger refers to the running frame, a batch that is dropped with no event taken, as by `len(client.receive())`, comes 16 more times, flagged. `commit()` raises meanwhile.
+Its destructor sees the same as when an unread batch goes with a traceback, and to repeat is better than to lose. The test is `*only_counts_its_batches*`.
+
+**Limits.** A batch is the program's own once it has been copied, as by `list(client.receive())`, while a variable or a traceback still has it, and after it has been a function's argument 17 times.
+That breaks no promise: each was handed over, and the next `receive()` says that it is consumed, as after an exception in the loop's body.
 
 **What failed.** `finish()` first guessed, from whether a loop over the batch had reached its end. Attacks broke that three times: by a loop that had not begun, an inner loop, and a loop over a copy.
 Then a batch came again if it was freed without a look. That missed C code which reads a list directly, and needed a limit for programs that ignore their batches, at which it lost one.
 Then only an exception in flight counted, which missed every batch that was in a variable.
 
 Attacked: thousands of restarts by SIGTERM and SIGINT lost nothing. Real signals against twelve ways to write the loop lost up to 79 of 5,000 messages in ten of them, while only an exception in flight counted.
-Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy. The destructor bore threads, cycles, `fork` and the interpreter's exit, in Python 3.11 only.
+Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy. That holds in CPython 3.10 to 3.13.
+No program that takes its events saw a repeat, with asyncio, threads, generators, a debugger, a profiler or kept tracebacks. Those that only count them did (above). PyPy cannot make the capsule, and is now refused.

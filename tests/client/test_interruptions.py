@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import heapq
 import pickle
+import runpy
 import select
 import signal
 import sys
@@ -169,6 +170,21 @@ def test_a_program_that_keeps_a_traceback_and_ignores_its_batches_gets_on(peer, 
     for _ in range(16):
         application.client.receive(0)
     assert application.client.receive(0) == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-interrupted-receive.md")
+def test_a_program_that_keeps_a_traceback_and_only_counts_its_batches_counts_once(peer, application):
+    with pytest.raises(Interrupt) as kept:  # noqa: F841
+        raise Interrupt
+    peer.send(b"counted")
+    counts = len(application.client.receive()), len(application.client.receive(0))
+    assert counts == (1, 0)
+
+
+def test_another_python_is_refused_before_it_can_attach(monkeypatch):
+    monkeypatch.setattr(sys.implementation, "name", "pypy")
+    with pytest.raises(ImportError, match="CPython"):
+        runpy.run_path(hitless.native.__file__)
 
 
 @pytest.mark.parametrize("loop", [iter, reversed, enumerate])

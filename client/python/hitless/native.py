@@ -1,8 +1,12 @@
 """hitless/hitless.h, restated for ctypes."""
 
 import ctypes
+import sys
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
+
+if sys.implementation.name != "cpython":  # Otherwise it would fail only once it has taken over a mailbox.
+    raise ImportError("hitless needs CPython")
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32

@@ -1,6 +1,6 @@
 # Our real-time threads starved the thread that sends
 
-Review: new, found by `make promises`. Status: partly mended.
+Review: new, found by `make promises`. Status: mended.
 
 **How it showed.** For seconds after a change of role, the primary's packets left up to 1.4 s late. Peers aborted graceful closes, and a rolling restart stalled for 3.1 s (`operator` seed 3104, `workers` seed 2611).
 Both gateways shared two cores.
@@ -10,6 +10,8 @@ got 13 to 18% of it, about half of what it needs, while the other core was a fif
 `wal.always` as the default keeps the writer busy on every primary.
 
 **Fix.** While packets have been unsent for 10 ms, the loop sends too, for at most a millisecond at a time. That would hide a thread that hangs, so a hang is now also told by the threads' own progress.
+The loop cannot serve a queue that a starved thread has claimed. So a real-time loop lends its priority to the holder of a claim that is 5 ms old, by waiting a millisecond for its mutex.
+Without that, packets to half the peers left up to 400 ms late, and a peer aborted its close (`twins` seed 1). Timed claims lasted up to 83 ms, of which the thread ran for under one.
 
 Each run below is 40 s of rolling restarts on five cores, on a host that was itself held up at times:
 `run.py . OUT calm --set seconds=40 --set 'faults=["term standby; start standby; until protected; term primary; start primary"]'`.
@@ -23,14 +25,10 @@ Each run below is 40 s of rolling restarts on five cores, on a host that was its
 | before the fix, with `realtime_priority = 0` | 398 | 0 |
 | with the fix | 460, 454, 512 and 655 | 0 |
 
-**Test.** `StarvedPacketThread.LoopSendsWhatLagsAndStillSeesAHang`. Both scenarios have passed since, with their seeds.
+**Test.** `StarvedPacketThread.*`. All three scenarios have passed since, with their seeds.
 
-**Cost.** A loop whose packet threads are overloaded now spends time on sending. The highest rate was not measured again.
-
-**Open: one send queue can still lag.** In `twins` seed 1, for a second after the standby had rejoined, packets to the even-numbered peers left 100 to 400 ms late, and those to the others within about 20 ms.
-Those are the two queues of the one packet thread. A carrier peer aborted its graceful close, and no message was lost. By reading, the thread is preempted while it has claimed a queue, which the loop then cannot serve; that was not profiled.
-`test_promises_are_kept[twins-1]` shows it by chance. A fix is left to try: a claim that lends the loop's priority to its holder, or real time for that thread only while its queue lags.
+**Cost.** A loop whose packet threads are overloaded now spends time on sending, or waits. Each send takes a mutex. A thread that spins for ever with a claim may hold up the loop too. The highest rate was not measured again.
 
 **Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.
 
-Attacked: the rig's `twins` found the above. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.
+Attacked: the rig's `twins` found the claimed queue. The loan of priority has not been attacked, except by stopping the threads for 2 s. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.

@@ -43,11 +43,11 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("closes-that-meet-a-dead-path", "holding", 3101),
-        known("starved-packet-thread", "twins", 1),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),
         mended("lossy-port", 4711),
         mended("narrow-way", 1),
+        mended("twins", 1),
         mended("two-networks", 3103),
     ],
 )

@@ -1,9 +1,11 @@
 #include "host/packets/peer_network.h"
 
+#include <future>
 #include <random>
 
 #include "base/codec.h"
 #include "frozen_thread.h"
+#include "host/system/process.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -244,6 +246,38 @@ TEST_F(StarvedPacketThread, LoopSendsWhatLagsAndStillSeesAHang) {
   EXPECT_EQ(backlog_after_turn(start + 20ms), 0u);
   EXPECT_FALSE(network.Hangs(start + 200ms));
   EXPECT_TRUE(network.Hangs(start + 400ms));
+}
+
+// In real time, on the core of a thread that has claimed the queue. It counts turns, so that load does not matter.
+TEST_F(StarvedPacketThread, LoopLendsItsPriorityToOneThatHasClaimedAQueue) {
+  PacketThreads threads(
+      1, [](const SendOutcome&) {}, nullptr);
+  SendQueue& queue = threads.queue(0);
+  const Bytes packet(100);
+  queue.Add({{{Address(5), Address(6), Ports().sctp_udp}, packet}});
+  queue.Submit();
+  threads.set_lagging(true);
+  const auto backlog_after_turns = [&]() -> std::optional<size_t> {
+    cpu_set_t core{};
+    CPU_SET(sched_getcpu(), &core);
+    sched_setaffinity(0, sizeof core, &core);
+    std::atomic<bool> claimed = false, preempted = false;
+    const std::jthread claimant([&] {
+      queue.Serve(false, [&](uint32_t) {
+        for (claimed = true; !preempted;) std::this_thread::yield();
+        return true;
+      });
+    });
+    while (!claimed) std::this_thread::yield();
+    std::this_thread::sleep_for(10ms);
+    const bool permitted = SetRealtimePriority(pthread_self(), 1);
+    preempted = true;
+    for (int turns = 0; turns < 1000 && queue.backlog() > 0; ++turns) threads.Dispatch();
+    return permitted ? std::optional(queue.backlog()) : std::nullopt;
+  };
+  const std::optional<size_t> backlog = std::async(std::launch::async, backlog_after_turns).get();
+  if (!backlog) GTEST_SKIP() << "real time is not permitted";
+  EXPECT_EQ(*backlog, 0u);
 }
 
 }  // namespace

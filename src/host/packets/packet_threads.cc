@@ -55,6 +55,10 @@ bool PacketThreads::Dispatch() {
     WakeOneIfNeeded();
     if (!lagging_) return true;
   }
+  // Nobody else can serve the queue of a thread that has lost its core.
+  for (SendQueue& queue : queues_) {
+    if (lagging_ && queue.HurryClaimant()) break;
+  }
   for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
     if (Now() >= until) return backlog() == 0;
   }

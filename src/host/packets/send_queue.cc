@@ -2,11 +2,16 @@
 
 #include <bit>
 
+#include "host/system/clock.h"
+
 namespace hitless::host {
 namespace {
 
 // Enough that the busiest peer keeps up, though it is served only once in a round.
 constexpr size_t kPacketsPerPeerInRound = 3 * kMaxPacketsAtOnce;
+// Several times what the largest system call takes.
+constexpr Duration kLongestClaim = 5ms;
+constexpr Duration kLongestLoan = 1ms;
 
 }  // namespace
 
@@ -28,7 +33,9 @@ void SendQueue::Submit() {
 
 std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
                                             const std::function<bool(uint32_t opening)>& too_late) {
-  if (backlog_ == 0 || claimed_.exchange(true)) return std::nullopt;
+  Instant unclaimed = kNever;
+  if (backlog_ == 0 || !claimed_at_.compare_exchange_strong(unclaimed, Now())) return std::nullopt;
+  const std::lock_guard lock(claimant_);
   if (round_.empty()) {
     SortByPeer();
     PlanRound(in_gso_batches);
@@ -42,8 +49,14 @@ std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
   }
   ++served_;
   backlog_ -= outcome.taken;
-  claimed_ = false;
+  claimed_at_ = kNever;
   return outcome;
+}
+
+bool SendQueue::HurryClaimant() {
+  if (claimed_at_.load() > Now() - kLongestClaim) return false;
+  claimant_.LendPriority(kLongestLoan);
+  return true;
 }
 
 void SendQueue::SortByPeer() {

@@ -32,9 +32,11 @@ class SendQueue {
 
   // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
   std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
+  // If another thread has been in the middle of that for long, lends it the caller's priority for a moment.
+  bool HurryClaimant();
 
   size_t backlog() const { return backlog_; }  // submitted
-  bool is_being_served() const { return claimed_; }
+  bool is_being_served() const { return claimed_at_.load() != kNever; }
   uint64_t times_served() const { return served_; }
 
  private:
@@ -58,7 +60,8 @@ class SendQueue {
   SpareBatches<OutgoingPacket> spares_;
   std::atomic<size_t> backlog_ = 0;
   std::atomic<uint64_t> served_ = 0;
-  std::atomic<bool> claimed_ = false;
+  std::atomic<Instant> claimed_at_ = kNever;
+  Mutex claimant_;  // held during a claim, so that the kernel knows whom to hurry
 
   // The claimant's.
   alignas(kCacheLine) std::vector<Batch> arrived_;

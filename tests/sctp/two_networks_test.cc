@@ -129,6 +129,18 @@ TEST_F(TwoNetworks, DataDoesNotFollowAClosingPeerToAnAddressThatDoesNotAnswer) {
   EXPECT_TRUE(peer.Take(kData).empty());
 }
 
+TEST_F(TwoNetworks, DataFollowsAClosingPeerToItsThirdAddressAndNotToItsSecond) {
+  const IpAddress third = Ip("10.2.0.10");
+  peer.other_addresses = {kP2, third};
+  ConnectAndLearn();
+  Send(1);
+  peer.Take();
+  peer.route = {kB2, third, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(20ms, [&](const Route& route) { return OnOneNetwork(route) && route.remote == third; });
+  EXPECT_EQ(PathOf(kData), Ends(kA2, third));
+}
+
 TEST_F(TwoNetworks, ShutdownIsAnsweredOnTheNetworkThatItCameByToo) {
   ConnectAndLearn();
   peer.route = {kB2, kP2, 9899};

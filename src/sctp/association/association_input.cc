@@ -172,7 +172,9 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& readin
   });
   if (answered && detour_ == Detour::kAsked) {
     detour_ = Detour::kTaken;
-    sender_.LeaveBestPath();
+    // With three addresses the next best may be as dead as the best.
+    for (size_t left = 0; left < paths_.all().size() && paths_.Best().destination != answered->destination; ++left)
+      sender_.LeaveBestPath();
   }
   sender_.OnPathAnswered();
   receiver_.RepeatDoubtfulSack();

@@ -24,4 +24,5 @@ The samples include the time that the heartbeat waited in the pair, and they lea
 
 Attacked: a first heartbeat that came late vouched for a dialled address which the peer might have found dead, so the last second is now demanded. The check of the layout is stricter; Linux's information has another size. Both were found by reading, and have unit tests.
 Answers with the bytes unchanged would need a heartbeat to the dialled address, which comes too late or never. `close-plain` 81407 passed. `cuts-twins` 81407 and 1 stalled for at most 1.6 s, and each lost [one closing association](bug-unconfirmed-survivor.md).
+A dead primary whose clock had been ahead made its successor vouch for the dead address. Mended: `RoundTripSamples.*ClockWasAhead`.
 An avalanche of handshakes, and a real distant peer that gets the samples over a shorter path, were not run.

@@ -56,6 +56,14 @@ TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatHasLeftWithTheMate) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
 }
 
+TEST_F(RoundTripSamples, NoneVouchesForItEitherIfTheMatesClockWasAhead) {
+  Connect();
+  const Instant opened_at = gateway.now();
+  gateway.HandOver();
+  gateway.config.clock_origin = opened_at - gateway.now() - 300ms;
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
+}
+
 // A standby that is catching up does not count as serving, though a handshake may come through it.
 TEST_F(RoundTripSamples, HandshakeShowsThatTheMatesAddressWorksThoughTheMateDoesNotServe) {
   gateway.HandOver();

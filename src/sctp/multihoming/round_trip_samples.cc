@@ -21,10 +21,11 @@ bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
          std::ranges::equal(info.subspan(kUsrsctpAddressAt, sent_to.bytes().size()), sent_to.bytes());
 }
 
-// Another machine's clock may have stamped it.
+// A predecessor's clock may have stamped it, and may have been ahead of ours.
 Instant OpenedAt(const Context& context, const Tcb& tcb) {
   const Instant opened_at(tcb.opened_at - context.config.clock_origin);
-  return opened_at < context.now + kLately ? opened_at : kLongAgo;
+  if (opened_at >= context.now + kLately) return kLongAgo;
+  return tcb.id < context.first_own_id ? std::min(opened_at, context.started) : opened_at;
 }
 
 }  // namespace

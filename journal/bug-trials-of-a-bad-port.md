@@ -24,5 +24,9 @@ Seeds 4711 and 4712 pass, with waits of at most 1.4 s. It costs up to 250 probes
 **What remains.** The probes may be lucky for any length of time, and the port then looks like a sound one: `LossyPort.KnownBugIsNeverConvictedLate`. More probes would only make that rarer.
 A plain endpoint does no better: with `tests/drills/known-bugs/lossy-port.toml`, where the loss goes on, `--baseline` still had 908 messages waiting 20 s after the last was due.
 
-Attacked: with carrier peers, the mate was killed while either machine played dead, and 0.4 s after that had ended. No association was lost, and none waited over 1.5 s; without the fix they waited 4.9 s.
+**Open: the probes can exceed a rate limit, and convict the machine for what they themselves lose.** `Covering.KnownBugProbesAloneConvictNoMachineBehindARateLimit` allows each machine 70 packets a second, of which the primary's traffic takes 30.
+In that model a machine was called faulty for about 40% of the time, and for 13% with probes every 12 ms. To confirm at the slower pace was tried: it left that share as it was, and made 26 verdicts of 1,000 late.
+A fix is left to try: convict only for loss that goes on at the pace between trials.
+
+Attacked: equal rate limits on both machines, and loss that both share, convicted nobody. Loss of 15% on one machine keeps it at 176 probes a second for as long as it lasts, where it sent 76. With carrier peers, the mate was killed while either machine played dead, and 0.4 s after that had ended. No association was lost, and none waited over 1.5 s; without the fix they waited 4.9 s.
 `NarrowWay.AnswersAgainAsSoleSurvivor*` keeps one of those cases. A flapping verdict was only read.

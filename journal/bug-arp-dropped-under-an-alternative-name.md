@@ -9,3 +9,5 @@ Review: new, found by reading the host's changes since c223497. Status: mended.
 **Fix.** The rule has the main name. That has no cost.
 
 **Test.** `HostChanges.InterfaceThatIsNamedByAnAlternativeNameIsAnsweredOn`.
+
+Attacked: only read. No other rule names an interface.

@@ -11,3 +11,5 @@ Review: new, found by [following the runbook](../docs/results/procedures.md). St
 **Cost.** A broken way shows that much later in a new association. Without adoption such an association is exposed indeed, so `drain` may still have to be repeated.
 
 **Test.** `FailoverMethod.AdoptionCoversAnAssociationWhoseFirstHeartbeatIsUnderWay`.
+
+Attacked: only read. A survivor that is known to miss the peer makes the pair unprotected, which `drain` looks at first, and no listener may have only one machine's addresses.

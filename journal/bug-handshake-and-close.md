@@ -17,3 +17,5 @@ Review: B72. Status: partly mended.
 
 **Still open.** A dial's first association is not renewed after a pair's very first start: `Stalls.KnownBugFirstStartRenewsItsFirstDial`. That start looks the same whether the pair is new, or replaces an endpoint that the peer still has an association with.
 To renew always would show every new installation's peers an ABORT. `hitless reset` ends such an association, and it is dialled anew. A fix is left to try: ask first with the heartbeat of `Initiator::AskIfVacant`, and renew only if the peer does not say that it is vacant.
+
+Attacked: the last two rows were read, also for a snapshot that meets a renewal. `hostile_peers` passed 80,000 new seeds.

@@ -17,3 +17,4 @@ And an ABORT that reflects the tag counts only if it comes to an address that th
 **Test.** `test_no_probe_leaves_from_an_address_that_its_association_lacks`, and `DifferentAddressesOfOurs.*`.
 
 Attacked: every place that chooses a route was read, which led to the rule on ABORTs. Two listeners with different addresses raised no false alarm, and hid no broken port. The runbook's renumbering dropped no call.
+A true ABORT still ends an association if the standby relays it, or if it comes to the dead mate's address (`DifferentAddressesOfOurs.AbortStillEnds*`).

@@ -11,3 +11,5 @@ Review: new, found by reading the host's changes since c223497. Status: mended.
 **Cost.** To change a router takes a drain and a restart.
 
 **Test.** `Differences.InTheRouterNeedARestartButNotTheMatesAgreement`.
+
+Attacked: only read.

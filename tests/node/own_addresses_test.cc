@@ -94,5 +94,18 @@ TEST_F(DifferentAddressesOfOurs, AbortThatAnswersAPacketFromTheWrongOneEndsNothi
   EXPECT_EQ(reflect_to(associations_[0].ours[0]), 1);
 }
 
+TEST_F(DifferentAddressesOfOurs, AbortStillEndsItThroughTheStandbyAndAtTheDeadMatesAddress) {
+  const sim::Chunk reflected{ChunkType::kAbort, wire::kTagReflected, {}};
+  Send(Side::kB, associations_[0].ours[1], associations_[0], reflected);
+  IsEver(true, 100ms);
+  EXPECT_EQ(pair_.node(Side::kA).status().associations, 1);
+  pair_.Kill(Side::kA);
+  pair_.RunFor(500ms);
+  ASSERT_EQ(pair_.node(Side::kB).status().associations, 1);
+  Send(Side::kB, associations_[1].ours[0], associations_[1], reflected);
+  pair_.RunFor(100ms);
+  EXPECT_EQ(pair_.node(Side::kB).status().associations, 0);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -7,6 +7,8 @@ target_include_directories(hitless_preload PRIVATE .)
 # It runs in programs that have no sanitizer, and defines what _FORTIFY_SOURCE would define inline. Callers do pass
 # null where libc's headers say that they cannot.
 target_compile_options(hitless_preload PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE -fno-delete-null-pointer-checks)
+# In the other models, to reach a thread's variable may allocate, which a signal's handler must not.
+target_compile_options(hitless_preload PRIVATE -ftls-model=initial-exec)
 target_link_options(hitless_preload PRIVATE -fno-sanitize=all LINKER:--as-needed
                                             LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/preload/exports.map)
 

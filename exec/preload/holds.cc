@@ -34,8 +34,9 @@ std::atomic<size_t> holdings_used;
 thread_local std::atomic<Holding>* own_holding = nullptr;
 thread_local size_t last_holding = 0;
 
-// One that is taking a record still uses the old number. It may be this very thread, if we are in a signal handler.
+// One that is taking a record still uses the old number. Its process may have been stopped, so the wait is bounded.
 void AwaitReader(SocketSlot& slot) {
+  const DeferredSignals deferred;
   timespec until{};
   clock_gettime(CLOCK_MONOTONIC, &until);
   ++until.tv_sec;

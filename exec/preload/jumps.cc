@@ -17,8 +17,9 @@ namespace {
 extern "C" {
 
 void longjmp(jmp_buf to, int value) noexcept { Jump(HITLESS_NEXT(longjmp), to, value); }
+void _longjmp(jmp_buf to, int value) noexcept { Jump(HITLESS_NEXT(_longjmp), to, value); }
 void siglongjmp(sigjmp_buf to, int value) noexcept { Jump(HITLESS_NEXT(siglongjmp), to, value); }
-// What _FORTIFY_SOURCE makes of both.
+// What _FORTIFY_SOURCE makes of all three.
 void __longjmp_chk(jmp_buf to, int value) noexcept { Jump(HITLESS_NEXT(__longjmp_chk), to, value); }
 
 }  // extern "C"

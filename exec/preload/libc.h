@@ -6,17 +6,30 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
 // The function that ours of the same name stands in front of. Those that can wait are points of cancellation.
-#define HITLESS_NEXT(name)                                                                 \
-  ([] {                                                                                    \
-    static const auto next = reinterpret_cast<decltype(&::name)>(dlsym(RTLD_NEXT, #name)); \
-    return next;                                                                           \
-  }())
+#define HITLESS_NEXT(name) reinterpret_cast<decltype(&::name)>(hitless::exec::FindNext<#name>())
 
 namespace hitless::exec {
+
+template <size_t kSize>
+struct SymbolName {
+  constexpr SymbolName(const char (&name)[kSize]) { std::copy_n(name, kSize, text); }
+  char text[kSize];
+};
+
+// Looked up at start-up, since dlsym takes locks and a signal's handler may make the first call.
+template <SymbolName kName>
+inline void* const next_symbol = dlsym(RTLD_NEXT, kName.text);
+
+// Another library's constructor may come before ours.
+template <SymbolName kName>
+void* FindNext() {
+  return next_symbol<kName> ? next_symbol<kName> : dlsym(RTLD_NEXT, kName.text);
+}
 
 // Inside the library a failure is a negative errno, as in the kernel.
 using Result = ssize_t;

@@ -1,5 +1,6 @@
 """Descriptors, children and signals."""
 
+import contextlib
 import signal
 import subprocess
 import time
@@ -274,22 +275,28 @@ READER = r"""
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <sys/resource.h>
 #include <unistd.h>
-int door, ours;
+int door, ours, flags;
 volatile int reads;
 sigjmp_buf out;
 pthread_t reader;
 void Jump(int number) { siglongjmp(out, 1); }
+void BareJump(int number) { _longjmp(out, 1); }
+void InnerJump(int number) {
+  jmp_buf here;
+  if (setjmp(here) == 0) longjmp(here, 1);
+}
 void Nothing(int number) {}
 void* Read(void* unused) {
   char text[9];
-  if (sigsetjmp(out, 1) == 0) reads = 1, read(ours, text, sizeof text);
+  if (sigsetjmp(out, 1) == 0) reads = 1, dprintf(1, "read %zd\n", read(ours, text, sizeof text));
   for (;;) pause();
 }
 void Signal(void handler(int)) {
-  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handler}, 0), pthread_kill(reader, SIGUSR1);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handler, .sa_flags = flags}, 0), pthread_kill(reader, SIGUSR1);
 }
 void CloseWithNoneToSpare() {
   struct rlimit limit;
@@ -313,16 +320,97 @@ CLOSES = {
     "interrupt": "close(ours); for (;;) Signal(Nothing), usleep(50000)",
     "jump": "Signal(Jump), usleep(300000), close(ours)",
     "jump later": "close(ours), Signal(Jump)",
+    "bare jump": "close(ours), Signal(BareJump)",
     "next of its number": "CloseWithNoneToSpare(), close(accept(door, 0, 0))",
 }
 
 
+def compiled(folder, source, *options):
+    command = ["cc", "-w", "-pthread", *options, "-o", folder / "server", "-x", "c", "-"]
+    subprocess.run(command, input=source, text=True, check=True)
+    return folder / "server"
+
+
 @pytest.mark.parametrize("how", CLOSES)
 def test_a_closed_socket_is_not_kept_open_for_a_call_that_does_not_wait_on_it(run, peer, port, tmp_path, how):
-    command = ["cc", "-w", "-pthread", f"-DCLOSE={CLOSES[how]}", "-o", tmp_path / "server", "-x", "c", "-"]
-    subprocess.run(command, input=READER, text=True, check=True)
-    run(tmp_path / "server")
+    run(compiled(tmp_path, READER, f"-DCLOSE={CLOSES[how]}"))
     association = peer.connect(port)
     if how == "next of its number":
         association = peer.connect(port)
     eventually(lambda: peer.of(hitless.Down, association))
+
+
+@pytest.mark.xfail(reason="The library cannot see where a jump lands.")
+def test_a_call_outlasts_the_close_after_a_jump_that_stayed_in_its_handler(run, peer, port, tmp_path):
+    close = r'flags = SA_RESTART, Signal(InnerJump), usleep(300000), close(ours), dprintf(1, "closed\n")'
+    program, association = run(compiled(tmp_path, READER, f"-DCLOSE={close}")), peer.connect(port)
+    program.await_saying("closed")
+    with contextlib.suppress(hitless.NoAssociation):
+        peer.send(association, b"late")
+    assert program.await_saying("read") == ["4"]
+
+
+# Another thread stays in the dynamic linker, and so keeps its lock.
+LINKER_IS_BUSY = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <unistd.h>
+sigjmp_buf out;
+pthread_t first;
+void Handle(int number) { write(1, "signal\n", 7), siglongjmp(out, 1); }
+void* Resolve() {
+  for (pthread_kill(first, SIGUSR1);;) pause();
+}
+void stuck() __attribute__((ifunc("Resolve")));
+void* LookUp(void* unused) { return dlsym(RTLD_DEFAULT, "stuck"); }
+int main() {
+  pthread_t other;
+  first = pthread_self(), signal(SIGUSR1, Handle);
+  if (sigsetjmp(out, 1) == 0) {
+    for (pthread_create(&other, 0, LookUp, 0);;) pause();
+  }
+  write(1, "jumped\n", 7), _exit(0);
+}
+"""
+
+
+@pytest.mark.parametrize("fortify", [0, 2])
+def test_a_signals_handler_does_not_wait_for_the_dynamic_linker(run, tmp_path, fortify):
+    run(compiled(tmp_path, LINKER_IS_BUSY, "-O", "-rdynamic", f"-D_FORTIFY_SOURCE={fortify}")).await_saying("jumped")
+
+
+# A timer's signal comes at any point of a read.
+HARRIED_READER = r"""
+#include <arpa/inet.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/time.h>
+#include <unistd.h>
+volatile int ours, signals;
+char text[9];
+sigjmp_buf out;
+void Read() { recv(ours, text, sizeof text, MSG_DONTWAIT); }
+void Handle(int number) { ++signals, HANDLE; }
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  ours = accept(door, 0, 0), signal(SIGALRM, Handle);
+  if (sigsetjmp(out, 1) == 0) setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, 0);
+  while (signals < 200) Read();
+  signal(SIGALRM, SIG_IGN), write(1, "calm\n", 5);
+  write(ours, text, read(ours, text, sizeof text)), sleep(100);
+}
+"""
+
+
+@pytest.mark.parametrize("handle", ["siglongjmp(out, 1)", "Read()"], ids=["jump", "read"])
+def test_a_signals_handler_may_leave_a_read_or_make_another(run, peer, port, tmp_path, handle):
+    program, association = run(compiled(tmp_path, HARRIED_READER, f"-DHANDLE={handle}")), peer.connect(port)
+    program.await_saying("calm")
+    peer.send(association, b"hello")
+    assert peer.await_messages(1) == [b"hello"]

@@ -17,10 +17,10 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 the library fetches a socket without an address, and then passes each connection over that. It outlasts `exec`. Under a flood, a call after `setuid` or `setpriv` took under 1 ms and not 200.
 The tests are `test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`. It costs such a process a descriptor.
 
-**Still open.** A program that closes that descriptor afterwards, or changes its user by a raw system call, is delayed as before. It has no way left to the sidecar that a stranger has not. The first test has that case, as expected to fail.
+**Still open.** A program that closes that descriptor afterwards, has a child that shuts it down, or changes its user by a raw system call, is delayed as before. It has no way left to the sidecar that a stranger has not. The first test has the first two cases, as expected to fail. Left to try for the child: to close the descriptor at an `exec` whose environment lacks the token.
 
 `doctor` also names a user who is in the socket's group only by systemd's `SupplementaryGroups`, while a process of that user runs (`test_doctor_names_a_user_whose_process*`).
 
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. An upgrade from c223497, with an application that came in by the group, stopped safely after one machine, but nothing had warned of it.
 Now `doctor` does, and `check` refuses an unknown `user` (`test_doctor_names_a_member*`, `test_check_refuses_a_user*`). With `user` the upgrade passed. spares.md still gave the keys to the group, and no longer does. A child that inherited the socket without an address could connect it to one of its own, and so take the program's calls.
-Now that socket cannot be connected again, and takes no descriptor without the token (`test_a_child_cannot_abuse*`).
+Now that socket cannot be connected again, and takes no descriptor without the token (`test_a_child_cannot_abuse*`). Nor can a child fail a call any more by an empty message and a shutdown (`test_a_child_that_shuts*`).

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <random>
@@ -29,6 +30,13 @@ ucred WhoIs(const Descriptor& connection) {
 }
 
 uid_t UserOf(const Descriptor& connection) { return WhoIs(connection).uid; }
+
+// An empty message reads like the end, and a call may lie behind it.
+bool IsSpent(int line) {
+  pollfd watch{line, POLLRDHUP};
+  int waiting = 0;
+  return poll(&watch, 1, 0) > 0 && ioctl(line, FIONREAD, &waiting) == 0 && waiting == 0;
+}
 
 void CloseWithoutWaiting(Descriptor connection) {
   const host::Impatience impatience;
@@ -105,7 +113,7 @@ Descriptor Door::Accept(int listener) {
   const host::Impatience impatience;
   Token token{};
   const ssize_t seen = recv(listener, token.data(), token.size(), MSG_DONTWAIT | MSG_PEEK);
-  if (pollfd watch{listener, POLLRDHUP}; seen == 0 && poll(&watch, 1, 0) > 0) {
+  if (seen == 0 && IsSpent(listener)) {
     poller_.Forget(listener);  // A child has shut it down.
     line_ = Descriptor();
     return {};

@@ -121,6 +121,7 @@ _OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to i
         "os.chroot('/usr')",
         "os.closerange(3, 1000); os.chroot('/usr')",
         pytest.param("os.chroot('/usr'); os.closerange(3, 1000)", marks=_OUT_OF_REACH),
+        pytest.param(f"os.chroot('/usr'); socket.socket(fileno=os.dup({LINE})).shutdown(2)", marks=_OUT_OF_REACH),
     ],
 )
 def test_the_programs_calls_do_not_queue_behind_a_strangers(run, first):
@@ -179,3 +180,33 @@ if {abuse == "enclose"}:
     assert select.select([sidecar.stdout], [], [], TIMEOUT_S)[0] and sidecar.stdout.readline() == b"answered\n"
     assert descriptors_of(sidecar, "/dev/zero") == []
     eventually(lambda: Path(f"/proc/{sidecar.pid}/stat").read_text().split()[2] == "S")
+
+
+def test_a_child_that_shuts_the_descriptor_down_fails_no_call_that_is_on_its_way(run):
+    text = f"""
+import fcntl, os, socket, sys, termios, threading, time
+sctp = lambda: socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP)
+kept = sctp()
+os.chroot("/usr")
+line = socket.socket(fileno=os.dup({LINE}))
+queued = lambda: fcntl.ioctl(line, termios.TIOCOUTQ, bytes(4))
+print("ready", flush=True)
+sys.stdin.readline()
+line.send(b"")
+def shut_down(before):
+    while queued() == before:
+        time.sleep(0.01)
+    line.shutdown(socket.SHUT_RDWR)
+    print("shut down", flush=True)
+threading.Thread(target=shut_down, args=[queued()]).start()
+sctp()
+print("answered", flush=True)
+"""
+    sidecar = run(sys.executable, "-c", text)
+    sidecar.stdout.readline()
+    sidecar.send_signal(signal.SIGSTOP)
+    eventually(lambda: Path(f"/proc/{sidecar.pid}/stat").read_text().split()[2] == "T")
+    sidecar.tell("")
+    sidecar.stdout.readline()
+    sidecar.send_signal(signal.SIGCONT)
+    assert sidecar.stdout.readline() == b"answered\n"

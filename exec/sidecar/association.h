@@ -101,6 +101,7 @@ struct Association : std::enable_shared_from_this<Association> {
   sctp_assoc_t id = 0;                                       // the program's name for it
   uint32_t context = 0;                                      // SCTP_CONTEXT
   client::Tuning tuning;
+  bool carries_diameter = false;  // so its answers may pass its other messages in a handover
   bool shut_down_here = false;
   Instant last_used;
   uint32_t late_parts = 0;  // writes that may be parts of an answer: in a handover's second half, or its overtime
@@ -121,5 +122,12 @@ struct Association : std::enable_shared_from_this<Association> {
 };
 
 using AssociationRef = std::shared_ptr<Association>;
+
+// By the bytes alone, so that a successor with another `--replay` leaves out just those that have passed.
+inline bool IsAnswer(ByteView payload) { return ErrandOf(Protocol::kDiameter, payload) == Errand::kAnswer; }
+inline bool IsAnswer(const client::Event& event) {
+  const auto* const message = event.As<client::Message>();
+  return message && IsAnswer(message->payload);
+}
 
 }  // namespace hitless::exec

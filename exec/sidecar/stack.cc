@@ -137,7 +137,7 @@ void Stack::Pump(Association& association, bool at_once) {
 
 void Stack::Deliver(Association& association, client::Event& event) {
   Socket* const socket = association.socket;
-  const bool was_read = event.sequence <= association.transcript.answers_read_through() && IsAnswer(association, event);
+  const bool was_read = event.sequence <= association.transcript.answers_read_through() && IsAnswer(event);
   auto* const message = was_read ? nullptr : std::get_if<client::Message>(&event.what);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
@@ -371,13 +371,9 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
 }
 
-bool Stack::IsAnswer(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const {
-  return ErrandOf(ProtocolOf(association, payload, info), payload) == Errand::kAnswer;
-}
-
-bool Stack::IsAnswer(const Association& association, const client::Event& event) const {
-  const auto* const message = event.As<client::Message>();
-  return message && IsAnswer(association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
+void Stack::NoteProtocol(Association& association, const client::Message& message) const {
+  const sctp_sndrcvinfo info{.sinfo_ppid = htonl(message.payload_protocol)};
+  association.carries_diameter |= ProtocolOf(association, message.payload, info) == Protocol::kDiameter;
 }
 
 bool Stack::IsOrphaned() const {

@@ -35,6 +35,7 @@ void Stack::OnEvent(client::Event event) {
     const AssociationRef association = FindOrInvent(id).shared_from_this();
     const bool down = event.As<client::Down>() != nullptr;
     association->last_sequence = std::max(association->last_sequence, event.sequence);
+    if (const auto* const message = event.As<client::Message>()) NoteProtocol(*association, *message);
     association->waiting.push_back(std::move(event));
     if (down) OnDown(*association);
     Pump(*association);

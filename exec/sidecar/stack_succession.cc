@@ -223,20 +223,21 @@ void Stack::Pause() {
 void Stack::PassAnswers() {
   std::vector<AssociationRef> answering;
   for (const auto& [id, association] : associations_) {
-    if (!association->waiting.empty() && !association->is_replaying()) answering.push_back(association);
+    if (association->carries_diameter && !association->waiting.empty() && !association->is_replaying()) {
+      answering.push_back(association);
+    }
   }
   for (const AssociationRef& association : answering) {
     const std::deque<client::Event>& waiting = association->waiting;
-    const auto last = std::find_if(waiting.rbegin(), waiting.rend(),
-                                   [&](const client::Event& event) { return IsAnswer(*association, event); });
+    const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [](const auto& event) { return IsAnswer(event); });
     for (auto count = waiting.rend() - last; count > 0 && association->state == Association::State::kOpen; --count) {
       client::Event event = std::move(association->waiting.front());
       association->waiting.pop_front();
       Deliver(*association, event);
     }
   }
-  const auto is_answer = [&](const Record& record) {
-    return record.is_message() && IsAnswer(*record.association, record.payload, record.header.info);
+  const auto is_answer = [](const Record& record) {
+    return record.is_message() && record.association->carries_diameter && IsAnswer(record.payload);
   };
   const auto disconnects = [&](const Record& record) {
     return is_answer(record) && ClassifyDiameter(record.payload).effect == Move::Effect::kClose;

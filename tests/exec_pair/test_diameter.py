@@ -3,6 +3,7 @@
 import struct
 import threading
 
+import hitless
 import pytest
 from lab import TIMEOUT_S, eventually
 from test_reads import DIAMETER_READER, TWO_WAY_RELAY, diameter
@@ -49,6 +50,55 @@ def test_an_answer_is_not_read_before_an_earlier_request_of_its_stream(start, pe
     peer.send(association, diameter(REQUEST, 1))
     peer.send(association, diameter(ANSWER, 1))
     assert first.await_saying("read", 2)[1] == diameter(REQUEST, 1).hex()
+
+
+@pytest.mark.parametrize(
+    "earlier, later, payload_protocols",
+    [
+        ("diameter", "none", [46, 46]),
+        ("diameter", "auto", [0, 0]),
+        ("auto", "none", [0, 46]),
+        ("auto", "diameter", [0, 46]),
+    ],
+)
+def test_each_answer_is_read_once_though_the_successor_replays_otherwise(
+    run, peer, port, earlier, later, payload_protocols
+):
+    replay = lambda protocol: [] if protocol == "auto" else ["--replay", protocol]
+    first = run(DIAMETER_READER % "SOCK_STREAM", *replay(earlier), "--finish-within", 100)
+    association = peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0), payload_protocol=46)
+    first.await_saying("read")
+    begin_handover(first)
+    sent = [diameter(REQUEST, 1), diameter(ANSWER, 1), diameter(ANSWER, 2), diameter(REQUEST, 2)]
+    for message, payload_protocol in zip(sent, [46, *payload_protocols, 46]):
+        peer.send(association, message, payload_protocol=payload_protocol)
+    eventually(lambda: sent[2].hex() in first.said("read"))
+    first.crash()
+    second = run(DIAMETER_READER % "SOCK_STREAM", *replay(later))
+    eventually(lambda: sent[3].hex() in second.said("read"))
+    assert sorted(first.said("read")[1:] + second.said("read")) == sorted(each.hex() for each in sent)
+
+
+def test_a_request_is_not_lost_if_the_program_closes_on_the_answer_that_has_passed_it(start, peer, port):
+    text = f"""
+ours = listening().accept()[0]
+while ours.recv(100)[4] == {REQUEST}:
+    say("read")
+ours.close()
+time.sleep(100)
+"""
+    first, association = start(text), peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0))
+    first.await_saying("read")
+    begin_handover(first)
+    peer.send(association, diameter(REQUEST, 1))
+    peer.send(association, diameter(ANSWER, 1))
+    (down,) = eventually(lambda: peer.of(hitless.Down))
+    first.crash()
+    second = start("ours = listening().accept()[0]; say('read', ours.recv(100).hex(), len(ours.recv(100)))")
+    assert second.await_saying("read") == [f"{diameter(REQUEST, 1).hex()} 0"]
+    assert down.reason == hitless.CloseReason.SHUTDOWN
 
 
 def test_an_answer_does_not_pass_a_message_that_was_half_read_at_a_peel_off(start, peer, port):

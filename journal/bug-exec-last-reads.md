@@ -36,3 +36,4 @@ Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_l
 `test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program`, `..._of_a_busy_program[stream]`, and `test_a_fast_peer_sees_no_hole_...` with M3UA, whose twin is `..._keeps_the_association_of_an_asp_with_traffic_of_its_own`.
 
 Attacked: three times. Restarts [waited in vain](bug-exec-restart-waits-in-vain.md), a slow peer that had room just when the time was up saw a hole, and a busy program lost its associations of S1AP, and those to which it only sent heartbeats. All are mended.
+The 29 payload protocols agree with Wireshark's copy of the registry, and are read in the order of the wire.

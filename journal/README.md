@@ -95,6 +95,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
+- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
@@ -104,6 +105,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
@@ -117,7 +119,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
-- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
@@ -142,7 +143,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
-- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
@@ -153,6 +153,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
+- [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
@@ -175,7 +176,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
-- [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
@@ -223,6 +223,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
+- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.

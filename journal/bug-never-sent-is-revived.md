@@ -1,14 +1,18 @@
-# A send that was called never sent arrives after a WAL is put back
+# A send that was called never sent arrived after a WAL was put back
 
-Review: new, found by `rollback` seed 1400006330. Status: open.
+Review: new, found by `rollback` seed 1400006330. Status: mended.
 
-**How it shows.** A lone primary gives up on a peer that it cannot reach, and tells the application that a send was *never sent*. Its WAL is then put back by a moment, and resumed.
-The peer never heard the ABORT, so the association goes on and the send arrives. An application that had sent it elsewhere has now sent it twice.
-It gets `WalResumed`, or ends the lineage, only once it reaches the gateway. In that seed it was cut off. One of 119,000 seeds did this.
+**How it showed.** A lone primary gave up on a peer that it could not reach, and told the application that a send was *never sent*. Its WAL was then put back by a moment, and resumed.
+The peer had never heard the ABORT, so the association went on and the send arrived. An application that had sent it elsewhere had now sent it twice. One of 119,000 seeds did this.
 
-**Cause.** The notice waits for the WAL, and for nothing that could prove that WAL old.
+**Cause.** The notice waited for the WAL, and for nothing that could prove that WAL old.
 
-**A fix is left to try.** Hold back the outcome *never sent* until the arbiter's record has a mark beyond the association's end, and say *unknown* if the arbiter is away.
-A single gateway has no such witness, and could only always say *unknown*.
+**Fix.** While the record names a WAL that has been written, the sends of an association that the gateway ends come back as *unknown*. A revoked WAL counts, because an earlier copy lacks the mark.
+If the peer ended the association, nothing can revive it, and the outcome is as before. So it is for a send that comes when the association is already gone.
 
-**Test,** expected to fail: `WalThatWasPutBackAtOnce.KnownBugRevivesNoSendThatWasCalledNeverSent`.
+**Tests.** `WalThatWasPutBackAtOnce.RevivesNoSendThatWasCalledNeverSent`, `SendBehindABacklog.*`, and two mutants. The simulator no longer excuses such a send, even if the application was told of the WAL.
+
+**Cost.** A lone primary, and any gateway with `wal.always`, no longer says *never sent* of the backlog of a peer that it gives up or is told to abort. So the application cannot safely send that elsewhere.
+`Closed` has one more field. An earlier version ignores it, and may still say *never sent* after a downgrade or takeover.
+
+**Not built.** Holding the notice until the arbiter's mark has passed it would keep that answer on a pair. But every later delivery would wait for the arbiter too, and a single gateway has none.

@@ -42,7 +42,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | | what happens | where it ends |
 | --- | --- | --- |
 | W1, W2 | After an old WAL, `maybe_seen` is missing. | B11 |
-| W3 | After an old WAL and a lost ABORT, a send listed as never sent arrives. | Impossible: nobody who remembers is left. B11 has the general notice |
+| W3 | After an old WAL and a lost ABORT, a send listed as never sent arrives. | [Mended](bug-never-sent-is-revived.md): its outcome is called unknown |
 | W4 | A spool that is not exact repeats what was committed. | B35, where it can be known. The rest is flagged, and has the same name |
 | W5 | A deposed owner reads on in a spool. | Impossible: it may be paused with the messages in hand |
 | W6 | Both twins keep a commit that was open; a spool's checkpoint never took effect. | Impossible for the first: no gateway has that commit. B35 for the second |

@@ -89,6 +89,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
                   StartupFor(term_.reason, context_, legacy, wal_after.has_value()));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
+  engine_->SetHasWal(HasWal());
 }
 
 mailbox::Service Primary::service() {
@@ -253,6 +254,7 @@ Instant Primary::FlushEngine() {
 Instant Primary::EndTurn() {
   assembled_this_turn_ = 0;
   MatchFollowersToRules();
+  engine_->SetHasWal(HasWal());
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
@@ -305,6 +307,9 @@ Unreplicated Primary::unreplicated() const {
   const Follower* const follower = unsent_ ? &*unsent_ : mate_ ? &mate_->follower() : nullptr;
   return follower ? Unreplicated::In(follower->feed()) : Unreplicated{};
 }
+
+// One that is only revoked counts: the record still names it, and an earlier copy lacks the mark.
+bool Primary::HasWal() const { return wal_ || (erasure_ && is_named(erasure_->id)); }
 
 void Primary::StartWal(uint64_t id, replication::Position after) {
   wal_.emplace(context_, log_, replication::WalName{id, term_.lineage, term_.epoch}, after);

@@ -109,6 +109,7 @@ class Primary final : private sctp::PacketSink {
   void TendGap();
   bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }
   bool erasing_wal() const { return erasure_ && is_named(erasure_->id) && !erasure_->durable; }
+  bool HasWal() const;
   void StartWal(uint64_t id, replication::Position after);
   replication::LogIndex Committed() const;
   // Returns whether any output left.

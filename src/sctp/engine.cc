@@ -155,6 +155,8 @@ bool Engine::condemned() const { return parts_->context.condemned; }
 
 void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
 
+void Engine::SetHasWal(bool has_wal) { parts_->context.has_wal = has_wal; }
+
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;
   if (serves == (context.mate_serves_since != kNever)) return;

@@ -65,6 +65,8 @@ class Engine {
   void SetMateServes(Instant now, bool serves);
   // Whether a crash would be hitless.
   void SetHasStandby(bool has_standby);
+  // Whether an earlier state could be resumed, if somebody put a WAL back.
+  void SetHasWal(bool has_wal);
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);
 

@@ -344,7 +344,7 @@ TEST(WalThatWasPutBackAtOnce, LosesNoMessageWhoseSyncTheStandbyNeverHeardOf) {
 }
 
 // The second send waits behind the first as the association ends. Its peer does not hear of that.
-TEST(WalThatWasPutBackAtOnce, KnownBugRevivesNoSendThatWasCalledNeverSent) {
+TEST(WalThatWasPutBackAtOnce, RevivesNoSendThatWasCalledNeverSent) {
   fuzz::SmallPair pair;
   pair.Start(Side::kA);
   pair.RunFor(3s);
@@ -364,6 +364,55 @@ TEST(WalThatWasPutBackAtOnce, KnownBugRevivesNoSendThatWasCalledNeverSent) {
   pair.Start(Side::kA);
   pair.RunFor(1s);
   EXPECT_TRUE(pair.never_sent == 0 || pair.node(Side::kA).Describe({}, 1).empty());
+}
+
+class SendBehindABacklog : public ::testing::Test {
+ protected:
+  void Queue() {
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    pair.Bid(Side::kA, {1}, kMiB);
+    pair.RunFor(100ms);
+    const AssociationId id = pair.node(Side::kA).Describe({}, 1).at(0).id;
+    const Bytes payload(20'000);
+    for (const uint64_t number : {1, 2})
+      pair.FromApplication(Side::kA, mailbox::frame::Send{{number}, {id, 0, payload}});
+    pair.RunFor(100ms);
+  }
+  bool IsCalledNeverSentAfterAReset() {
+    pair.Give(Side::kA, sctp::Directive::kReset, {.address = pair.peer});
+    pair.RunFor(100ms);
+    EXPECT_EQ(pair.node(Side::kA).status().associations, 0);
+    return pair.never_sent > 0;
+  }
+
+  fuzz::SmallPair pair;
+  uint32_t tag = 0;
+};
+
+TEST_F(SendBehindABacklog, IsCalledNeverSentIfThereIsNoWal) {
+  Queue();
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
+}
+
+TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
+  pair.wal_always = true;
+  Queue();
+  pair.FromPeer(Side::kA, tag, {.type = sim::ChunkType::kAbort});
+  pair.RunFor(100ms);
+  EXPECT_EQ(pair.never_sent, 1u);
+}
+
+TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileTheRecordNamesARevokedWal) {
+  pair.wal_always = true;
+  Queue();
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.disk_full = true;
+  SendWhole(pair, tag, 1);
+  pair.RunFor(100ms);
+  ASSERT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
 }
 
 // The standby has restarted, and has only its spool's word for how far the WAL was synced.

@@ -201,7 +201,7 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   context_.work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending));
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), context_.has_wal);
   on_closed_(id);
 }
 

@@ -54,6 +54,7 @@ struct Context {
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   bool has_standby = false;
+  bool has_wal = false;
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
   ReceiveMemory memory{config, store};

@@ -147,6 +147,7 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb);
 // Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,
 // because the peer has been told that we have it.
 // `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
-void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {});
+void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {},
+                 bool may_be_undone = false);
 
 }  // namespace hitless::sctp

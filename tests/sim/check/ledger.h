@@ -129,7 +129,6 @@ class Ledger : public Witness {
     bool released = false;           // from a spool
     bool in_spooled_checkpoint = false;
     std::optional<client::SendOutcome> failure;
-    Instant failed_at;
   };
   struct Transaction {
     TransactionNumber parent = 0;

@@ -12,7 +12,7 @@ If the peer ended the association, nothing can revive it, and the outcome is as 
 
 **Tests.** `WalThatWasPutBackAtOnce.RevivesNoSendThatWasCalledNeverSent`, `SendBehindABacklog.*`, and two mutants. The simulator no longer excuses such a send, even if the application was told of the WAL.
 
-**Cost.** A lone primary, and any gateway with `wal.always`, no longer says *never sent* of the backlog of a peer that it gives up or is told to abort. So the application cannot safely send that elsewhere.
+**Cost.** A lone primary, and any gateway with `wal.always`, which is the default, no longer says *never sent* of the backlog of a peer that it gives up or is told to abort. So the application cannot safely send that elsewhere.
 `Closed` has one more field. An earlier version ignores it, and may still say *never sent* after a downgrade or takeover.
 
 **Not built.** Holding the notice until the arbiter's mark has passed it would keep that answer on a pair. But every later delivery would wait for the arbiter too, and a single gateway has none.

@@ -29,9 +29,14 @@ def near(folder):
 
 
 @pytest.fixture
-def far(folder, near):
+def far_has_wal():
+    return True
+
+
+@pytest.fixture
+def far(folder, near, far_has_wal):
     dial = f'dial = [{{ addresses = ["{near.address}"], port = 7, application = "app", redial_after_ms = 50 }}]'
-    gateway = Gateway(folder, "far", "127.0.0.2", dial)
+    gateway = Gateway(folder, "far", "127.0.0.2", dial if far_has_wal else f"{dial}\nwal.always = false")
     yield gateway
     gateway.kill()
 

@@ -38,7 +38,8 @@ def test_the_descriptor_is_readable_just_while_there_is_work(near, peer, attach)
     assert not select.select([client], [], [], 0.1)[0]
 
 
-def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near, peer, attach):
+@pytest.mark.parametrize("far_has_wal", [False, True])
+def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near, peer, attach, far_has_wal):
     application = attach(near.socket, receive_buffer=4096)
     sent = 0
     with pytest.raises(hitless.QueueFull):
@@ -50,7 +51,7 @@ def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near,
     while failed[-1].message.context < sent - 1:
         failed.append(peer.next(hitless.SendFailed))
     assert [each.message.context for each in failed] == list(range(sent - len(failed), sent))
-    assert failed[-1].never_sent
+    assert failed[-1].never_sent != far_has_wal  # A WAL that is put back could still send it.
     assert peer.next(hitless.Down).reason == hitless.CloseReason.APPLICATION_ABORTED
     down = application.next(hitless.Down)
     assert (down.reason, down.abort_cause) == (hitless.CloseReason.PEER_ABORTED, 12)

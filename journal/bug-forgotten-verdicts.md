@@ -14,7 +14,7 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | That doubt lapsed while the standby was held down, and an address that only the probes had tested was not compared. | The doubt lasts until a full-size answer. Any address that has answered is compared, on the mate's word. |
 | Those probes were small. | They are padded to full size (RFC 4820). Their answers end only a doubt that they have raised themselves. |
 | A new association that had tested only the machine's other address replaced the convicted way with a clean one (`churn` 2541). | The new way inherits the verdict. |
-| A cut just before the COOKIE ACK left the peer in its handshake, where it ignores both machines' heartbeats (`churn` 8002788). | A silent peer whose association has carried nothing gets stateless probes too. |
+| A cut just before the COOKIE ACK left the peer in its handshake, where it ignores both machines' heartbeats (`churn` 8002788). | A silent peer whose association has carried nothing, and that has answered on none, gets stateless probes too. |
 | Among 1,000 peers a disputed one was probed once a second, and seldom listed, so its verdict took 10 s. | It is probed out of turn, and every other list begins with one such. With 500 down, nine verdicts took 0.8 to 2.5 s. |
 | One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
 | Each trial of loss began from nothing (W11, W17). | `LossTally` keeps a score. Its verdict is reported, and has a held-down standby lent its address, but moves no role. |
@@ -39,8 +39,10 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 **Still open.**
 - While no association is established, a port that drops only the large packets that come *in* is not found: `StandbyWhosePeerHasLeft.KnownBug*`. No probe can show it. Without an association a peer that does not listen sends only ABORT and SHUTDOWN COMPLETE (RFC 9260, 8.4),
   so the sound port and the broken one get the same packets. No call can suffer meanwhile, and it is reported within 0.8 s of the next one's opening.
+- Behind a filter that drops the standby's packets for the service port but not those for port 9, a new association looks stuck in its handshake, and the pair is "protected" until its first message: `StandbyWhoseServicePortIsFiltered.KnownBug*`.
+  The probes for a stuck handshake brought this. They stay, because a signaling peer sends its first message at once, and a stuck one cannot. Left to try: send them from the service port, where only a peer in its handshake answers (RFC 9260, 8.5.1).
 - If a path begins to drop large packets on their way to both machines, and its last association ends when only one has noticed, that one is doubted for up to 10 s.
 - An address that has never answered a machine is not known to be one that should work.
 - Loss takes time to measure, and under about 5% is not reported.
 
-Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake, which is mended. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`.
+Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake, which is mended. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`. The probes for a stuck handshake hid a filter on the service port from an idle association, which is mended for one that has answered. An idle peer that is down raised no alarm.

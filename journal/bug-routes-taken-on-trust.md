@@ -15,11 +15,11 @@ The answers to the mate's probes are drawn away too. So heartbeats say that a tr
 
 **Cost.** A site whose routers have no BFD is never protected, nor with adoption is one whose routers answer no ping, so `drain` needs `--force` there. An earlier `bird.conf` tells nothing, and must be written again.
 During a trial the standby draws the primary's traffic, and relays it. If it dies just then, that traffic waits for the router: 1.0 s behind one that takes 0.9 s.
-While trials fail, the mate's probes count for only 7 s in 10. A primary of c223497 is not told, and may give way needlessly behind a slow router. There are two more MEDs, and one more byte in a heartbeat.
+While trials fail, the mate's probes count for only 7 s in 10, so a cut that BFD misses may be found 3 s late. A primary of c223497 is not told, and may give way needlessly behind a slow router. There are two more MEDs, and one more byte in a heartbeat.
 
 **Still open.** The trial is made when a gateway starts and when BFD comes up. A filter that is changed later goes unnoticed until then: `test_pair_is_not_protected_once_the_router_begins*`.
 Nothing but a trial shows it. Left to try is a repeat every few minutes, which would only shorten the wrong answer, and divert live traffic each time.
 
 **Failed attempt.** The first trial set off [another bug](bug-probe-shows-a-new-tag.md), in 2 of 39 runs of the drill `routed`, and was held back until that was mended.
 
-Attacked: behind a router that takes 0.3 s, a standby's restart moved the role; behind one that takes the route and drops the ping, the role moved every 5 s; and one slower than 1 s never passed. All three are mended. A pause of either machine in a trial lost nothing, and stalled for at most 0.7 s. The verdict on BFD held with two networks, an IPv6 router and, once mended, a spare for several pairs.
+Attacked: behind a router that takes 0.3 s, a standby's restart moved the role; behind one that takes the route and drops the ping, the role moved every 5 s; and one slower than 1 s never passed. All three are mended. A cut that began in a trial moved the role within 0.4 s of its end. A pause of either machine in a trial lost nothing, and stalled for at most 0.7 s. The verdict on BFD held with two networks, an IPv6 router and, once mended, a spare for several pairs.

@@ -250,8 +250,8 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   peer.probed_on = tcb ? tcb->id : AssociationId{};
   peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
   peer.comparison.SetRemembered(!tcb);
-  peer.may_be_opening =
-      tcb && sctp::HasCarriedNothing(*tcb) && (peer.may_be_opening || HealthOf(peer) == Health::kSilent);
+  const bool is_unproven = tcb && sctp::HasCarriedNothing(*tcb) && !FindEstablished(store, peer.answered_on, name);
+  peer.may_be_opening = is_unproven && (peer.may_be_opening || HealthOf(peer) == Health::kSilent);
   // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
   if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
@@ -318,6 +318,7 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   const auto peer = peers_.find(answer.peer);
   if (peer == peers_.end()) return;
   peer->second.may_be_opening &= answer.stateless;
+  if (!answer.stateless) peer->second.answered_on = answer.association;
   for (Address& address : peer->second.addresses) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;

@@ -49,6 +49,7 @@ class RouteMonitor {
     pair::Comparison comparison;
     AssociationId association;  // any of its own will do
     AssociationId probed_on;    // none, if the last round was stateless
+    AssociationId answered_on;  // It has shown that this one is established.
     int tested_paths = 0;       // that it had then
     uint16_t port = 0;
     uint8_t dscp = 0;

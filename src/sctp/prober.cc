@@ -187,7 +187,8 @@ std::optional<Prober::Answer> Prober::Answered(const Store& store, const Datagra
   // With shadowing, the answers to the mate's probes reach us too.
   if (!info || info->epoch != kEpochOfProbes || SideOf(config_, info->local) != config_.side) return std::nullopt;
   if (Acquaintance* const known = Find(NameOfPeer(*tcb))) known->answered_on = tcb->id;
-  return Answer{info->sent_at, NameOfPeer(*tcb), info->local, info->remote, info->padding > 0};
+  return Answer{info->sent_at,     NameOfPeer(*tcb),    info->local, info->remote,
+                info->padding > 0, /*stateless=*/false, tcb->id};
 }
 
 }  // namespace hitless::sctp

@@ -207,6 +207,51 @@ TEST_F(StandbyWhosePeerHasLeft, BrokenWayIsReportedWhileItsNextHandshakeIsStuck)
   EXPECT_FALSE(IsEverProtected(1s));
 }
 
+// A filter drops the packets of an idle association at the standby, and passes those for the stateless port.
+class StandbyWhoseServicePortIsFiltered : public StandbyWithBrokenPort {
+ protected:
+  void SetUp() override {
+    StandbyWithBrokenPort::SetUp();
+    answers_stateless_ = true;
+    broken_ = false;
+    ASSERT_TRUE(IsEverProtected(2s));
+    mute_ = {false, true};
+  }
+};
+
+TEST_F(StandbyWhoseServicePortIsFiltered, DoesNotTakeAPeerThatHasAnsweredForOneInItsHandshake) {
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(5s));
+}
+
+// journal/bug-forgotten-verdicts.md
+TEST_F(StandbyWhoseServicePortIsFiltered, KnownBugIsReportedThoughTheAssociationIsYoungerThanTheFilter) {
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  tag_ = pair_.Open(Side::kA).value();
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(5s));
+}
+
+TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedFromAYoungerAssociationsFirstMessageOn) {
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  tag_ = pair_.Open(Side::kA).value();
+  IsEverProtected(2s);
+  pair_.FromPeer(Side::kA, tag_, fuzz::DataChunk(/*tsn=*/1, /*flags=*/3, /*size=*/4));
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(5s));
+}
+
+TEST_F(StandbyWithBrokenPort, IsNotBlamedForAnIdlePeerThatIsDown) {
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  tag_ = pair_.Open(Side::kA).value();
+  mute_ = {true, true};
+  pair_.on_event = [](std::string_view event) { EXPECT_NE(event, "unfit"); };
+  IsEverProtected(10s);
+  EXPECT_TRUE(IsEverProtected(8ms));
+  EXPECT_EQ(pair_.node(Side::kA).role(), Role::kPrimary);
+}
+
 class StandbyWithTwoAddresses : public StandbyWithBrokenPort {
  protected:
   StandbyWithTwoAddresses() { unanswered_ = pair_.second_address_of_b = IpAddress::Parse("10.0.0.3"); }
@@ -273,6 +318,13 @@ TEST_F(TrialOfARoute, ConvictsNobody) {
 TEST_F(TrialOfARoute, ExcusesNothingOnceItIsOver) {
   IsEverProtected(1s);
   pair_.OnHostFaults(Side::kB, {});
+  IsEverProtected(400ms);
+  EXPECT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
+}
+
+TEST_F(TrialOfARoute, ThatHasFailedExcusesNothing) {
+  IsEverProtected(3s);
+  pair_.OnHostFaults(Side::kB, {.route = true});
   IsEverProtected(400ms);
   EXPECT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
 }

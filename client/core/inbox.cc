@@ -38,6 +38,11 @@ void Inbox::NoteReachability(Reachability reachability) {
   reachability_.push_back(std::move(reachability));
 }
 
+// The events of a lost lineage that have yet to be taken still need its notice.
+void Inbox::NoteWalResumption(uint64_t number) {
+  if (number != 0 || losses_waiting_ == 0) wal_resumption_ = number;
+}
+
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
   to_report_ = std::max(to_report_, ticket);

@@ -34,7 +34,7 @@ class Inbox {
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteReachability(Reachability reachability);
-  void NoteWalResumption(uint64_t number) { wal_resumption_ = number; }  // zero if there has been none
+  void NoteWalResumption(uint64_t number);  // zero if there has been none
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
   void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.

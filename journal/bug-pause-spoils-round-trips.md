@@ -23,6 +23,6 @@ A primary that wakes and is still the primary drops the heartbeats too. It takes
 
 **Tests.** `Stalls.SendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit`, `OutputGate.OutputThatAnEarlierTurn...`, and the class `surges`.
 
-**Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays: one seed of 1,500 took 3.4 s on a path through a standby 20 ms away. So in that class each chunk that a peer takes into a full window excuses one round trip on idle wires, and no more.
+**Cost.** Up to 64 chunks of a backlog that never left come back as *unknown* if the association fails, and a successor counts them as retransmissions. One chunk for each round trip is the peer's limit, and stays: one seed of 1,500 took 3.4 s on a path through a standby 20 ms away. So in that class each chunk that a peer takes into a full window excuses one round trip on the idle wires that it took, and no more.
 
-Attacked: with every burst clearing its backlog, 52,500 seeds of 21 classes passed, `rollback`, `rejoin`, `outage` and `races` among them. So did an upgrade from the version before and back, with messages of 60 KB into windows of 16 KB. Without this fix, 4 of 600 seeds of `surges` still fail.
+Attacked: with every burst clearing its backlog, 52,500 seeds of 21 classes passed, `rollback`, `rejoin`, `outage` and `races` among them. So did an upgrade from the version before and back, with messages of 60 KB into windows of 16 KB. Without this fix, 25 of 2,500 seeds of `surges` fail. The excuse at first counted the link on every path, and so hid a wait for a commit (seed 3699).

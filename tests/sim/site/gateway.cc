@@ -1,5 +1,7 @@
 #include "site/gateway.h"
 
+#include "peer/packet.h"
+#include "sctp/standby.h"
 #include "site/copies.h"
 #include "site/segment.h"
 #include "site/side_addresses.h"
@@ -150,6 +152,7 @@ void Gateway::Do(Effect effect, Function function) {
 void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
   Post(Source::kPeers, [this, route, packet = std::move(packet)] {
     const sctp::Datagram datagram{route, packet};
+    NoteRelay(datagram, /*outbound=*/false);
     node_->OnPackets(machine_.now(), {&datagram, 1});
   });
 }
@@ -278,7 +281,9 @@ void Gateway::Send(ConnectionId connection, ByteView bytes) {
 
 transport::Quality Gateway::Measure(ConnectionId link) {
   const auto found = links_.find(link);
-  return found == links_.end() ? transport::Quality{} : found->second.quality(machine_.now());
+  if (found == links_.end()) return {};
+  transport::Quality quality = found->second.quality(machine_.now());
+  return quality;
 }
 
 size_t Gateway::Backlog(ConnectionId connection) {
@@ -313,7 +318,16 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   Do(Effect::kEvent, [] {});
 }
 
+void Gateway::NoteRelay(const sctp::Datagram& datagram, bool outbound) {
+  if (role() == node::Role::kPrimary || sctp::IsLoneHeartbeat(datagram)) return;
+  Reader header(datagram.packet);
+  const uint16_t source = header.U16(), destination = header.U16();
+  Circumstances::Relays& relays = machine_.around.circumstances.latest_relays[outbound ? destination : source];
+  (outbound ? relays.outbound : relays.inbound) = run_.now();
+}
+
 void Gateway::SendPacket(const sctp::Datagram& datagram) {
+  NoteRelay(datagram, /*outbound=*/true);
   Do(Effect::kPacket, [this, route = datagram.route, packet = Copy(datagram.packet)] {
     machine_.around.segment.FromMachine(machine_, {route, packet});
   });

@@ -60,6 +60,7 @@ class Gateway final : public Program, private node::Environment {
   void OnResumed() override;
   void Recover();
   void WatchLineage();
+  void NoteRelay(const sctp::Datagram& datagram, bool outbound);
   void KeepTenure();
   void Exit();
   Machine& MateOn(Wire wire) const;

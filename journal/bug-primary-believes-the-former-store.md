@@ -25,5 +25,5 @@ A store that is put back under its own identity while both gateways are down, to
 No rule can tell those apart, so the runbook demands a new identity (`WalOfAFormerPrimary.KnownBugIsNotResumedByAStoreThatWasPutBack`).
 A former store can also resume a WAL that was given up without waiting for the disk, if the marks have not landed by the crash: with `wal.optional`, or if the restoration itself struck a WAL that was being revoked.
 
-Attacked: by tests, a sweep of disk faults against the moment of a reset, the simulator and real processes. A full disk at a restoration stopped the pair for good, and so did a hanging one that was being tried again (both mended).
+Attacked: by tests, a sweep of disk faults against the moment of a reset, the simulator and real processes. A full disk at a restoration stopped the pair for good, and so did a hanging one that was being tried again (both mended). Those mends held against crashes at eleven moments after the restoration, with either store, and a disk that recovers.
 With a bad disk at every restoration and a power cut after it, 2 of 4,000 seeds of `resets` met the limit of `wal.optional`. The model fails without each of its five rules.

@@ -305,6 +305,17 @@ TEST_F(WalBesideItsStandby, ThatGoesOnHangingIsNotTriedAgain) {
   EXPECT_TRUE(IsSackedWithin(100ms));
 }
 
+TEST_F(WalBesideItsStandby, ThatHasHungForLongIsBackOnceTheDiskIsSound) {
+  pair.sound_disk = Side::kB;
+  pair.sync_takes = 5s;
+  ASSERT_TRUE(IsSackedWithin(20s));
+  ASSERT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  pair.sync_takes = 1ms;
+  pair.RunFor(8s);
+  EXPECT_FALSE(pair.node(Side::kA).status().wal_given_up);
+  EXPECT_EQ(pair.node(Side::kA).status().wal, WalState::kComplete);
+}
+
 TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
   for (int hiccup = 0; hiccup < 3; ++hiccup) {
     pair.disk_hangs = true;
@@ -516,6 +527,29 @@ TEST_F(WalAfterARestoration, ThatWasFullIsResumedOnceItIsWholeAgain) {
   pair.RunFor(3s);
   EXPECT_EQ(RestartPrimary(), pair::Reason::kResumed);
 }
+
+// Both processes die so many milliseconds after the restoration, and either store is there when they return.
+class FullWalAfterARestoration : public WalAfterARestoration,
+                                 public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(FullWalAfterARestoration, LosesNothingAndIsNotResumedOnceTheStandbyCouldTakeOver) {
+  const auto [after_ms, former_returns] = GetParam();
+  pair.sound_disk = Side::kB;
+  pair.disk_full = true;
+  AwaitRestoration();
+  pair.RunFor(after_ms * 1ms);
+  const bool admitted = pair.arbiter().record->standby.has_value();
+  pair.disk_full = false;
+  if (former_returns) pair.arbiter() = former;
+  if (RestartPrimary() == pair::Reason::kResumed) {
+    EXPECT_FALSE(admitted);
+  } else {
+    EXPECT_GE(pair.spooled_messages, 2u);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, FullWalAfterARestoration,
+                         testing::Combine(testing::Values(0, 1, 2, 3, 4, 6, 8, 12, 24, 100, 600), testing::Bool()));
 
 TEST_F(WalAfterARestoration, ThatHasStoppedALonePrimaryIsGivenUpWhenTheMateReturns) {
   pair.arbiter() = former;

@@ -10,23 +10,23 @@ Review: B69 and B74. Status: partly mended.
 
 **Fix.**
 - Time in which the link is the limit, and carries 32 KiB after 32 KiB, is not lateness. One commit may then take 550 ms in all.
-- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
+- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or a quarter of the best capacity that this process has measured. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
 - Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
 
-**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `sim.lets_no_packets_crowd_out_the_log`; `workloads/large-messages.toml`.
+**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `sim.lets_no_packets_crowd_out_the_log`; `workloads/large-messages.toml`.
 In drills with a burst for 7 s and then a power cut, mostly inbound in one and both ways in the other, the standby was kept and no `tuned` or `carrier` peer lost an association.
 
-**Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to, counts as sound.
+**Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to and that quarter, counts as sound. One that is replaced by a far slower one, or was overrated fourfold, counts as slowed until the gateway restarts.
 
 **An attempt that failed.** The standby reported each 32 KiB of a batch that it had. But behind a long queue one lost datagram holds up all that follows for 250 ms, so 15 of 600 seeds still dropped it. The transport counts what arrives beyond a hole too.
 
 **What no rule can keep.** The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 
-**Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet, or before the mate rejoined, is never blamed. `Pressure.KnownBug...` show both.
+**Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet is not blamed if it keeps a quarter of its rate, or was never measured by this process as a primary. `Pressure.KnownBug...` show both. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
 The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed.
 Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed; that is not traced.
 
-**Left to try.** Judge the link by its measured capacity, and keep the best of that across terms. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
+**Left to try.** Compare the measured capacity with its best, though it takes 20 s to follow a change, and tell the standby that best. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 
 ## Starved gateways (open)
 
@@ -49,4 +49,4 @@ With `realtime_priority = 0` and the second rule switched off there was a takeov
 
 **Test.** `test_promises_are_kept[overload-1]`. It needs a starved machine, so it is not run.
 
-Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. `surges` fails 14 of 130 seeds without the first fixes, and now passes all but two of 8,000, and 1,200 with floods from the start and several faults.
+Attacked: a standby that fell sick while the pair was quiet was excused for ever, and packets crowded out the log; both are mended. So was a link that fell to a tenth: in a drill messages waited 6.0 s, and now 2.2 s. With no packet let through the standby under back-pressure, 1,000 seeds lost nothing. `surges` fails 14 of 130 seeds without the first fixes, and passed all but two of 8,000, then of 4,000 with a stricter check, and 1,200 with floods from the start and several faults.

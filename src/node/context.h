@@ -41,7 +41,8 @@ struct Context {
   WalReach mates_wal;                // as we last heard while we followed it
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;
-  Duration requests_wait{};  // in the libraries and their connections, before we read them
+  Duration requests_wait{};       // in the libraries and their connections, before we read them
+  double best_link_capacity = 0;  // bytes a second, as measured in any term
 };
 
 }  // namespace hitless::node

@@ -98,12 +98,14 @@ void MateFeed::EndTurn(bool gating) {
                                                                  .requests_wait = context_.requests_wait,
                                                                  .disk_wait = disk_wait,
                                                                  .gating = gating,
-                                                                 .link_is_limit = link_is_limit});
+                                                                 .link_is_limit = link_is_limit,
+                                                                 .best_capacity = context_.best_link_capacity});
 }
 
 void MateFeed::MeasureLink() {
   const transport::Quality link = context_.environment.Measure(session_.connection);
   round_trip_ = link.least_round_trip;
+  context_.best_link_capacity = std::max(context_.best_link_capacity, link.capacity);
   const uint64_t pieces = link.carried_at_limit / kPiece;
   if (std::exchange(pieces_carried_, pieces) < pieces) piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);

@@ -27,7 +27,8 @@ class Pressure : public testing::Test {
                             .delay = delay,
                             .round_trip = round_trip_,
                             .requests_wait = std::min(RequestsWait(), longest_seen_),
-                            .link_is_limit = !standby_is_limit_});
+                            .link_is_limit = !standby_is_limit_,
+                            .best_capacity = best_capacity_});
     }
   }
 
@@ -53,6 +54,7 @@ class Pressure : public testing::Test {
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
   bool standby_is_limit_ = false;  // and so `link_rate_` is its rate
+  double best_capacity_ = 0;       // in bytes a second
   size_t commit_size_ = kMessage;
   Duration longest_seen_ = 300ms;  // The application keeps the rest to itself.
   Duration round_trip_ = 100us;
@@ -136,8 +138,28 @@ TEST_F(Pressure, KnownBugLoadThatIsThereFromTheStartIsNotBlamedOnASoundLink) {
   EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
 }
 
-// The same file.
-TEST_F(Pressure, KnownBugLinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
+TEST_F(Pressure, LoadOnALinkWhoseCapacityWasOverratedIsStillExcused) {
+  best_capacity_ = 3 * 1000 * link_rate_;
+  request_rate_ = 100;
+  Run(1s);
+  request_rate_ = 40'000;
+  Run(10s);
+  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
+}
+
+// journal/bug-load-costs-the-standby.md
+TEST_F(Pressure, KnownBugLinkThatHalvedWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  best_capacity_ = 1000 * link_rate_;
+  request_rate_ = 100;
+  Run(1s);
+  link_rate_ /= 2;
+  request_rate_ = 25'000;
+  Run(2s);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, LinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  best_capacity_ = 1000 * link_rate_;
   request_rate_ = 100;
   Run(1s);
   link_rate_ = 3000;

@@ -10,7 +10,7 @@ The peer had never heard the ABORT, so the association went on and the send arri
 **Fix.** While the record names a WAL that has been written, the sends of an association that the gateway ends come back as *unknown*. A revoked WAL counts, because an earlier copy lacks the mark.
 If the peer ended the association, nothing can revive it, and the outcome is as before. So it is for a send that comes when the association is already gone.
 
-**Tests.** `WalThatWasPutBackAtOnce.RevivesNoSendThatWasCalledNeverSent`, `SendBehindABacklog.*`, and two mutants. The simulator no longer excuses such a send, even if the application was told of the WAL.
+**Tests.** `WalThatWasPutBackAtOnce.RevivesNoSendThatWasCalledNeverSent`, `SendBehindABacklog.*`, and two mutants. The simulator no longer excuses such a send, even if the application was told of the WAL. The seed fails at e0a35395, and passes there with this fix.
 
 **Cost.** A lone primary, and any gateway with `wal.always`, which is the default, no longer says *never sent* of the backlog of a peer that it gives up or is told to abort. So the application cannot safely send that elsewhere.
 `Closed` has one more field. An earlier version ignores it, and may still say *never sent* after a downgrade or takeover.

@@ -24,7 +24,7 @@ In drills with a burst for 7 s and then a power cut, mostly inbound in one and b
 
 **Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet is not blamed if it keeps a quarter of its rate, or was never measured by this process as a primary. `Pressure.KnownBug...` show both. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
 The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed.
-Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed; that is not traced.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so 3699 and 3979 now pass.
 
 **Left to try.** Compare the measured capacity with its best, though it takes 20 s to follow a change, and tell the standby that best. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 

@@ -67,7 +67,7 @@ def test_held_down_bears_slow_syncs(tmp_path):
 
 
 @pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
-@pytest.mark.parametrize("seed", [3699, 3979, 52246, 52611])
+@pytest.mark.parametrize("seed", [1711, 3699, 3979, 52246, 52611])
 def test_surges_keep_the_three_seconds(seed):
     simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
     subprocess.run([simulator, "--class", "surges", "--seed", str(seed), "--seeds", "1"], check=True)

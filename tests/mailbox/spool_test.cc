@@ -271,6 +271,17 @@ class SplitSpools : public Spools {
     }
     return copy;
   }
+  // Of the message "ab". Returns the copy that has the other half.
+  Bytes ReleaseTheFirstHalfAlone() {
+    const Bytes first = CopyWith({{2, "a", true}});
+    Bytes second = CopyWith({{3, "b", false, true}});
+    Lose();
+    ComeBack(first, /*exact=*/false);
+    application->Receive();
+    Read();
+    Release();
+    return second;
+  }
   void SpoolBoth(const std::vector<Part>& of_a, const std::vector<Part>& of_b) {
     const Bytes first = CopyWith(of_a), second = CopyWith(of_b);
     Lose();
@@ -308,12 +319,7 @@ TEST_F(SplitSpools, FragmentsThatMakeNoMessageAreReleasedUnseen) {
 }
 
 TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
-  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
-  Lose();
-  ComeBack(first, /*exact=*/false);
-  application->Receive();
-  Read();
-  Release();
+  const Bytes second = ReleaseTheFirstHalfAlone();
   b().Spool(now, kFirst, {1}, second, /*exact=*/false);
   Run(600ms);
   application->Receive();
@@ -321,12 +327,7 @@ TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
 }
 
 TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatASuccessorReads) {
-  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
-  Lose();
-  ComeBack(first, /*exact=*/false);
-  application->Receive();
-  Read();
-  Release();
+  const Bytes second = ReleaseTheFirstHalfAlone();
   b().Spool(now, kFirst, {1}, second, /*exact=*/false);
   Succeed();
   application->Receive();
@@ -371,12 +372,7 @@ TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
 }
 
 TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
-  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
-  Lose();
-  ComeBack(first, /*exact=*/false);
-  application->Receive();
-  Read();
-  Release();
+  const Bytes second = ReleaseTheFirstHalfAlone();
   Succeed();
   machines[0].silent = true;
   Run(5s);

@@ -253,6 +253,13 @@ class OnSomeDisk : public WalBesideAStandby {
     Send(Side::kA, kBacklog + kLast / 2 + 1, kLast / 2, /*ordered=*/true);
     pair.RunFor(16ms);
   }
+  void RejoinABesideAStalledDisk() {
+    pair.disk_stalls = Side::kB;
+    pair.Kill(Side::kA);
+    pair.Start(Side::kA);
+    while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
+    pair.RunFor(50ms);
+  }
   void ExpectUntilComplete(Side primary, size_t messages) {
     for (int turn = 0; turn < 1000 && pair.node(primary).status().wal != WalState::kComplete; ++turn) {
       pair.RunFor(1ms);
@@ -286,11 +293,7 @@ TEST_F(OnSomeDisk, IsTheBacklogThroughoutASwitchover) {
 }
 
 TEST_F(OnSomeDisk, IsTheBacklogThoughTheFormerPrimaryRejoinsFasterThanItsSuccessorWrites) {
-  pair.disk_stalls = Side::kB;
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
-  pair.RunFor(50ms);
+  RejoinABesideAStalledDisk();
   EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
 }
 
@@ -319,11 +322,7 @@ TEST_F(BesideAnEarlierVersion, WhatASuccessorInheritsIsOnItsDiskBeforeThatIsSack
 
 // journal/bug-successor-reveals-what-no-disk-has.md
 TEST_F(BesideAnEarlierVersion, KnownBugFormerPrimaryKeepsItsWalUntilItsSuccessorHasOne) {
-  pair.disk_stalls = Side::kB;
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
-  pair.RunFor(50ms);
+  RejoinABesideAStalledDisk();
   EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
 }
 

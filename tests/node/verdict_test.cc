@@ -23,6 +23,16 @@ class Verdict : public testing::Test {
     pair.Start(side);
     pair.RunFor(3s);
   }
+  void ResumeFromTheWalAndBeginToPair() {
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    pair.Kill(Side::kB);
+    pair.RunFor(1s);
+    pair.Kill(Side::kA);
+    pair.Start(Side::kA);
+    pair.RunFor(500ms);
+    pair.Start(Side::kB);
+  }
   void ExpectProtected(bool expected) {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
@@ -80,14 +90,7 @@ TEST_F(Verdict, FullDiskIsAFlawUntilThereIsRoom) {
 }
 
 TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
-  pair.Form();
-  tag = pair.Open(Side::kA).value();
-  pair.Kill(Side::kB);
-  pair.RunFor(1s);
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  pair.RunFor(500ms);
-  pair.Start(Side::kB);
+  ResumeFromTheWalAndBeginToPair();
   pair.RunFor(3s);
   ASSERT_TRUE(IsSacked(Side::kA));
   ExpectProtected(false);
@@ -97,14 +100,7 @@ TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
 }
 
 TEST_F(Verdict, QuietTimeHoldsUpNoStopAndEndsThoughThePeerNeverAnswers) {
-  pair.Form();
-  tag = pair.Open(Side::kA).value();
-  pair.Kill(Side::kB);
-  pair.RunFor(1s);
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  pair.RunFor(500ms);
-  pair.Start(Side::kB);
+  ResumeFromTheWalAndBeginToPair();
   pair.RunFor(2s);
   ASSERT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kQuietTime));
   pair.Stop(Side::kA);

@@ -183,8 +183,9 @@ absl::Status PeerSocket::HeedIcmp() {
 
 absl::Status PeerSocket::WatchChecksums() {
   auto witness = OmittedChecksums::Watch(local_);
-  if (witness.ok()) omitted_checksums_ = *std::move(witness);
-  return witness.status();
+  if (!witness.ok()) return witness.status();
+  omitted_checksums_ = *std::move(witness);
+  return absl::OkStatus();
 }
 
 void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>& on_protocol_unreachable) const {

@@ -118,6 +118,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
+- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
@@ -223,7 +224,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
-- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.

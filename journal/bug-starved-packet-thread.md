@@ -1,6 +1,6 @@
 # Our real-time threads starved the thread that sends
 
-Review: new, found by `make promises`. Status: mended.
+Review: new, found by `make promises`. Status: partly mended.
 
 **How it showed.** For seconds after a change of role, the primary's packets left up to 1.4 s late. Peers aborted graceful closes, and a rolling restart stalled for 3.1 s (`operator` seed 3104, `workers` seed 2611).
 Both gateways shared two cores.
@@ -25,9 +25,12 @@ Each run below is 40 s of rolling restarts on five cores, on a host that was its
 | before the fix, with `realtime_priority = 0` | 398 | 0 |
 | with the fix | 460, 454, 512 and 655 | 0 |
 
-**Test.** `StarvedPacketThread.*`. All three scenarios have passed since, with their seeds.
+**Test.** `StarvedPacketThread.*` and `ClaimedQueue.*`. All three scenarios have passed since, with their seeds.
 
 **Cost.** A loop whose packet threads are overloaded now spends time on sending, or waits. Each send takes a mutex. A thread that spins for ever with a claim may hold up the loop too. The highest rate was not measured again.
+
+**Still open.** That millisecond a turn breaks P23, by which no other thread makes the loop wait: `ClaimedQueue.KnownBugMakesNoLoopWait`. The aborted call was worse.
+Left to try: raise the claimant's priority by a call that does not wait, until its claim ends.
 
 **Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.
 

@@ -1,5 +1,7 @@
 #include "host/packets/peer_network.h"
 
+#include <sys/resource.h>
+
 #include <future>
 #include <random>
 
@@ -248,15 +250,44 @@ TEST_F(StarvedPacketThread, LoopSendsWhatLagsAndStillSeesAHang) {
   EXPECT_TRUE(network.Hangs(start + 400ms));
 }
 
-// In real time, on the core of a thread that has claimed the queue. It counts turns, so that load does not matter.
-TEST_F(StarvedPacketThread, LoopLendsItsPriorityToOneThatHasClaimedAQueue) {
-  PacketThreads threads(
-      1, [](const SendOutcome&) {}, nullptr);
+class ClaimedQueue : public StarvedPacketThread {
+ protected:
+  ClaimedQueue() {
+    queue.Add({{{Address(5), Address(6), Ports().sctp_udp}, packet}});
+    queue.Submit();
+    threads.set_lagging(true);
+  }
+
+  const Bytes packet = Bytes(100);
+  PacketThreads threads{1, [](const SendOutcome&) {}, nullptr};
   SendQueue& queue = threads.queue(0);
-  const Bytes packet(100);
-  queue.Add({{{Address(5), Address(6), Ports().sctp_udp}, packet}});
-  queue.Submit();
-  threads.set_lagging(true);
+};
+
+// journal/bug-starved-packet-thread.md
+TEST_F(ClaimedQueue, KnownBugMakesNoLoopWait) {
+  std::promise<void> claimed, released;
+  const std::jthread claimant([&] {
+    queue.Serve(false, [&](uint32_t) {
+      claimed.set_value();
+      released.get_future().wait();
+      return true;
+    });
+  });
+  claimed.get_future().wait();
+  std::this_thread::sleep_for(10ms);
+  std::jthread([&] {
+    ASSERT_TRUE(SetRealtimePriority(pthread_self(), 1));
+    rusage before{}, after{};
+    getrusage(RUSAGE_THREAD, &before);
+    for (int turn = 0; turn < 100; ++turn) threads.Dispatch();
+    getrusage(RUSAGE_THREAD, &after);
+    EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 10);
+  }).join();
+  released.set_value();
+}
+
+// In real time, on the core of a thread that has claimed the queue. It counts turns, so that load does not matter.
+TEST_F(ClaimedQueue, LoopLendsItsPriorityToTheClaimant) {
   const auto backlog_after_turns = [&]() -> std::optional<size_t> {
     cpu_set_t core{};
     CPU_SET(sched_getcpu(), &core);

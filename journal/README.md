@@ -84,8 +84,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 ### Open
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
+- [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store runs beside a later lineage.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
+- [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault can make a hole that waits for 5 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
 
 ### Partly mended

@@ -15,7 +15,7 @@ open, heartbeats were answered both ways, and usrsctp sent no DATA at all. It ha
 chunks for resending and moves them to the other. If that one times out before they have left, the function recounts the
 marked chunks, but skips any that were sent more recently than the path's round-trip estimate, and then overwrites its
 counter with the short count. Those chunks are now neither in flight nor waiting. Once gap blocks cover the rest, no timer
-runs. It takes a round-trip estimate above RTO.max, so overload; a failover alone does not do it.
+runs. It takes a round-trip estimate above RTO.max, so mostly overload; [one fault has done it too](bug-forgotten-hole-waits-five-seconds.md).
 
 | option | |
 | --- | --- |

@@ -43,6 +43,7 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("closes-that-meet-a-dead-path", "holding", 3101),
+        known("forgotten-hole-waits-five-seconds", "threads", 192401),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),
         mended("lossy-port", 4711),
@@ -66,8 +67,17 @@ def test_held_down_bears_slow_syncs(tmp_path):
         subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)
 
 
+def simulate(kind, seed):
+    simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
+    subprocess.run([simulator, "--class", kind, "--seed", str(seed), "--seeds", "1"], check=True)
+
+
 @pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
 @pytest.mark.parametrize("seed", [1711, 3699, 3979, 52246, 52611])
 def test_surges_keep_the_three_seconds(seed):
-    simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
-    subprocess.run([simulator, "--class", "surges", "--seed", str(seed), "--seeds", "1"], check=True)
+    simulate("surges", seed)
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-cold-start-in-a-former-store.md; any change may shift the dice")
+def test_former_store_begins_no_lineage_beside_a_later_one():
+    simulate("resets", 1930001551)

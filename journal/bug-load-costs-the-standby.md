@@ -13,7 +13,7 @@ Review: B69 and B74. Status: partly mended.
 - `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or a quarter of the best capacity that this process has measured. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
 - Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
 
-**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `sim.lets_no_packets_crowd_out_the_log`; `workloads/large-messages.toml`.
+**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `sim.lets_no_packets_crowd_out_the_log`; `test_drill_passes[large-messages-1]`.
 In drills with a burst for 7 s and then a power cut, mostly inbound in one and both ways in the other, the standby was kept and no `tuned` or `carrier` peer lost an association.
 
 **Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to and that quarter, counts as sound. One that is replaced by a far slower one, or was overrated fourfold, counts as slowed until the gateway restarts.

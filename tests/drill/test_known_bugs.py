@@ -26,6 +26,7 @@ def mended(*values):
         known("load-costs-the-standby", "flood", 1),
         known("unconfirmed-survivor", "unconfirmed-survivor", 2),
         mended("close-on-a-lost-network", 1),
+        mended("large-messages", 1),
     ],
 )
 def test_drill_passes(workload, seed):

@@ -22,13 +22,11 @@ Any bound on memory is then a bound on time, for any endpoint. A peer with sever
 Only the disk could hold more. Size `receive_memory` for the longest stop of the application.
 `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong` show it.
 
-A primary that never got the later chunks of a Linux peer takes its resends for a lone probe, as below. On the wire that is the same as usrsctp's, which must be refused for longer than Linux bears, so no rule suits both.
-
-**A successor and Linux.** Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor took that for a lone probe, and refused it twelve times.
-The primary now logs how far the peer's chunks reach, once the earlier windows are void. A successor that finds the window starved, and has no such word, assumes 1,024 chunks. `StarvedWindow.Successor*` show both.
-It costs a field appended to `SteeringChanged` and to the image. The associations of which nothing was logged, as after a takeover from 1.0.0, use up the reserve as fast as they did before the first fix.
+Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor takes that for a lone probe, and refuses it twelve times. So does a primary that never got the others.
+`StarvedWindow.KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding` shows it. We cannot tell Linux from usrsctp there, and to spare no probes after a takeover would bring back the old bug.
 
 **Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.
+For Linux, the primary logged how far a refused peer's chunks reach, and a successor without that word assumed 1,024. The guess outlived the shortage, and `little-memory` seed 192402 then lost 237 and 315 associations, so it is undone.
 
-Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers outlasted drills with full memory, a switchover and a takeover, with a heartbeat every 1 s or 30 s. They did so without the successor's knowledge too, so only the scripted endpoint shows the need for it.
+Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers outlasted drills with full memory, a switchover and a takeover, with a heartbeat every 1 s or 30 s. So only the scripted endpoint shows their abort.
 So did usrsctp on two networks with 2% loss, where c223497 lost 41 associations. With a round trip of 0.4 s the backlog took 5.5 s to clear, against 4.1 s with c223497, in one run each.

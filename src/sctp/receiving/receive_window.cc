@@ -7,7 +7,6 @@ namespace {
 constexpr size_t kGuaranteedRoom = 4 * kKiB;
 constexpr size_t kMaxHeldChunks = 2 * ReceivedTsns::kMaxAhead;
 constexpr size_t kTypicalPacket = 1500;
-constexpr size_t kMostOutstandingUnseen = 1024;  // chunks
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
 
@@ -76,23 +75,6 @@ bool ReceiveWindow::SpendCredit(size_t size) {
   return true;
 }
 
-// Without its predecessor's word, a successor must assume that the peer has several chunks outstanding.
-void ReceiveWindow::InheritRefusals() {
-  const Tsn highest = tcb_.inbound.received.highest();
-  const int64_t ahead = Unwrap(tcb_.refused_through, highest) - highest;
-  if (tcb_.refused_through != wire::Tsn{} && ahead >= 0 && ahead <= int64_t{ReceivedTsns::kMaxAhead}) {
-    newest_seen_ = tcb_.refused_through;
-  } else if (IsStarved() && !HasCarriedNothing(tcb_)) {
-    newest_seen_ = Wrap(highest + kMostOutstandingUnseen);
-  }
-}
-
-// Until the earlier windows are void, more may be on its way.
-void ReceiveWindow::RecordRefusals() {
-  if (credit_ends_at_ > context_.now || newest_seen_ == tcb_.refused_through) return;
-  context_.recorder.Record(SteeringChanged{tcb_.id, tcb_.steering, newest_seen_});
-}
-
 bool ReceiveWindow::HasSeenBeyond(Tsn tsn) const {
   const int64_t ahead = Unwrap(newest_seen_, tsn) - tsn;
   return ahead > 0 && ahead <= int64_t{ReceivedTsns::kMaxAhead};  // Otherwise it is so old that it has wrapped.
@@ -106,7 +88,6 @@ bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
   copies_ += sparing && !may_have_missed_a_copy ? 1 : 2;
   if (copies_ < (sparing ? kCopiesWhenStarved : kCopiesPerProbe)) {
     has_refused_ = IsStarved();
-    RecordRefusals();
     return false;
   }
   ++context_.counters.window_probes_accepted;

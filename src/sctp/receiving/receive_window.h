@@ -7,10 +7,7 @@ namespace hitless::sctp {
 // How much room we advertise, and which DATA we take (RFC 9260, 6.2). We never renege, so all limits act on arrival.
 class ReceiveWindow {
  public:
-  ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) {
-    Advertise();
-    InheritRefusals();
-  }
+  ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(); }
   ReceiveWindow(const ReceiveWindow&) = delete;
   ~ReceiveWindow() { context_.narrow_windows -= narrow_; }
 
@@ -58,8 +55,6 @@ class ReceiveWindow {
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
   // The window is closed for want of memory, and not because this association has filled it.
   bool IsStarved() const { return IsShut() || (Room() == 0 && OwnRoom() > 0); }
-  void InheritRefusals();
-  void RecordRefusals();
   bool HasSeenBeyond(Tsn tsn) const;
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
   bool NeedsLoan() const;

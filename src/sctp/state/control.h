@@ -118,8 +118,6 @@ struct PeerAsconf {
 struct Control {
   PeerAsconf peer_asconf;
   uint32_t peer_window = 0;  // as the handshake gave it
-  // The newest chunk that the peer had outstanding when one was last refused for want of memory. Image encodes it.
-  wire::Tsn refused_through;
   AssociationId restart_of;
   uint64_t connect_context = 0;  // zero unless an application ordered it, or the one that it restarts
   CookieStamp cookie_stamp;      // no cookie that could open it is younger

@@ -123,9 +123,7 @@ struct SteeringChanged {
   static constexpr uint8_t kType = 13;
   AssociationId id;
   Steering steering;
-  // If Control::refused_through changes. It is here because an earlier version would not skip a new fact.
-  std::optional<wire::Tsn> refused_through;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering, Appended(self.refused_through)); }
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering); }
 };
 
 struct AsconfAnswered {

@@ -135,7 +135,6 @@ bool Store::On(const SteeringChanged& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || !fact.steering.IsValid()) return false;
   tcb->steering = fact.steering;
-  tcb->refused_through = fact.refused_through.value_or(tcb->refused_through);
   return true;
 }
 

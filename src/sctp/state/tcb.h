@@ -43,7 +43,7 @@ struct Image {
            outbound.IsValid();
   }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.control, self.inbound, self.outbound, Appended(self.probation), Appended(self.control.refused_through));
+    visit(self.control, self.inbound, self.outbound, Appended(self.probation));
   }
 };
 

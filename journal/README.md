@@ -89,6 +89,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault can make a hole that waits for 5 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
+- [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ends the association that its repeat has opened.
 
 ### Partly mended
 

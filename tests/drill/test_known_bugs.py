@@ -45,6 +45,7 @@ def test_drill_passes(workload, seed):
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("closes-that-meet-a-dead-path", "holding", 3101),
         known("forgotten-hole-waits-five-seconds", "threads", 192401),
+        known("late-refusal-aborts-the-repeat", "little-memory", 192402),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),
         mended("lossy-port", 4711),

@@ -15,6 +15,7 @@ memory alone, and as `NAME-on-disk`.
 
 **Cost.** Every message waits for a sync. An earlier trial on a shared real disk, at the rated load, raised the p99 from under 2 ms to 14-17 ms. So `rated` misses its p99 of 3 ms with the default settings, and that limit stays.
 On an idle host of 32 cores, three runs of `rated` had a p99 of 5.1, 5.8 and 120 ms, against 1.5 to 1.6 ms in three with memory alone, which passed. In the slowest the hypervisor held back the processors, and a message waited 479 ms.
+Since a commit also waits for the standby to hear of the sync, three more runs had a median of 3.2 to 3.7 ms and a p99 of 5.7 to 6.2, against 0.8 to 1.0 and 1.4 to 1.8 for c223497, run in turn.
 On five busy cores and a shared disk the p99 was 398 ms against 96. No run lost a message.
 
 The WAL took 556 MB in those 30 s, which is **1.6 TB a day**, before the file system's own writes. That is about one drive write a day on a disk of 1.92 TB. Each pair also writes to its arbiter once a second, so

@@ -51,6 +51,8 @@ enum Plant {
   kRenameSpooled
 };
 bool Planted(Plant what) { return control->plant == what && (control->plant = 0, true); }
+// Only among these is a swap an error.
+bool IsOrdered(const Record& r) { return !(r.stream & kUnordered); }
 
 uint32_t ConnOf(const hitless_association& a) {
   const std::string first(a.peer_addresses, strcspn(a.peer_addresses, " "));
@@ -84,15 +86,23 @@ Checkpoint Read(const void* data, size_t size) {
   return c;
 }
 
-void Received(const Record& r) {
-  static Record held;
+// Looks back for the other half of the swap, since a stream may never carry another message.
+void PlantSwapIn() {
+  constexpr int kRecent = 1000;
+  if (control->plant != kSwapIn || out->end() - out->begin() < kRecent) return;
+  Record* const last = &out->records[out->records[0].id];
+  Record* const earlier = std::find_if(last + 1 - kRecent, last, [&](const Record& r) {
+    return r.type == kReceive && r.conn == last->conn && r.stream == last->stream;
+  });
+  if (earlier != last && IsOrdered(*last) && Planted(kSwapIn)) std::swap(*earlier, *last);
+}
+
+void Received(Record r) {
   if (Planted(kLoseIn)) return;
   if (Planted(kRepeatIn)) out->Add(r);
-  if (Planted(kSwapIn)) return void(held = r);
-  Record copy = r;
-  copy.hash ^= Planted(kCorruptIn);
-  out->Add(copy);
-  if (held.type && held.conn == r.conn && held.stream == r.stream) out->Add(held), held = {};
+  r.hash ^= Planted(kCorruptIn);
+  out->Add(r);
+  PlantSwapIn();
 }
 
 // The hostile peer gets echoes, so that it has something to lie about.
@@ -236,7 +246,7 @@ void SendOne(hitless_message m, const Record& r) {
   std::string changed;
   if (Planted(kCorruptOut))
     changed.assign(static_cast<const char*>(m.payload), m.size), m.payload = (changed += '!').data(), ++m.size;
-  if (Planted(kSwapOut)) {
+  if (IsOrdered(r) && Planted(kSwapOut)) {
     const std::string later = MakeMessage(++next_id, r.aux, 100);
     hitless_message first = m;
     first.payload = later.data(), first.size = later.size();

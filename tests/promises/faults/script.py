@@ -8,6 +8,10 @@ from time import sleep
 
 from rig import now
 
+# Steps that strike neither machine, and so give the roles no reason to move.
+PREPARATIONS = """wait nothing until mark double destroys may_stall load backlog holding deafen slow_reader deaf_peer
+    peer_reads paused_peer trust_exposed""".split()
+
 
 class Script:
     def __init__(self, site, rng):
@@ -26,7 +30,7 @@ class Script:
             method, *words = step.split()
             self.nodes["leader"] = site.primary() or self.nodes["primary"]  # whoever is the primary at this step
             self.entry.setdefault("steps_at", []).append(round(now() - self.entry["start"], 3))
-            getattr(self, method)(*(self.nodes.get(w, w) for w in words))
+            self.then(method, *(self.nodes.get(w, w) for w in words))
         self.entry["end"] = now()
         return self.entry
 
@@ -58,14 +62,24 @@ class Script:
         self.lasts(length)
 
     def then(self, method=None, *words):
-        if method:
-            getattr(self, method)(*words)
+        if not method:
+            return
+        if method not in PREPARATIONS:
+            self.check_aim(words)
+        getattr(self, method)(*words)
+
+    def check_aim(self, words):
+        """The first blow after a `look` must find the roles as they were then, or it strikes the wrong machine."""
+        first, self.aiming = self.aiming, False
+        if first and set(words) & set(self.site.boots) and self.site.primary() not in (None, self.nodes["primary"]):
+            self.in_vain("the roles moved before the blow")
 
     def look(self):
         """Looks again at who has which role, for the steps that follow."""
         self.wait_for("a primary", self.site.primary, 30)
         primary = self.site.primary() or "a"
         self.nodes = {"primary": primary, "standby": self.site.mate(primary)}
+        self.aiming = True
 
     def double(self):
         """From here on a reported restart is allowed, but every message must still come."""

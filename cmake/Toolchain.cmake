@@ -1,11 +1,18 @@
 option(HITLESS_TESTS "Build the tests and their instruments: the reference peer, the drill and the judge" ON)
+# It finds memory errors and undefined behaviour. Off because the programs are then too slow to ship; by how much was
+# not measured. Turn it on to test a change that handles bytes or lifetimes. No journal entry is about it, but
+# journal/load-controller.md has its sibling, ThreadSanitizer.
 option(HITLESS_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+# It lets libFuzzer follow coverage; that gain was not measured. Off because it needs clang, and slows the code. `make
+# test` turns it on in a build of its own. Do so by hand for long runs with new inputs. See
+# journal/bug-chance-in-tests.md.
 option(HITLESS_FUZZ "Instrument for libFuzzer and build the fuzz targets (needs clang)" OFF)
 # Most of a small file's time goes on the headers that its neighbours share, so they are compiled together. Two files
 # of one folder must therefore not define the same name, even in unnamed namespaces.
 option(CMAKE_UNITY_BUILD "Compile the files of a folder as one" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 # It adds a tenth to the highest load, and five minutes of one core to the build. A small machine has use for neither.
+# So it is off under eight cores. Turn it on there if you build for production. See journal/more-load.md.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 8 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT HITLESS_SANITIZE)
   set(worth_it ON)

@@ -92,6 +92,7 @@ struct InitOptions {
   std::string embedded;
   std::vector<std::string> etcd;
   std::string etcd_ca_file;
+  // Writes `password_in_clear`: see host::ArbiterConfig for when to turn it on.
   bool etcd_in_clear = false;
   std::string application = "echo";
   uint16_t port = 2905;
@@ -111,6 +112,9 @@ struct ArbiterOptions {
   std::string data;
   std::string key_file;
   std::string key_dir;
+  // Tells the gateways that the records have gone back in time, so that they do not believe them. That gain has no
+  // figure. Off because every pair then goes through a reset of its arbiter. Give it once, after restoring the folder
+  // from a copy. See journal/arbiter.md.
   bool new_identity = false;
 };
 Outcome Arbiter(const ArbiterOptions& options);
@@ -127,6 +131,7 @@ struct RollOptions {
   size_t at_once = 3;
   double timeout_s = 120;
   double settle_s = 2;
+  // As for the commands of one pair: see `force_` in main.cc.
   bool force = false;
 };
 Outcome FleetRoll(const FleetOptions& fleet, const RollOptions& options, Format format);

@@ -367,6 +367,9 @@ class CommandLine {
   bool json_ = false;
   bool guard_ = false;
   bool watch_ = false;
+  // Lets a command go on although the pair cannot show that it would be hitless. That gain has no figure. Off because
+  // calls may then stall or drop. Give it only if the machine must go now, and you have read the refusal. See
+  // journal/bug-standby-that-could-not-serve.md.
   bool force_ = false;
   bool only_spares_ = false;
   Selection selection_;

@@ -51,14 +51,30 @@ struct Config {
   Duration cold_start_after = 15s;  // of silence from the only node with state
   Duration vacant_after = 0s;  // of silence from the mate, until a spare may claim its side; zero if there are none
 
+  // Keeps the standby while the link is cut or stands still, by replicating over the management network. In the
+  // simulator the log then bears a hitch of 350 ms, against 240. Off so that an upgrade does not put 150 Mbit/s on that
+  // network unasked; `hitless init` turns it on. Turn it on wherever it can spare that. See journal/back-pressure.md.
   bool link_fallback = false;
+  // The survivor takes the dead machine's address, so a peer with factory timers waits for about one RTO, and not for
+  // up to 63 s. Off because the network must let an address move; `hitless init` chooses it if it is given an
+  // interface. Turn it on wherever one can. See journal/bug-init-chose-plain-multihoming.md and
+  // journal/moving-addresses.md.
   bool adoption = false;
-  bool shadowing = false;  // implies adoption
+  // Implies adoption. Both machines always hear both addresses, so a power cut stalls for 27 to 45 ms, against 0.7 to
+  // 1.4 s. Off because it needs eBPF and a switch that delivers a multicast MAC to both, and an inbound IPv4 packet
+  // took 16.2 µs against 8.3. Turn it on if one RTO is too long a stall. See journal/worst-stall.md and
+  // journal/moving-addresses.md.
+  bool shadowing = false;
   // At most, from when an address is lent until the peers' packets follow it. The host derives it from the method.
   Duration address_move = kAddressMove;
 
-  bool wal_always = false;    // A configuration file has it on, unless it says otherwise.
-  bool wal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
+  // Messages outlive the death of both machines. A configuration file has it on, unless it says otherwise. It is off
+  // only here, so that each test chooses. See journal/bug-both-machines-die.md for its cost.
+  bool wal_always = false;
+  // A lone primary goes on without a bad disk, instead of waiting for it, so associations outlive the disk. That gain
+  // was not measured. Off because a crash then loses messages that were SACKed. Turn it on only if a dropped call is
+  // worse than a lost message. See journal/bad-disk.md.
+  bool wal_optional = false;
   Duration slow_wal = 400ms;  // a disk that holds up output this long is bad
 
   Duration lease_reserve() const { return suspect_after / kLeasePerReserve; }

@@ -67,7 +67,7 @@ typedef enum {
   HITLESS_ANSWER_CANCELLED = 6,
 } hitless_answer;
 
-/* hitless_options.flags */
+/* hitless_options.flags. Options in hitless/types.h says what each gains, why it is off and when to turn it on. */
 enum {
   HITLESS_MANUAL_COMMIT = 1,
   HITLESS_REPORT_ACCEPTANCE = 2,

@@ -34,13 +34,24 @@ struct Options {
   std::string authority_file;
 
   // Each Receive commits what earlier ones returned. If false, only Commit does: call it after every batch.
+  // Manual commits let a checkpoint and sends go with what they consume, in one step. No gain in speed was measured.
+  // They are off because a forgotten Commit stops the deliveries. Use them if the application keeps state that must
+  // agree with its messages. See journal/application-protocol.md.
   bool auto_commit = true;
   // Each association is committed at its own pace, with Progress, and holds up no other. There is no automatic commit.
+  // Off because the application must then report each one's progress, and each overtaken message costs 16 bytes of log.
+  // Turn it on if one association may go unread while others are served: without it all stop 65,536 deliveries later.
+  // No gain in speed was measured. See journal/commit-per-association.md.
   bool per_association = false;
   // It shares the associations with the other workers of this name, where it would otherwise own all or wait. Whenever
   // one comes or goes, each gets Deposed, and then Resumed with its new share. This implies per_association.
+  // Off because each such change costs every worker its uncommitted work. Turn it on if one process cannot consume it
+  // all. The gain in throughput was not measured. See journal/workers.md.
   bool worker = false;
-  bool report_acceptance = false;  // whether there are Accepted events
+  // Accepted events tell which requests are safe, with no call that waits. That gain was not measured. Off because most
+  // applications would only discard them. Turn it on if an event loop must act once a send is safe. See
+  // journal/client-library.md, which has the library's design but no figure for this.
+  bool report_acceptance = false;
   // Bytes of events that may wait in the library. Word of more room travels behind the sends, so with much less than
   // this a backlog of those starves the deliveries.
   size_t receive_buffer = 16 << 20;

@@ -34,6 +34,7 @@ struct Config {
   std::string private_key_file;
   std::string user;
   std::string password;
+  // See host::ArbiterConfig for when to turn it on.
   bool password_may_be_clear = false;
 
   // etcd only: how long one member may be silent before the next is asked as well, if longer than the least.

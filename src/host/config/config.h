@@ -47,6 +47,9 @@ struct ArbiterConfig {
   Certificates certificates;
   std::string user;
   std::filesystem::path password_file;
+  // `password_in_clear`: lets a pair use an etcd that has a password but no TLS. No gain in speed was measured. Off
+  // because whoever reads the password can rewrite the record. Turn it on only if nobody else can listen on that
+  // network. See journal/bug-secrets-travel-too-far.md.
   bool password_may_be_clear = false;
 
   friend bool operator==(const ArbiterConfig&, const ArbiterConfig&) = default;
@@ -54,6 +57,9 @@ struct ArbiterConfig {
 
 struct KernelConfig {
   bool fence = true;
+  // Moves an address where neither ARP nor BGP can, so that adoption works there. Its gain was not measured. Off
+  // because only the operator can write it, and a killed gateway runs none. Set it only on such a network. See
+  // journal/routed-sites.md.
   std::vector<std::string> hook;
 
   friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
@@ -102,19 +108,30 @@ struct Config {
   std::filesystem::path run_dir = "/run/hitless";
   unsigned io_threads = 1;
   bool io_threads_given = false;
+  // Saves 3 to 28% of the processor time. Off because those packets then pass by the host's firewall, routing rules and
+  // IPsec. Turn it on for high rates directly over IP, on a host that relies on none of those. See
+  // journal/packet-rings.md.
   bool packet_rings = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;
   Severity log_level = Severity::kInfo;
   std::vector<std::string> on_role_change;  // a command
-  std::vector<IpNetwork> monitors;          // if any, who alone may use the admin port besides the two machines
+  // If any, who alone may use the admin port besides the two machines. That keeps strangers from reading it, which has
+  // no figure. Off because only the operator knows them all. Set it if peers share the management interface. See
+  // journal/bug-replaced-key-and-small-leaks.md.
+  std::vector<IpNetwork> monitors;
 
   std::vector<Machine> machines;  // by Side; a single gateway has one
   Ports ports;
   std::optional<uint8_t> link_dscp;  // for the log and heartbeats, on both networks
   ArbiterConfig arbiter;
   KernelConfig kernel;
+  // Adoption without a shared segment: peers with factory timers then stall for about 1 s at a power cut. Off because
+  // it needs bird, and routers with BGP and BFD. Turn it on for a routed site. See journal/routed-sites.md.
   std::optional<BgpConfig> bgp;
+  // A spare makes the pair redundant again under 6 s after a machine has died for good. Off because it needs a further
+  // machine, and the gateway must then own its link and management addresses. Turn it on if repairs take long. See
+  // journal/spares.md.
   std::optional<SparesConfig> spares;
   std::vector<ApplicationConfig> applications;
   Certificates application_tls;

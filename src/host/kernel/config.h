@@ -20,6 +20,7 @@ struct Config {
   std::vector<std::string> interfaces;
   std::array<std::vector<IpNetwork>, 2> service;  // by Side
   bool fence = true;
+  // See pair::Config for when to turn it on.
   bool shadowing = false;
   // A program and its first arguments, run with "take" or "release" and the addresses; for routed sites.
   std::vector<std::string> hook;

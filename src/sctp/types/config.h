@@ -116,7 +116,9 @@ struct Config {
   std::vector<NamedPeer> peers;
   PeerLimits peer_limits;  // of those without a name
   std::optional<size_t> peer_send_memory;
-  // A broken invariant in one association's volatile state ends that association. Tests would rather crash.
+  // A broken invariant in one association's volatile state ends that association, and not both machines. That gain has
+  // no figure. Off because tests would rather crash; the daemon always turns it on. See
+  // journal/bug-one-packet-crashes-both.md.
   bool contains_faults = false;
   Duration clock_origin{};  // the Unix time at which the node's clock read zero; only to tell the operator
 };

@@ -8,7 +8,7 @@ Review: B47. Status: partly mended.
 
 **Fix.** After SIGTERM it is given only answers, which pass the requests, also beside a stuck peer. What is in a socket already is taken back behind the next message, which the program may have polled, unless it holds a notification or an end.
 The association's checkpoint says up to which event the answers have been read, in the same commit as the writes that follow from them. A successor passes over those, and reads the rest in order. It knows them by their bytes alone, whatever its `--replay`.
-A socket that holds the answer to a disconnect is given all in order. If the program closes on another answer, the successor reads the passed requests and then the end.
+A socket that holds the answer to a disconnect is given all in order. If the program closes on another answer, the successor reads [what was kept from it](bug-exec-close-in-a-handover.md) and then the end.
 
 **Tests.** `tests/exec_pair/test_diameter.py`, `test_a_planned_restart_loses_no_answer_of_a_relay_with_requests_both_ways`, `test_an_answer_that_has_passed_a_request_is_read_once_and_so_is_the_request`,
 `..._gives_a_relay_its_answers_and_not_its_backlog`, `test_a_relay_with_requests_both_ways_loses_and_repeats_nothing_at_its_restarts`.

@@ -408,26 +408,26 @@ void Stack::OnClosed(Socket& socket, Visit& visit) {
 // RFC 6458, 3.1.5 and 8.1.4. As on Linux, to leave data unread is to abort.
 std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
   Drain(socket);
-  // But for an answer that has passed it, the program would have read this before it closed.
-  const auto was_passed = [&](const Record& record) {
-    return phase_ == Phase::kDraining && record.sequence != 0 &&
-           record.sequence < record.association->transcript.answers_read_through();
+  // A handover keeps messages from the program, which might have read them before it closed.
+  const auto leave = [&](Association& association, bool has_messages) {
+    if (bequeath || (phase_ == Phase::kDraining && has_messages)) association.unread = Association::Unread::kToBeLeft;
   };
-  if (bequeath) {
-    for (const AssociationRef& arrival : socket.arrivals) arrival->unread = Association::Unread::kToBeLeft;
-    for (const auto& [id, association] : socket.associations) association->unread = Association::Unread::kToBeLeft;
-  }
-  bool leaves_unread = false;
-  for (const Record& record : socket.pipe.records()) {  // Their associations may have ended.
-    if (!record.is_message()) continue;
-    if (bequeath || was_passed(record)) record.association->unread = Association::Unread::kToBeLeft;
-    leaves_unread |= !was_passed(record);
+  for (const AssociationRef& arrival : socket.arrivals) leave(*arrival, arrival->has_messages());
+  for (const auto& [id, association] : socket.associations) leave(*association, association->has_messages());
+  for (const Record& record : socket.pipe.records()) {
+    if (record.is_message()) leave(*record.association, /*has_messages=*/true);  // It may have ended.
   }
   if (socket.state == Socket::State::kListening) StopListening(socket);
   socket.has_no_more = true;
   std::deque<Record> unread = socket.pipe.TakeAll();
   const linger lingering = socket.options.lingering;
-  const bool abort = leaves_unread || (lingering.l_onoff != 0 && lingering.l_linger == 0);
+  // A request that an answer has passed was never offered.
+  const auto was_ignored = [&](const Record& record) {
+    if (!record.is_message()) return false;
+    const uint64_t passed = phase_ == Phase::kDraining ? record.association->transcript.answers_read_through() : 0;
+    return record.sequence == 0 || record.sequence >= passed;
+  };
+  const bool abort = std::ranges::any_of(unread, was_ignored) || (lingering.l_onoff != 0 && lingering.l_linger == 0);
 
   std::vector<AssociationRef> ending;
   for (const auto& [id, association] : socket.associations) ending.push_back(association);

@@ -223,7 +223,8 @@ void Stack::Pause() {
 void Stack::PassAnswers() {
   std::vector<AssociationRef> answering;
   for (const auto& [id, association] : associations_) {
-    if (association->carries_diameter && !association->waiting.empty() && !association->is_replaying()) {
+    const bool is_read = association->socket && !association->socket->discards;
+    if (is_read && association->carries_diameter && !association->waiting.empty() && !association->is_replaying()) {
       answering.push_back(association);
     }
   }

@@ -2,6 +2,7 @@
 
 import struct
 import threading
+import time
 
 import hitless
 import pytest
@@ -99,6 +100,81 @@ time.sleep(100)
     second = start("ours = listening().accept()[0]; say('read', ours.recv(100).hex(), len(ours.recv(100)))")
     assert second.await_saying("read") == [f"{diameter(REQUEST, 1).hex()} 0"]
     assert down.reason == hitless.CloseReason.SHUTDOWN
+
+
+def send_to_the_sidecar(peer, association, payload):
+    """Nothing shows when it is there."""
+    peer.client.await_acceptance(peer.send(association, payload))
+    time.sleep(0.3)
+
+
+ONE_TO_MANY_CLOSER = f"""
+door = listening(kind=socket.SOCK_SEQPACKET)
+while door.recv(100)[4] == {REQUEST}:
+    say("read")
+door.close()
+say("closed")
+time.sleep(100)
+"""
+
+
+def test_a_close_on_an_answer_loses_no_earlier_request_of_another_association(start, new_peer, port):
+    first, one, other = start(ONE_TO_MANY_CLOSER), new_peer(), new_peer()
+    answering, asking = one.connect(port), other.connect(port)
+    one.send(answering, diameter(REQUEST, 0))
+    first.await_saying("read")
+    begin_handover(first)
+    send_to_the_sidecar(other, asking, diameter(REQUEST, 1))
+    one.send(answering, diameter(ANSWER, 1))
+    first.await_saying("closed")
+    eventually(lambda: other.of(hitless.Down))
+    first.crash()
+    assert start(DIAMETER_READER % "SOCK_SEQPACKET").await_saying("read") == [diameter(REQUEST, 1).hex()]
+
+
+def test_a_request_that_a_handover_withholds_outlasts_a_shutdown_for_reading(start, peer, port):
+    text = """
+ours = listening().accept()[0]
+say("read", ours.recv(100))
+sys.stdin.readline()
+ours.shutdown(socket.SHUT_RD)
+say("shut")
+sys.stdin.readline()
+ours.close()
+time.sleep(100)
+"""
+    first, association = start(text), peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0))
+    first.await_saying("read")
+    begin_handover(first)
+    send_to_the_sidecar(peer, association, diameter(REQUEST, 1))
+    first.tell()
+    first.await_saying("shut")
+    send_to_the_sidecar(peer, association, diameter(ANSWER, 1))
+    first.tell()
+    eventually(lambda: peer.of(hitless.Down))
+    first.crash()
+    assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read")[0] == diameter(REQUEST, 1).hex()
+
+
+def test_a_message_that_came_in_a_handover_outlasts_the_close_of_its_socket(run, peer, port):
+    """The program is not given it, and so finds its socket empty. Its peer sees a graceful end."""
+    text = """
+ours = listening().accept()[0]
+say("read", ours.recv(100))
+sys.stdin.readline()
+ours.close()
+time.sleep(100)
+"""
+    first, association = run(text, "--finish-within", 100), peer.connect(port)
+    peer.send(association, b"first")
+    first.await_saying("read")
+    begin_handover(first)
+    send_to_the_sidecar(peer, association, b"second")
+    first.tell()
+    eventually(lambda: peer.of(hitless.Down))
+    first.crash()
+    assert run(text).await_saying("read") == ["b'second'"]
 
 
 def test_an_answer_does_not_pass_a_message_that_was_half_read_at_a_peel_off(start, peer, port):

@@ -21,7 +21,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580006;
+inline constexpr uint32_t kChannelVersion = 0x48580007;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -85,7 +85,7 @@ struct Outbound {
   uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
-  uint32_t receipt = 0;  // the slot at which its sender waits, or zero
+  uint32_t receipt = 0;  // the number under which its sender waits, or zero
 };
 
 // Where a sender learns what has become of its write.
@@ -101,12 +101,39 @@ struct ReceiptSlot {
 
   bool Move(uint32_t from, uint32_t to) { return state.compare_exchange_strong(from, to); }
   void Await(uint32_t present, const timespec& longest) { syscall(SYS_futex, &state, FUTEX_WAIT, present, &longest); }
+  void Wake() { syscall(SYS_futex, &state, FUTEX_WAKE, 1); }
   void Answer(int error) {
     state = kAnswered + error;
-    syscall(SYS_futex, &state, FUTEX_WAKE, 1);
+    Wake();
   }
 
   std::atomic<uint32_t> state;
+};
+
+// One write's use of a slot. The low half of its number says which slot, and the high half marks the state. So a sender
+// may free the slot at any time, and nothing that comes for its write afterwards touches the next one's.
+class ReceiptUse {
+ public:
+  static constexpr uint32_t kSlots = 1 << 16;
+
+  ReceiptUse(std::array<ReceiptSlot, kSlots>& slots, uint32_t number)
+      : slot_(slots[number % kSlots]), mark_(number - number % kSlots) {}
+
+  uint32_t state() const {
+    const uint32_t unmarked = slot_.state ^ mark_;
+    return unmarked < kSlots ? unmarked : ReceiptSlot::kFree;
+  }
+  bool Move(uint32_t from, uint32_t to) const { return slot_.Move(Marked(from), Marked(to)); }
+  void Await(uint32_t present, const timespec& longest) const { slot_.Await(Marked(present), longest); }
+  void Answer(int error) const {
+    if (Move(ReceiptSlot::kTaken, ReceiptSlot::kAnswered + error)) slot_.Wake();
+  }
+
+ private:
+  uint32_t Marked(uint32_t state) const { return state == ReceiptSlot::kFree ? state : mark_ | state; }
+
+  ReceiptSlot& slot_;
+  uint32_t mark_;
 };
 
 // A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it
@@ -183,7 +210,7 @@ struct Commons {
   std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers
   std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it
   std::atomic<uint32_t> last_receipt;
-  std::array<ReceiptSlot, 1 << 16> receipts;
+  std::array<ReceiptSlot, ReceiptUse::kSlots> receipts;
 
   std::atomic<uint32_t> sockets_used;  // no slot beyond these has been
   std::array<SocketSlot, kSlots> sockets;

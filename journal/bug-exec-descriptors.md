@@ -1,6 +1,6 @@
 # The preloaded library confused descriptors
 
-Review: B48. Status: partly mended.
+Review: B48. Found by an outside review. Status: mended.
 
 **How it showed.** A waiting `recv` returned the message of the next socket with its number, or failed where Linux goes on with the old socket. A `dup2` after `vfork` made the parent read raw records.
 With one descriptor free, each `accept` threw an association away.
@@ -14,8 +14,13 @@ The cookie is checked after each wait, and looked up again if it differs from th
 
 **Limits.** The waiting call still fails with `EBADF` if no descriptor is free for the copy, or if the socket is closed by `close_range` or a raw system call. A process's first `socket` needs a second descriptor, for the shared memory.
 
-**Still open.** It fails so too if a signal's handler has used an SCTP socket or `longjmp`, and has returned to the call: the library cannot see where a jump lands, and takes the call for left (`test_a_call_outlasts_the_close_after_a_jump*`, expected to fail).
-To take it for going on is worse, since the association then stays open with nobody to read it. Left to try: glibc's undeclared `_pthread_cleanup_push` runs just when a jump leaves a frame, but would call into a dead one after `setcontext`.
+**Jumps.** The call also failed if a signal's handler had used an SCTP socket or `longjmp`, and had returned to it. And a jump out of a call leaked a descriptor, or one of 65,535 receipts. Found by a fresh reading.
+The library now reads in the `jmp_buf` where a jump lands, and releases what the frames in between hold. A handler's calls have holds of their own. A receipt's state bears its write's number, so a sender may free it at any time.
+The tests are `test_a_call_outlasts_the_close_after_a_jump*` and `tests/exec_pair/test_jumps.py`. It costs four system calls for each question to the sidecar, and for each send that is too large for one record.
+At first every frame below the landing counted as left. That broke a call whose handler jumped within an alternate stack that lay above it (`*jumps_and_comes_back[Stay-*]`).
+
+Only on x86-64 can the library read the landing. Elsewhere, and at `setcontext` or `swapcontext`, it takes the call for left as far as a close goes, since the association would otherwise stay open with nobody to read it.
+It then frees nothing else, since a scheduler of coroutines may come back. Nor does it for a frame that is more than 1 MiB down the stack. A jump out of `socket` or `accept` may leak the new socket, as on Linux.
 
 Attacked: twice. A closed socket stayed open for a call that `siglongjmp` or `_longjmp` had left, and for one that waited on an earlier socket of its number (`test_a_closed_socket_is_not_kept_open*`), and [handlers could hang](bug-exec-signal-handlers.md). All are mended.
 Cancellation and `EINTR` held, as did jumps before the library's start, after `vfork`, between coroutines, from an alternate stack, and in bash, perl and Lua.

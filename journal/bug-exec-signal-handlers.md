@@ -10,4 +10,4 @@ Review: new, found by an attack on [the descriptors' fix](bug-exec-descriptors.m
 
 **Tests.** `test_a_signals_handler_may_leave_a_read_or_make_another`, `test_a_signals_handler_does_not_wait_for_the_dynamic_linker`. **Cost.** Two system calls for each receive.
 
-**Limits.** Seen only by reading: each jump out of a waiting `send` uses up one of 65,535 receipts, and one out of any other call that waits for the sidecar leaks a descriptor.
+A jump out of a call that waited for the sidecar also leaked a receipt or a descriptor, which [is mended too](bug-exec-descriptors.md).

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <csignal>
-
 #include "preload/handles.h"
+#include "preload/jumps.h"
 
 // The socket calls of RFC 6458, for a socket that is known to be ours.
 namespace hitless::exec {
@@ -31,22 +30,6 @@ void EndWork();
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);
 
-// A handler that jumped away, or read from the same socket, would find a lock of ours taken for ever.
-class DeferredSignals {
- public:
-  DeferredSignals() {
-    sigset_t deferred;
-    sigfillset(&deferred);
-    for (const int fault : {SIGSEGV, SIGBUS, SIGSYS, SIGTRAP}) sigdelset(&deferred, fault);  // They would kill.
-    pthread_sigmask(SIG_BLOCK, &deferred, &mask_);
-  }
-  DeferredSignals(const DeferredSignals&) = delete;
-  ~DeferredSignals() { pthread_sigmask(SIG_SETMASK, &mask_, nullptr); }
-
- private:
-  sigset_t mask_;
-};
-
 // Only its holder may take records from the socket.
 class ReadingLock {
  public:
@@ -58,7 +41,7 @@ class ReadingLock {
   ~ReadingLock() { pthread_mutex_unlock(&mutex_); }
 
  private:
-  DeferredSignals deferred_;
+  DeferredSignals deferred_;  // A handler that jumped away, or read too, would find the lock taken for ever.
   pthread_mutex_t& mutex_;
 };
 

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "preload/holds.h"
+#include "preload/jumps.h"
 
 namespace hitless::exec {
 namespace {
@@ -187,6 +188,7 @@ Answer Ask(const Handle& handle, const Question& question) {
   const auto fail = [](Result error) { return Answer{{.error = static_cast<int>(-error)}}; };
   if (question.argument.size() > kMaxArgument) return fail(-EINVAL);
   if (const Result failed = question.brings_socket ? Attach() : 0) return fail(failed);
+  const DeferredSignals deferred;
   Owned connection;
   if (const Result failed = Reach(connection)) return fail(failed);
   if (question.brings_socket && !IsListed(connection.get())) return fail(-EMFILE);
@@ -205,7 +207,9 @@ Answer Ask(const Handle& handle, const Question& question) {
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
   msghdr heard{.msg_iov = in, .msg_iovlen = 2};
   enclosure.Expect(heard);
-  const Result size = Hear(connection.get(), handle, question, heard);
+  // A new socket may have an association already, which a close would abort. Linux, too, leaves it to such a jump.
+  const Result size = deferred.AdmitDuring([&] { return Hear(connection.get(), handle, question, heard); },
+                                           question.brings_socket ? -1 : connection.get());
   if (size < static_cast<Result>(sizeof(Reply))) return fail(size < 0 ? size : -ENETDOWN);
   answer.size = size - sizeof(Reply);
   answer.enclosure = question.brings_socket ? std::move(connection) : Owned(Enclosure::Of(heard));

@@ -31,8 +31,34 @@ struct Holding {
 // Not on the threads' stacks, since a signal handler may jump out of a call.
 std::array<std::atomic<Holding>, 1 << 14> holdings;
 std::atomic<size_t> holdings_used;
-thread_local std::atomic<Holding>* own_holding = nullptr;
 thread_local size_t last_holding = 0;
+
+struct OwnHold {
+  std::atomic<std::atomic<Holding>*> holding;
+  std::atomic<uintptr_t> frame;
+};
+// The outermost first. The others are those of signals' handlers.
+thread_local std::array<OwnHold, 4> own_holds;
+
+void Release(OwnHold& own) {
+  if (!own.holding) return;
+  std::atomic<Holding>* const holding = own.holding.exchange(nullptr);
+  const Holding held = holding ? holding->exchange({}) : Holding{};
+  const int saved = errno;
+  if (const std::optional<Handle> copy = held.FindCopy()) Close(*copy);
+  errno = saved;
+}
+
+size_t Depth() {
+  size_t depth = own_holds.size();
+  while (depth != 0 && !own_holds[depth - 1].holding) --depth;
+  return depth;
+}
+
+bool IsOnSignalStack() {
+  stack_t stack{};
+  return sigaltstack(nullptr, &stack) == 0 && (stack.ss_flags & SS_ONSTACK) != 0;
+}
 
 // One that is taking a record still uses the old number. Its process may have been stopped, so the wait is bounded.
 void AwaitReader(SocketSlot& slot) {
@@ -52,7 +78,7 @@ void ForgetAfterFork() {
     const Holding held = holdings[i].exchange({});
     if (held.FindCopy()) syscall(SYS_close, held.number());
   }
-  own_holding = nullptr;
+  for (OwnHold& own : own_holds) own.holding = nullptr;
   errno = saved;
 }
 
@@ -60,36 +86,46 @@ void ForgetAfterFork() {
 
 }  // namespace
 
-void ReleaseHold() {
-  if (!own_holding) return;
-  const Holding held = std::exchange(own_holding, nullptr)->exchange({});
-  const int saved = errno;
-  if (const std::optional<Handle> copy = held.FindCopy()) Close(*copy);
-  errno = saved;
+void ReleaseHolds() { std::ranges::for_each(own_holds, Release); }
+
+void ReleaseHoldsLeft(uintptr_t from, uintptr_t to) {
+  for (OwnHold& own : own_holds) {
+    if (IsBetween(own.frame, from, to)) Release(own);
+  }
 }
 
 Hold::Hold(const Handle& handle) {
-  ReleaseHold();
+  const auto frame = reinterpret_cast<uintptr_t>(this);
+  for (OwnHold& own : own_holds) {  // A call may have been left by a way that we do not see.
+    if (own.holding && own.frame <= frame && !IsOnSignalStack()) Release(own);
+  }
+  Release(own_holds.back());
+  depth_ = std::min(Depth(), own_holds.size() - 1);
   const Holding ours = Holding::Of(gettid(), /*is_copy=*/false, handle.descriptor, handle.cookie);
   for (size_t step = 0; step < holdings.size(); ++step) {
     const size_t index = (last_holding + step) % holdings.size();
     for (size_t used = holdings_used; used <= index && !holdings_used.compare_exchange_weak(used, index + 1);) {
     }
     if (Holding none; !holdings[index].compare_exchange_strong(none, ours)) continue;
-    own_holding = &holdings[last_holding = index];
+    own_holds[depth_].holding = &holdings[last_holding = index];
+    own_holds[depth_].frame = frame;
     return;
   }
 }
 
-Hold::~Hold() { ReleaseHold(); }
+Hold::~Hold() { Release(own_holds[depth_]); }
 
 int HeldCopy() {
-  const Holding held = own_holding ? own_holding->load() : Holding{};
+  const size_t depth = Depth();
+  const std::atomic<Holding>* const holding = depth != 0 ? own_holds[depth - 1].holding.load() : nullptr;
+  const Holding held = holding ? holding->load() : Holding{};
   return held.is_copy ? held.number() : -1;
 }
 
 void CopyForHolders(const Handle& handle) {
-  ReleaseHold();  // The number is about to be free for another socket.
+  for (OwnHold& own : own_holds) {  // On Linux, too, a call that a handler has interrupted holds nothing.
+    if (const std::atomic<Holding>* const holding = own.holding; holding && holding->load().IsOf(handle)) Release(own);
+  }
   bool any = false;
   for (size_t i = 0; i < holdings_used; ++i) {
     Holding held = holdings[i];

@@ -34,12 +34,21 @@ class Ancillary {
 
 class Sleeper {
  public:
-  explicit Sleeper(SocketSlot& slot) : slot_(slot) { ++slot_.sleepers; }
+  explicit Sleeper(const Handle& handle) : index_(handle.index) {
+    ++handle.slot().sleepers;
+    if_left_.emplace(Wake, index_);
+  }
   Sleeper(const Sleeper&) = delete;
-  ~Sleeper() { --slot_.sleepers; }
+  ~Sleeper() {
+    if_left_.reset();
+    Wake(index_);
+  }
 
  private:
-  SocketSlot& slot_;
+  static void Wake(uint64_t index) { --TheCommons().sockets[index].sleepers; }
+
+  uint32_t index_;
+  std::optional<IfLeft> if_left_;
 };
 
 Result PeekHeader(int descriptor, Inbound& header) {
@@ -175,7 +184,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
       return 0;
     }
     // The kernel does the waiting, so O_NONBLOCK, SO_RCVTIMEO, signals and cancellation all act as they should.
-    const Sleeper sleeper(slot);
+    const Sleeper sleeper(handle);
     if (slot.idle) continue;
     char first = 0;
     const Result woken = Checked(HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | (flags & MSG_DONTWAIT)));

@@ -121,18 +121,21 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   pieces.Add(&header, sizeof header);
   pieces.AddCallers(0, kMaxInline);
   msghdr record{.msg_iov = pieces.list(), .msg_iovlen = pieces.count()};
-  Owned file;
+  const auto send = [&] {
+    const int sends = (flags & MSG_DONTWAIT) | MSG_NOSIGNAL;
+    return HITLESS_NEXT(sendmsg)(handle.descriptor, &record, sends) < 0 ? -errno : Result{header.size};
+  };
+  if (header.size <= kMaxInline) return send();
+
+  const DeferredSignals deferred;
+  const Owned file(memfd_create("sctp-message", MFD_CLOEXEC));
+  Pieces rest(buffers);
+  rest.AddCallers(kMaxInline, header.size - kMaxInline);
+  const Result written = Checked(syscall(SYS_writev, file.get(), rest.list(), rest.count()));
+  if (written != static_cast<Result>(header.size - kMaxInline)) return written == -EFAULT ? -EFAULT : -ENOBUFS;
   Enclosure enclosure;
-  if (header.size > kMaxInline) {
-    file = Owned(memfd_create("sctp-message", MFD_CLOEXEC));
-    Pieces rest(buffers);
-    rest.AddCallers(kMaxInline, header.size - kMaxInline);
-    const Result written = Checked(syscall(SYS_writev, file.get(), rest.list(), rest.count()));
-    if (written != static_cast<Result>(header.size - kMaxInline)) return written == -EFAULT ? -EFAULT : -ENOBUFS;
-    enclosure.Enclose(record, file.get());
-  }
-  const Result sent = Checked(HITLESS_NEXT(sendmsg)(handle.descriptor, &record, (flags & MSG_DONTWAIT) | MSG_NOSIGNAL));
-  return sent < 0 ? sent : Result{header.size};
+  enclosure.Enclose(record, file.get());
+  return deferred.AdmitDuring(send, file.get());
 }
 
 bool IsConnecting(const sctp_sndrcvinfo& info) {
@@ -140,21 +143,29 @@ bool IsConnecting(const sctp_sndrcvinfo& info) {
   return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id && slot.connecting;
 }
 
+// A write that the sidecar has not taken by then is dropped, unless it has been waived.
+void FreeReceipt(uint64_t number) {
+  const ReceiptUse use(TheCommons().receipts, number);
+  for (;;) {
+    const uint32_t state = use.state();
+    if (state == ReceiptSlot::kFree || state == ReceiptSlot::kWithdrawn || state == ReceiptSlot::kWaived) return;
+    use.Move(state, ReceiptSlot::kFree);
+  }
+}
+
 // A slot for the sidecar's answer to one write.
 class AwaitedReceipt {
  public:
   AwaitedReceipt() {
-    Commons& commons = TheCommons();
-    for (size_t tries = 0; tries < commons.receipts.size(); ++tries) {
-      number_ = ++commons.last_receipt % commons.receipts.size();
-      if (number_ != 0 && slot().Move(ReceiptSlot::kFree, ReceiptSlot::kOffered)) return;
+    for (size_t tries = 0; tries < ReceiptUse::kSlots; ++tries) {
+      number_ = ++TheCommons().last_receipt;
+      if_left_.emplace(FreeReceipt, number_);
+      if (number_ != 0 && use().Move(ReceiptSlot::kFree, ReceiptSlot::kOffered)) return;
     }
     number_ = 0;
   }
   AwaitedReceipt(const AwaitedReceipt&) = delete;
-  ~AwaitedReceipt() {
-    if (number_ != 0) slot().state = ReceiptSlot::kFree;
-  }
+  ~AwaitedReceipt() { FreeReceipt(number_); }
 
   uint32_t number() const { return number_; }  // zero if there was none left
 
@@ -162,26 +173,24 @@ class AwaitedReceipt {
   int Await(const Handle& handle, const sctp_sndrcvinfo& info) {
     constexpr timespec kLookAround{0, 10'000'000};
     for (bool first = true;; first = false) {
-      const uint32_t state = slot().state;
+      const uint32_t state = use().state();
       if (state >= ReceiptSlot::kAnswered) return static_cast<int>(state - ReceiptSlot::kAnswered);
+      if (state == ReceiptSlot::kFree) return EIO;  // A jump had seemed to leave this call.
       // This look comes after the write, so the sidecar finds that in the socket when the handshake ends.
-      if (IsConnecting(info) && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWaived)) {
-        return Leave(TheCommons().muted ? ECONNRESET : 0);
+      if (IsConnecting(info) && use().Move(ReceiptSlot::kOffered, ReceiptSlot::kWaived)) {
+        return TheCommons().muted ? ECONNRESET : 0;
       }
-      if (handle.slot().full && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return Leave(EAGAIN);
-      if (!first && handle.IsHungUp()) return Leave(ENETDOWN);
-      slot().Await(state, kLookAround);
+      if (handle.slot().full && use().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return EAGAIN;
+      if (!first && handle.IsHungUp()) return ENETDOWN;
+      use().Await(state, kLookAround);
     }
   }
 
  private:
-  ReceiptSlot& slot() const { return TheCommons().receipts[number_]; }
-  int Leave(int error) {
-    number_ = 0;
-    return error;
-  }
+  ReceiptUse use() const { return {TheCommons().receipts, number_}; }
 
   uint32_t number_ = 0;
+  std::optional<IfLeft> if_left_;
 };
 
 // Returns once the pair has accepted the write, or it has failed, or it is sure to be committed with the Up.

@@ -18,14 +18,14 @@ struct Socket;
 // A sender that waits. It is answered when the last copy of its write has been accepted, or given up.
 class Receipt {
  public:
-  explicit Receipt(ReceiptSlot& slot) : slot_(slot) {}
+  explicit Receipt(ReceiptUse use) : use_(use) {}
   Receipt(const Receipt&) = delete;
-  ~Receipt() { slot_.Answer(error_); }
+  ~Receipt() { use_.Answer(error_); }
 
   void Fail(int error) { error_ = error; }
 
  private:
-  ReceiptSlot& slot_;
+  ReceiptUse use_;
   int error_ = 0;
 };
 

@@ -29,7 +29,7 @@ struct Room {
 bool TakeReceipt(Commons& commons, const Room& room, const mmsghdr& record, std::shared_ptr<Receipt>& receipt) {
   const Outbound& header = room.header;
   if (record.msg_len < sizeof header || header.version != kChannelVersion || header.receipt == 0) return true;
-  ReceiptSlot& slot = commons.receipts[header.receipt % commons.receipts.size()];
+  const ReceiptUse slot(commons.receipts, header.receipt);
   if (slot.Move(ReceiptSlot::kOffered, ReceiptSlot::kTaken)) receipt = std::make_shared<Receipt>(slot);
   if (receipt || slot.Move(ReceiptSlot::kWaived, ReceiptSlot::kFree)) return true;
   slot.Move(ReceiptSlot::kWithdrawn, ReceiptSlot::kFree);

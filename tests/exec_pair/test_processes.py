@@ -278,10 +278,12 @@ READER = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/resource.h>
+#include <ucontext.h>
 #include <unistd.h>
 int door, ours, flags;
 volatile int reads;
 sigjmp_buf out;
+ucontext_t context;
 pthread_t reader;
 void Jump(int number) { siglongjmp(out, 1); }
 void BareJump(int number) { _longjmp(out, 1); }
@@ -289,9 +291,14 @@ void InnerJump(int number) {
   jmp_buf here;
   if (setjmp(here) == 0) longjmp(here, 1);
 }
+void InnerCall(int number) { listen(door, 9); }
+void CallAndJump(int number) { InnerCall(number), Jump(number); }
+void SetContext(int number) { setcontext(&context); }
 void Nothing(int number) {}
 void* Read(void* unused) {
-  char text[9];
+  char text[9], stack[1 << 16];  // That lies above the read.
+  sigaltstack(&(stack_t){stack, 0, sizeof stack}, 0), getcontext(&context);
+  while (reads) pause();
   if (sigsetjmp(out, 1) == 0) reads = 1, dprintf(1, "read %zd\n", read(ours, text, sizeof text));
   for (;;) pause();
 }
@@ -321,6 +328,9 @@ CLOSES = {
     "jump": "Signal(Jump), usleep(300000), close(ours)",
     "jump later": "close(ours), Signal(Jump)",
     "bare jump": "close(ours), Signal(BareJump)",
+    "jump from another stack": "flags = SA_ONSTACK, Signal(Jump), usleep(300000), close(ours)",
+    "call and jump": "Signal(CallAndJump), usleep(300000), close(ours)",
+    "context": "Signal(SetContext), usleep(300000), close(ours)",
     "next of its number": "CloseWithNoneToSpare(), close(accept(door, 0, 0))",
 }
 
@@ -340,9 +350,10 @@ def test_a_closed_socket_is_not_kept_open_for_a_call_that_does_not_wait_on_it(ru
     eventually(lambda: peer.of(hitless.Down, association))
 
 
-@pytest.mark.xfail(reason="The library cannot see where a jump lands.")
-def test_a_call_outlasts_the_close_after_a_jump_that_stayed_in_its_handler(run, peer, port, tmp_path):
-    close = r'flags = SA_RESTART, Signal(InnerJump), usleep(300000), close(ours), dprintf(1, "closed\n")'
+@pytest.mark.parametrize("flags", ["SA_RESTART", "SA_RESTART | SA_ONSTACK"])
+@pytest.mark.parametrize("handler", ["InnerJump", "InnerCall"])
+def test_a_call_outlasts_the_close_after_a_jump_that_stayed_in_its_handler(run, peer, port, tmp_path, handler, flags):
+    close = rf'flags = {flags}, Signal({handler}), usleep(300000), close(ours), dprintf(1, "closed\n")'
     program, association = run(compiled(tmp_path, READER, f"-DCLOSE={close}")), peer.connect(port)
     program.await_saying("closed")
     with contextlib.suppress(hitless.NoAssociation):

@@ -1,5 +1,5 @@
 # A polite exit lost a batch
-Review: B29. Status: partly mended.
+Review: B29. Found by an outside review. Status: partly mended.
 
 **How it showed.** A Python application that stopped on SIGTERM and called `finish()` lost one acknowledged message at each restart.
 
@@ -20,8 +20,12 @@ A Python program that waits on `fileno()` without `auto_commit` may wake once fo
 
 The package needs CPython, and says so on import.
 
-**Open: a batch that is only counted can repeat.** While a traceback or a debugger refers to the running frame, a batch that is dropped with no event taken, as by `len(client.receive())`, comes 16 more times, flagged. `commit()` raises meanwhile.
-Its destructor sees the same as when an unread batch goes with a traceback, and to repeat is better than to lose. The test is `*only_counts_its_batches*`.
+**A batch that was only counted repeated.** While an older traceback or a debugger referred to the running frame, a batch that was dropped with no event taken came 16 more times, flagged, and `commit()` raised. Found by a tester.
+The destructor now notes the running instruction too. A frame has caught no exception if it is still in the call that it was in when the batch was given, or is just using the result, as in `len(client.receive())`.
+The tests are `test_a_program_that_keeps_a_traceback_*`. It costs a walk up the stack for each batch.
+
+**Open: it still repeats if such a program drops it by a later statement,** as `del batch` (`*deletes_a_counted_batch*`). Its destructor sees the same as when an unread batch goes with a traceback, and to repeat is better than to lose.
+To take `len` for a reading would lose the batch of `if len(batch) > 0:` to a signal (`interrupt_after_a_count`). Not tried: to search the heap for whether the traceback is alive, at each such batch.
 
 **Limits.** A batch is the program's own once it has been copied, as by `list(client.receive())`, while a variable or a traceback still has it, and after it has been a function's argument 17 times.
 That breaks no promise: each was handed over, and the next `receive()` says that it is consumed, as after an exception in the loop's body.
@@ -32,4 +36,4 @@ Then only an exception in flight counted, which missed every batch that was in a
 
 Attacked: thousands of restarts by SIGTERM and SIGINT lost nothing. Real signals against twelve ways to write the loop lost up to 79 of 5,000 messages in ten of them, while only an exception in flight counted.
 Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy. That holds in CPython 3.10 to 3.13.
-No program that takes its events saw a repeat, with asyncio, threads, generators, a debugger, a profiler or kept tracebacks. Those that only count them did (above). PyPy cannot make the capsule, and is now refused.
+No program that takes its events saw a repeat, with asyncio, threads, generators, a debugger, a profiler or kept tracebacks. Those that only counted them did (above). PyPy cannot make the capsule, and is now refused.

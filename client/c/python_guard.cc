@@ -3,6 +3,9 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <cstring>
+
 // Of Python's stable interface. They are weak, because only a Python process has them or calls this.
 extern "C" {
 struct PyObject;
@@ -12,6 +15,10 @@ struct PyObject;
 [[gnu::weak]] ssize_t PyByteArray_Size(PyObject* bytes);
 [[gnu::weak]] PyObject* PyErr_Occurred();
 [[gnu::weak]] PyObject* PyEval_GetFrame();
+[[gnu::weak]] PyObject* PyFrame_GetCode(PyObject* frame);
+[[gnu::weak]] PyObject* PyObject_GetAttrString(PyObject* object, const char* name);
+[[gnu::weak]] long PyLong_AsLong(PyObject* number);
+[[gnu::weak]] void PyErr_Clear();
 [[gnu::weak]] void Py_IncRef(PyObject* object);
 [[gnu::weak]] void Py_DecRef(PyObject* object);
 }
@@ -28,6 +35,34 @@ Fate PresentFate() {
   return references && *references > 1 ? kFreedWithATraceback : kIntact;
 }
 
+// Where the running frame is, as in handover.py.
+struct Place {
+  uint64_t code;
+  int64_t instruction;
+};
+
+Place PresentPlace() {
+  PyObject* const frame = PyEval_GetFrame();
+  PyObject* const instruction = PyObject_GetAttrString(frame, "f_lasti");
+  if (!instruction) {
+    PyErr_Clear();
+    return {};
+  }
+  PyObject* const code = PyFrame_GetCode(frame);
+  const Place place{reinterpret_cast<uintptr_t>(code), PyLong_AsLong(instruction)};
+  Py_DecRef(code);
+  Py_DecRef(instruction);
+  return place;
+}
+
+void Record(PyObject* fate) {
+  const Fate present = PresentFate();
+  const Place place = present == kFreedWithATraceback ? PresentPlace() : Place{};
+  const auto size = static_cast<size_t>(PyByteArray_Size(fate));
+  if (size > 0) *PyByteArray_AsString(fate) = present;
+  if (size > sizeof place) std::memcpy(PyByteArray_AsString(fate) + 1, &place, sizeof place);
+}
+
 }  // namespace
 
 // Returns an object that writes how it was destroyed into that bytearray, unless that is empty by then. The caller
@@ -35,7 +70,7 @@ Fate PresentFate() {
 extern "C" [[gnu::visibility("default")]] PyObject* hitless_python_guard(PyObject* fate) {
   PyObject* const guard = PyCapsule_New(fate, nullptr, [](PyObject* capsule) {
     auto* const held = static_cast<PyObject*>(PyCapsule_GetPointer(capsule, nullptr));
-    if (PyByteArray_Size(held) > 0) *PyByteArray_AsString(held) = PresentFate();
+    Record(held);
     Py_DecRef(held);
   });
   if (guard) Py_IncRef(fate);

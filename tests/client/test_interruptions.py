@@ -139,7 +139,13 @@ def interrupt_after_a_glance(client):
         raise Interrupt
 
 
-@pytest.mark.parametrize("step", [interrupt_on_entry, interrupt_after_a_glance])
+def interrupt_after_a_count(client):
+    batch = client.receive(TIMEOUT_S)
+    if len(batch) > 0:
+        raise Interrupt
+
+
+@pytest.mark.parametrize("step", [interrupt_on_entry, interrupt_after_a_glance, interrupt_after_a_count])
 def test_an_unread_batch_that_goes_with_a_traceback_comes_again_flagged(peer, application, step):
     peer.send(b"first")
     for _ in range(5):
@@ -172,13 +178,64 @@ def test_a_program_that_keeps_a_traceback_and_ignores_its_batches_gets_on(peer, 
     assert application.client.receive(0) == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-interrupted-receive.md")
 def test_a_program_that_keeps_a_traceback_and_only_counts_its_batches_counts_once(peer, application):
     with pytest.raises(Interrupt) as kept:  # noqa: F841
         raise Interrupt
     peer.send(b"counted")
     counts = len(application.client.receive()), len(application.client.receive(0))
     assert counts == (1, 0)
+
+
+def test_a_program_that_keeps_a_traceback_may_drop_or_test_or_print_a_batch_and_commit(peer, application):
+    with pytest.raises(Interrupt) as kept:  # noqa: F841
+        raise Interrupt
+    client = application.client
+    peer.send(b"dropped")
+    client.receive()
+    client.commit()
+    peer.send(b"tested")
+    if client.receive():
+        client.commit()
+    peer.send(b"printed")
+    print(client.receive())
+    assert client.receive(0) == []
+
+
+def test_a_program_that_keeps_a_traceback_and_counts_a_batch_in_a_variable_counts_once(peer, application):
+    def count(timeout):
+        batch = application.client.receive(timeout)
+        return len(batch)
+
+    with pytest.raises(Interrupt) as kept:  # noqa: F841
+        raise Interrupt
+    peer.send(b"counted")
+    assert (count(None), count(0)) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-interrupted-receive.md")
+def test_a_program_that_keeps_a_traceback_and_deletes_a_counted_batch_counts_once(peer, application):
+    with pytest.raises(Interrupt) as kept:  # noqa: F841
+        raise Interrupt
+    peer.send(b"counted")
+    batch = application.client.receive()
+    count = len(batch)
+    del batch
+    assert (count, application.client.receive(0)) == (1, [])
+
+
+def test_a_batch_comes_again_that_goes_with_an_exception_which_was_returned(peer, application):
+    def process(batch):
+        raise Interrupt
+
+    def attempt(batch):
+        try:
+            process(batch)
+        except Interrupt as error:
+            return error
+
+    peer.send(b"first")
+    attempt(application.client.receive())
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
 
 
 def test_another_python_is_refused_before_it_can_attach(monkeypatch):

@@ -4,11 +4,16 @@ A signal's handler may raise as soon as any call returns, even ours to the appli
 So there is one rule: a batch that an exception destroys before an event was taken from it is given again. No other is.
 """
 
+import dis
+import struct
+import sys
 from itertools import chain
 
 from . import native
 
-_UNWOUND, _FREED_WITH_A_TRACEBACK = b"\1", b"\2"  # python_guard.cc
+_FATE = struct.Struct("=BQq")  # python_guard.cc: how, and at which code and instruction
+_INTACT, _UNWOUND, _FREED_WITH_A_TRACEBACK = range(3)
+_FILLERS = {dis.opmap.get(name) for name in ("CACHE", "PRECALL")}
 # A program that keeps some other traceback, and drops its batches unread, looks the same. It must get on.
 _MOST_TRACEBACKS = 16
 _NOTHING = [], b"", [], 0
@@ -42,6 +47,26 @@ class _Batch(list):
         return list, (self.copy(),)
 
 
+def _calls_under_way(frame) -> list:
+    """The code and the instruction of each, from the innermost."""
+    calls = []
+    while frame:
+        calls.append((frame.f_code, frame.f_lasti))
+        frame = frame.f_back
+    return calls
+
+
+def _has_caught_none(calls: list, code_id: int, instruction: int) -> bool:
+    """Whether a frame at that instruction is still in one of those calls, or is just using the result of the innermost,
+    as in `len(client.receive())`. A traceback that refers to it is then older than the batch."""
+    if any(id(code) == code_id and called == instruction for code, called in calls):
+        return True
+    return any(
+        id(code) == code_id and called < instruction and _FILLERS.issuperset(code.co_code[called + 2 : instruction : 2])
+        for code, called in calls[:1]
+    )
+
+
 class Handover:
     """Each method can be interrupted anywhere, and called again. None leaves a batch that can be given in a variable of
     its own, where a traceback would keep it."""
@@ -50,9 +75,10 @@ class Handover:
         self.counts = []  # at most one: of the events that are still in the library's buffer
         # The events; their batch's fate; that batch, until it is given; how many were freed with a traceback.
         self._state = _NOTHING
+        self._calls = []  # of the application, when it was given the last batch
 
     def keep(self, events: list, tracebacks: int = 0) -> None:
-        fate, ready = bytearray(1), [_Batch(events)]
+        fate, ready = bytearray(_FATE.size), [_Batch(events)]
         ready[0]._fate, ready[0]._guard = fate, native.guard(fate)
         self._state = events, fate, ready, tracebacks
 
@@ -62,10 +88,11 @@ class Handover:
     def settle(self) -> bool:
         """Decides whether the last batch was received. Returns whether there are events to give."""
         events, fate, ready, tracebacks = self._state
-        if fate == _UNWOUND or (fate == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS):
+        how = self._judge(bytes(fate))  # Another thread may be taking an event.
+        if how == _UNWOUND or (how == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS):
             for event in events:
                 event.maybe_seen = True
-            self.keep(events, tracebacks + (fate == _FREED_WITH_A_TRACEBACK))
+            self.keep(events, tracebacks + (how == _FREED_WITH_A_TRACEBACK))
         elif not ready:
             self.forget()
         return self.may_have_events()
@@ -74,4 +101,11 @@ class Handover:
         return bool(self.counts) or self._state is not _NOTHING
 
     def give(self) -> list:
+        self._calls = _calls_under_way(sys._getframe(1).f_back)
         return self._state[2].pop()
+
+    def _judge(self, fate: bytes) -> int:
+        if not fate:
+            return _INTACT
+        how, code, instruction = _FATE.unpack(fate)
+        return _INTACT if how == _FREED_WITH_A_TRACEBACK and _has_caught_none(self._calls, code, instruction) else how

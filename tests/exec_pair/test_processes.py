@@ -24,12 +24,15 @@ int main(int count, char** words) {
   write(first, text, read(first, text, sizeof text)), sleep(100);
 }
 """
+# A low limit would not do: Linux also holds against it the descriptors that the user's other processes have in flight.
 SHORT_OF_DESCRIPTORS = """
 import resource
 door = listening()
 sys.stdin.readline()
 limits, kept = resource.getrlimit(resource.RLIMIT_NOFILE), []
-resource.setrlimit(resource.RLIMIT_NOFILE, (door.fileno() + 1 + %d, limits[1]))
+while os.dup(0) < 899:
+    pass
+resource.setrlimit(resource.RLIMIT_NOFILE, (900 + %d, limits[1]))
 try:
     kept.append(door.accept()[0])
 except OSError:

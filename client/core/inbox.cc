@@ -155,6 +155,7 @@ void Inbox::Depose() {
   uncommitted_.clear();
   Push({Deposed{}});
   entries_.back().own = true;
+  last_deposed_ = pushed_;
 }
 
 void Inbox::ReturnAfterDeposition(SendFailed send) {

@@ -54,6 +54,7 @@ class Inbox {
   bool has_own_waiting() const { return taken_ < last_own_ || !returned_.empty(); }
   bool owner() const { return owner_; }                      // the application has received Resumed, and it still holds
   size_t losses_waiting() const { return losses_waiting_; }  // Lost events that it has yet to take
+  bool has_deposed_waiting() const { return taken_ < last_deposed_; }
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
@@ -109,6 +110,7 @@ class Inbox {
   Place pushed_;
   Place taken_;
   Place last_own_;
+  Place last_deposed_;
   Place committed_;
   Ticket settled_ = 0;
   std::vector<Gap> gaps_;  // ascending; one for each Lost or Deposed at most

@@ -37,5 +37,49 @@ TEST_F(Leaving, MarkWaitsForWhatReceiveHasCommittedAndLeavesTheLastBatch) {
   EXPECT_THAT(SuccessorOf({}, /*commits=*/false), ElementsAre("two (seen?)"));
 }
 
+// A Receive commits a message, and no gateway hears of that before the ownership ends.
+class LeavingTooLate : public Site {
+ protected:
+  LeavingTooLate() {
+    a().replica->Arrive(a().replica->Open(), "one");
+    Run();
+    EXPECT_THAT(first.Receive(), ::testing::Contains("one"));
+  }
+  client::Status Finish() {
+    const client::Result last = first.core.Mark();
+    Run();
+    return last ? first.core.Acceptance(last.ticket) : last.status;
+  }
+
+  Application& first = StartOwner();
+};
+
+TEST_F(LeavingTooLate, MarkIsNotAcceptedWhileALossWaits) {
+  machines[0].silent = true;
+  first.Receive();
+  ColdStart();
+  Run(600ms);
+  EXPECT_EQ(Finish(), client::Status::kStateLost);
+  first.Drain();
+  EXPECT_EQ(Finish(), client::Status::kOk);
+}
+
+TEST_F(LeavingTooLate, MarkIsNotAcceptedWhileADepositionWaits) {
+  Application& twin = Start();
+  first.silent = true;
+  Run(3s);
+  first.Receive();
+  first.silent = false;
+  Run(600ms);
+  ASSERT_THAT(twin.Drain(), ::testing::Contains("one (seen?)"));
+  EXPECT_EQ(Finish(), client::Status::kNotOwner);
+}
+
+TEST_F(LeavingTooLate, TwinThatNeverOwnedHasNothingToWaitFor) {
+  Application& twin = Start();
+  Run();
+  EXPECT_EQ(twin.core.Acceptance(twin.core.Mark().ticket), client::Status::kOk);
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

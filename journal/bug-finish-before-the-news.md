@@ -1,0 +1,13 @@
+# `Finish` said yes for commits that no gateway had
+
+Review: new, found by reading. Status: mended.
+
+**How it showed.** With `auto_commit`, an instance was deposed or its lineage ended, and it called `Finish` before it had received that news. It got `kOk`, though what `Receive` had committed came again to its successor.
+
+**Cause.** Those commits have no ticket. Without an ownership `Mark` made no request, and returned the last ticket, which was long accepted.
+
+**Fix.** While `Deposed` or `Lost` waits, `Mark` returns a ticket that ends as one would that was open at that moment: `kNotOwner` or `kStateLost`.
+
+**Test.** `LeavingTooLate.*`.
+
+**Cost.** `Finish` then fails even if those commits had been accepted, since the library cannot tell.

@@ -93,6 +93,13 @@ def test_a_gateway_that_restarts_with_nothing_is_reported(folder, near, peer, at
     assert application.next(hitless.Down) == hitless.Down(association, hitless.CloseReason.GATEWAY_FAILED, True, False)
 
 
+def test_a_checkpoint_of_text_is_refused_and_not_garbled(near, peer, attach):
+    application = attach(near.socket, per_association=True)
+    association = application.next(hitless.Up).association
+    with pytest.raises(TypeError):
+        application.client.commit_progress([hitless.Progress(association, 0, "text")])
+
+
 def test_an_association_is_committed_by_itself_with_its_own_checkpoint(near, peer, attach):
     first = attach(near.socket, per_association=True)
     for text in (b"one", b"two"):

@@ -142,7 +142,8 @@ Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor
   const std::string partial = PartialName(CursorName(id));
   Bytes frame;
   AppendChecked(frame, id, cursor);
-  Folder::Error error = folder.Append(partial, frame);
+  Folder::Error error = folder.Remove(partial);
+  if (!error) error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));
   if (error) folder.Remove(partial);
   return error;
@@ -170,8 +171,8 @@ Folder::Error KeepOnlyFragments(Folder& folder, const Index& index) {
   for (const mailbox::SpoolBlock& block : blocks) AppendFrame(frames, label, block);
 
   const std::string partial = PartialName(FileName(label.id));
-  folder.Remove(partial);
-  Folder::Error error = WriteCursor(folder, label.id, index.cursor);
+  Folder::Error error = folder.Remove(partial);
+  if (!error) error = WriteCursor(folder, label.id, index.cursor);
   if (!error) error = folder.Append(partial, frames);
   if (!error) error = folder.Rename(partial, FileName(label.id));
   if (error) folder.Remove(partial);

@@ -153,7 +153,11 @@ Folder::Error Shelf::WriteSome(Spool& spool) {
   Draft& draft = *spool.draft;
   const std::string name = FileName(index.label.id);
   Bytes frames;
-  if (index.file_size == 0) AppendFrame(frames, index.label, index.summary);
+  if (index.file_size == 0) {
+    // The disk may have kept what an earlier attempt wrote, and every offset would then be wrong.
+    if (Folder::Error error = folder_.Remove(PartialName(name))) return error;
+    AppendFrame(frames, index.label, index.summary);
+  }
   while (draft.written < index.label.blocks && frames.size() < kWrittenPerStep) {
     const mailbox::SpoolBlock block = draft.extract->Block(++draft.written);
     index.blocks[block.number].offset = index.file_size + frames.size();

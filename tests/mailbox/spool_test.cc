@@ -552,6 +552,36 @@ TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritt
   EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
 }
 
+TEST_F(Spools, FailedWriteThatCouldNotBeRemovedSpoilsNoLaterOne) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  Reboot(0);
+  a().folder.full = a().folder.unremovable = true;
+  a().Spool(now, kFirst, {1}, wal, /*exact=*/true);
+  Run(600ms);
+  a().folder.full = a().folder.unremovable = false;
+  Run(5s);
+  ASSERT_EQ(a().spools().at(0).state, spool::State::kOnDisk);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  EXPECT_EQ(status, Status::kEndOfSpool);
+}
+
+TEST_F(Spools, FailedReleaseThatCouldNotBeRemovedSpoilsNoLaterOne) {
+  const Bytes wal = Strand({"one", "two", "three"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  a().folder.full = a().folder.unremovable = true;
+  EXPECT_THAT(Read(2), ElementsAre("up 1", "one"));
+  Release();
+  a().folder.full = a().folder.unremovable = false;
+  EXPECT_THAT(Read(1), ElementsAre("two"));
+  Release();
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
+}
+
 TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
   const Bytes wal = Strand(Lines(5, std::string(70'000, 'x')));
   Lose();

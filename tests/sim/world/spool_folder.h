@@ -31,6 +31,7 @@ class SpoolFolder final : public spool::Folder {
     return {};
   }
   Error Remove(const std::string& name) override {
+    if (unremovable) return "Read-only file system";
     files.erase(name);
     return {};
   }
@@ -39,6 +40,7 @@ class SpoolFolder final : public spool::Folder {
   bool full = false;
   bool unreadable = false;
   bool unlistable = false;
+  bool unremovable = false;
 };
 
 }  // namespace hitless::sim

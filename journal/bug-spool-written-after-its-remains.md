@@ -1,0 +1,13 @@
+# A spool was written behind the remains of a failed attempt
+
+Review: new, found by reading. Status: mended.
+
+**How it showed.** A disk failed a spool's write and then its removal, as one does that turns read-only, and later recovered. The gateway called the spool safe, and the reader got none of its messages, only `kSpoolDamaged`. After such a release, a later one was confirmed and its messages came again after a restart.
+
+**Cause.** The next attempt appended to the partial file, and counted its offsets from zero. The simulated disk never failed a removal.
+
+**Fix.** Each attempt first removes the partial file, and fails if it cannot.
+
+**Test.** `Spools.Failed*ThatCouldNotBeRemovedSpoilsNoLaterOne`.
+
+**Cost.** One more system call for a spool, and for a release.

@@ -53,9 +53,9 @@ class Pair:
             command += f" -CA {authority}.pem -CAkey {authority}.key"
         subprocess.run(command.split(), cwd=self.folder, check=True, capture_output=True)
 
-    def start(self, name, *arguments):
+    def start(self, name, *arguments, launcher=()):
         with open(self.folder / f"{name}.log", "a") as log:
-            command = [HITLESS, *(arguments or ("run", f"{name}.toml"))]
+            command = [*launcher, HITLESS, *(arguments or ("run", f"{name}.toml"))]
             self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
     def command(self, node, *arguments):
@@ -152,6 +152,26 @@ def test_lone_primary_resumes_from_its_wal(pair):
     until(lambda: pair.status("a")["wal"] == "complete")
     pair.processes["a"].kill()
     pair.processes["a"].wait()
+    pair.start("a")
+    until(lambda: pair.status("a").get("role") == "primary")
+    assert pair.status("a")["reason"] == "resumed"
+
+
+def test_wal_that_the_gateway_may_not_open_is_kept_until_it_may(pair):
+    pair.processes["b"].kill()
+    until(lambda: pair.status("a")["standby"] is None and pair.status("a")["wal"] == "complete")
+    pair.processes["a"].kill()
+    pair.processes["a"].wait()
+    segments = list((pair.folder / "a/state").glob("*.wal"))
+    for segment in segments:
+        segment.chmod(0)
+    pair.start("a", launcher=["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else [])
+    until(lambda: pair.processes["a"].poll() is not None or pair.status("a").get("role") == "primary")
+    assert segments and all(segment.exists() for segment in segments)
+    assert pair.processes["a"].poll() == 1 and "Permission denied" in pair.log("a")
+
+    for segment in segments:
+        segment.chmod(0o600)
     pair.start("a")
     until(lambda: pair.status("a").get("role") == "primary")
     assert pair.status("a")["reason"] == "resumed"

@@ -17,6 +17,12 @@ absl::Status Unreadable(const std::filesystem::path& path) {
   return absl::DataLossError(SystemError("read " + path.string(), error).message());
 }
 
+absl::Status Forbidden(const std::filesystem::path& path) {
+  const int error = errno;
+  return absl::FailedPreconditionError(fmt::format("{}. It may hold messages, so give it to the gateway's user",
+                                                   std::string(SystemError("read " + path.string(), error).message())));
+}
+
 }  // namespace
 
 absl::Status SyncFolder(const std::filesystem::path& path) {
@@ -68,7 +74,7 @@ bool RevokeSegment(const std::filesystem::path& segment) {
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {
   take({});
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.valid()) return Unreadable(path);
+  if (!file.valid()) return errno == EACCES || errno == EPERM ? Forbidden(path) : Unreadable(path);
   // A process that crashed may have left its last appends in memory only, and we are about to build on them.
   absl::Status synced =
       fdatasync(file.get()) == 0 ? SyncFolder(path.parent_path()) : SystemError("sync " + path.string());

@@ -22,7 +22,8 @@ std::filesystem::path RevokedPath(std::filesystem::path segment);
 bool IsRevoked(const std::filesystem::path& segment);
 bool RevokeSegment(const std::filesystem::path& segment);
 
-// Hands over the file in pieces, at least one, even if it fails. The error is DataLoss if some of it was not read.
+// Hands over the file in pieces, at least one, even if it fails. The error is DataLoss if some of it was not read,
+// or FailedPrecondition if this user may not open it.
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView piece)>& take);
 
 // Whether a sync there costs nothing, and every byte costs memory.

@@ -39,6 +39,7 @@ absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
     const bool revoked = IsRevoked(path);
     const absl::Status read =
         ReadSegment(revoked ? RevokedPath(path) : path, [&](ByteView piece) { take(segment, piece); });
+    if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
     if (!read.ok()) log_.Write(Severity::kAlarm, "wal_unreadable", std::string(read.message()));
     if (absl::IsDataLoss(read)) on_unreadable();
     if (revoked) on_revoked();

@@ -82,6 +82,9 @@ struct Association : std::enable_shared_from_this<Association> {
   bool HasPeer(const Endpoint& peer) const {
     return peer.port == up.peer_port && std::ranges::find(peers, IpOf(peer)) != peers.end();
   }
+  bool SharesPeerWith(const Association& other) const {
+    return up.peer_port == other.up.peer_port && std::ranges::find_first_of(peers, other.peers) != peers.end();
+  }
 
   State state = State::kUnclaimed;
   Instant deadline = kNever;  // for leaving that state, or for the replay

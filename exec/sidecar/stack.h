@@ -121,7 +121,8 @@ class Stack {
   void GiveEnd(Socket& socket, bool is_end_of_file, int error);
   Association& FindOrInvent(client::Association id);
   bool IsFull() const { return associations_.size() - unclaimed_.size() + connecting_.size() >= Commons::kSlots - 1; }
-  bool OfferToListener(Association& association);
+  void OfferToListener(Association& association);
+  void Claim(Association& association, Socket& socket);
   bool ClaimFor(Association& connecting);
   void Order(Association& connecting);
   void Attach(Association& association, Socket& socket);

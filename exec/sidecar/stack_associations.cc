@@ -28,6 +28,23 @@ std::vector<IpAddress> Parse(const std::vector<std::string>& texts) {
   return addresses;
 }
 
+// The program connects to a peer to which there is an association already. One that is ending is of use only for its
+// messages: the program reads those and the end, and connects again.
+bool Fits(const Association& connecting, const Association& candidate) {
+  const Socket& socket = *connecting.socket;
+  const bool same_port =
+      candidate.up.local_port == socket.port || (!socket.port_is_chosen && candidate.up.context != 0);
+  return same_port && candidate.SharesPeerWith(connecting) && (!candidate.is_ending() || candidate.has_messages());
+}
+
+// The first of the socket's associations with the peer of that one, in the given state.
+Association* FindSibling(const Socket& socket, const Association& association, State state) {
+  for (const auto& [id, each] : socket.associations) {
+    if (each->state == state && each.get() != &association && each->SharesPeerWith(association)) return each.get();
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void Stack::OnEvent(client::Event event) {
@@ -118,6 +135,7 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
 // What the program has not read it still gets, after the replay that it needs for that. There is nothing to write to.
 void Stack::OnDown(Association& association) {
   association.down = true;
+  if (association.socket) commons_.SlotOf(association.id).peer = {};  // The address may soon mean another.
   if (!association.has_messages()) association.replay.reset();
   awaited_.erase(&association);
   association.dues.charge = 0;
@@ -196,8 +214,8 @@ void Stack::OnOverdue(Association& unclaimed) {
 }
 
 // One that a predecessor had connected waits for a connect, unless a one-to-many socket stands for the whole port.
-bool Stack::OfferToListener(Association& association) {
-  if (IsFull()) return false;
+void Stack::OfferToListener(Association& association) {
+  if (IsFull() || association.state != State::kUnclaimed) return;
   const auto [first, last] = by_port_.equal_range(association.up.local_port);
   for (auto entry = first; entry != last; ++entry) {
     Socket& socket = *entry->second;
@@ -206,39 +224,51 @@ bool Stack::OfferToListener(Association& association) {
         !socket.CanReach(association.peers.front()) || (association.up.context != 0 && !many)) {
       continue;
     }
-    const AssociationRef keep = unclaimed_.extract(association.up.association).mapped();
-    association.deadline = kNever;
-    NoteClaimed(socket);
-    if (many) {
-      Attach(association, socket);
-      Open(association, SCTP_COMM_UP);
-    } else {
-      association.state = State::kArriving;
-      socket.arrivals.push_back(keep);
-      socket.pipe.Announce();
+    // The program's own attempt could only fail beside it, and with that its first writes.
+    Association* const connecting = FindSibling(socket, association, State::kConnecting);
+    if (!connecting || !Fits(*connecting, association)) {
+      Claim(association, socket);
+    } else if (connecting->ordered) {
+      ClaimFor(*connecting);
     }
-    return true;
+    return;
   }
-  return false;
 }
 
-// The program connects to a peer to which there is an association already. One that is ending is of use only for its
-// messages: the program reads those and the end, and connects again.
+void Stack::Claim(Association& association, Socket& socket) {
+  const AssociationRef keep = unclaimed_.extract(association.up.association).mapped();
+  association.deadline = kNever;
+  NoteClaimed(socket);
+  if (socket.style != Socket::Style::kOneToMany) {
+    association.state = State::kArriving;
+    socket.arrivals.push_back(keep);
+    socket.pipe.Announce();
+  } else if (Association* const restarting = FindSibling(socket, association, State::kRestarting)) {
+    Replace(*restarting, association, SCTP_RESTART);
+  } else {
+    Attach(association, socket);
+    Open(association, SCTP_COMM_UP);
+  }
+}
+
+// A one-to-many socket takes all that fit at once, so that its writes go to the latest.
 bool Stack::ClaimFor(Association& connecting) {
-  const Socket* const socket = connecting.socket;
+  Socket* const socket = connecting.socket;
   if (!socket) return false;
-  const auto fits = [&](const auto& entry) {
-    const Association& candidate = *entry.second;
-    const auto is_its = [&](const IpAddress& ip) { return candidate.HasPeer({ip.octets, connecting.up.peer_port}); };
-    const bool same_port = socket->port_is_chosen ? candidate.up.local_port == socket->port : candidate.up.context != 0;
-    return same_port && std::ranges::any_of(connecting.peers, is_its) &&
-           (!candidate.is_ending() || candidate.has_messages());
-  };
-  const auto found = std::ranges::find_if(unclaimed_, fits);
-  if (found == unclaimed_.end()) return false;
+  std::vector<AssociationRef> fitting;
+  for (const auto& [id, candidate] : unclaimed_) {
+    if (Fits(connecting, *candidate)) fitting.push_back(candidate);
+  }
+  if (fitting.empty()) return false;
+  // Only one that has ended can be an earlier association of this socket's.
+  auto chosen = fitting.begin();
+  while (socket->style == Socket::Style::kOneToMany && (*chosen)->down && chosen + 1 != fitting.end() && !IsFull()) {
+    Claim(**chosen++, *socket);
+  }
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
   NoteClaimed(*socket);
-  Replace(connecting, *unclaimed_.extract(found).mapped(), SCTP_COMM_UP);
+  unclaimed_.erase((*chosen)->up.association);
+  Replace(connecting, **chosen, SCTP_COMM_UP);
   return true;
 }
 
@@ -335,7 +365,7 @@ void Stack::Unplug(Socket& socket) {
 void Stack::End(Association& association, const client::Down& down, uint64_t sequence) {
   Socket& socket = *association.socket;
   const AssociationRef keep = association.shared_from_this();
-  if (down.reason == client::CloseReason::kPeerRestarted) {
+  if (down.reason == client::CloseReason::kPeerRestarted && !FindSibling(socket, association, State::kOpen)) {
     association.state = State::kRestarting;
     association.deadline = now_ + kRestartWithin;
     // Its Down is consumed only once it has been replaced, or given up.

@@ -12,10 +12,17 @@ constexpr uint16_t kFirstEphemeral = 32768, kLastEphemeral = 60999;
 constexpr Duration kOwnerWithin = 500ms;
 constexpr Duration kAnswerWithin = 3s;
 
+// A successor's socket may still have a peer's earlier associations, for their messages. The address means the latest,
+// unless an earlier one waits for the program's part of a replay.
 Association* FindByPeer(const Socket& socket, const Endpoint& peer) {
-  const auto found =
-      std::ranges::find_if(socket.associations, [&](const auto& entry) { return entry.second->HasPeer(peer); });
-  return found == socket.associations.end() ? nullptr : found->second.get();
+  const auto rank = [](const Association& each) {
+    return std::tuple(each.down && each.is_replaying(), !each.down, each.up.association);
+  };
+  Association* found = nullptr;
+  for (const auto& [id, each] : socket.associations) {
+    if (each->HasPeer(peer) && (!found || rank(*each) > rank(*found))) found = each.get();
+  }
+  return found;
 }
 
 int CheckPeer(const Socket& socket, const std::vector<Endpoint>& peer) {
@@ -246,6 +253,13 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
     return {.error = socket.state == Socket::State::kConnecting ? EALREADY : EISCONN};
   }
   if (const int error = CheckPeer(socket, peer)) return {.error = error};
+  // As on Linux. The gateway would refuse it too, but only after a send had returned.
+  const auto is_peeled_off = [&](const auto& entry) {
+    const Association& other = *entry.second;
+    return other.socket && other.socket->style == Style::kPeeledOff && other.socket->dropped_at == kNever &&
+           other.is_up() && other.up.local_port == socket.port && other.HasPeer(peer.front());
+  };
+  if (many && std::ranges::any_of(associations_, is_peeled_off)) return {.error = EADDRNOTAVAIL};
   if (IsFull()) return {.error = ENOBUFS};
   if (phase_ == Phase::kLeft) return {.error = ENETDOWN};
   const bool any_port = socket.port == 0 && !many;
@@ -291,7 +305,7 @@ Reply Stack::Resolve(Socket& socket, const Visit& visit) {
   if (!existing && visit.request.first == 0) return {.error = EINVAL};
   const Reply reply =
       existing ? Reply{.value = existing->id} : Connect(socket, peer, init, /*for_work=*/visit.request.second != 0);
-  if (reply.error == 0) {
+  if (reply.error == 0 && !(existing && existing->down)) {
     commons_.SlotOf(reply.value).peer = peer.front();
     commons_.HintFor(socket.index, peer.front()) = reply.value;
   }

@@ -420,6 +420,7 @@ def peeling_off():
     see(ours.receive)
     see(ours.readiness)
     see(ours.send, b"no longer here", on=0)
+    see(ours.send, b"nor by its address", to=tuple(first.call("getsockname")))
     see(ours.peel_off, 0)
     see(peeled.raw.send, b"from the branch")
     see(first.receive)

@@ -208,6 +208,28 @@ def test_a_peers_restart_keeps_the_socket(linux, program):
     assert peer.receive() == ("answer", END)
 
 
+@pytest.mark.parametrize("while_away", [True, False])
+def test_a_successor_answers_a_peer_that_has_restarted(linux, program, while_away):
+    first, port = program(), next(_ports)
+    listen(first, port, "many")
+    peer = visit(linux, port, port)
+    peer.send(b"before")
+    with cable_unplugged():
+        peer.linger(0)
+        peer.close()
+    if while_away:
+        crash(first)
+    peer = visit(linux, port, port)
+    if not while_away:
+        crash(first)
+    peer.send(b"after")
+    ours = listen(program(), port, "many")
+    while ours.receive()[0] != "after":
+        pass
+    ours.send(b"answer", to=(GUEST, port))
+    assert peer.receive() == ("answer", END)
+
+
 def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
     assert run("sh", "-c", "exit 3").wait(TIMEOUT_S) == 3
     assert run("/nonexistent").wait(TIMEOUT_S) == 127

@@ -1,0 +1,77 @@
+"""What a one-to-many socket sends to an address goes to the association that is up with that peer."""
+
+import signal
+import time
+
+import hitless
+import pytest
+from lab import MODES, eventually
+
+SENDER = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+ours.setblocking({blocking})
+say("listening")
+{before}
+for number in range(5):
+    ours.sendto(b"{who} %d" % number, PEER)
+say("sent")
+time.sleep(100)
+"""
+BLOCKING = pytest.mark.parametrize("blocking", [True, False], ids=["blocking", "not"])
+
+
+def sent_by(who):
+    return [b"%s %d" % (who, number) for number in range(5)]
+
+
+@BLOCKING
+def test_the_first_writes_reach_a_peer_that_has_just_connected_by_itself(run, peer, port, blocking):
+    program = run(SENDER.format(who="a", blocking=blocking, before="sys.stdin.readline()"))
+    program.await_saying("listening")
+    program.await_turn()
+    peer.client.abort(peer.connect(port))  # The gateway listens now.
+    program.send_signal(signal.SIGSTOP)  # So the program's call is there before the news of the peer.
+    program.tell()
+    association = peer.connect(port, local_port=port)
+    program.send_signal(signal.SIGCONT)
+    peer.await_last(b"a 4")
+    assert peer.got(association) == sent_by(b"a")
+
+
+@BLOCKING
+@MODES
+def test_a_twins_first_writes_go_on_with_the_inherited_stream(run, peer, port, blocking, mode):
+    peer.listen(port)
+    first = run(SENDER.format(who="a", blocking=blocking, before=""), *mode)
+    peer.await_last(b"a 4")
+    run(SENDER.format(who="b", blocking=blocking, before=""), *mode).await_saying("listening")
+    time.sleep(0.3)  # for its first call
+    first.stop()
+    assert peer.await_last(b"b 4") == sent_by(b"a") + sent_by(b"b")
+    assert len(peer.of(hitless.Up)) == 1
+
+
+@pytest.mark.parametrize("listens", [True, False], ids=["listening", "not"])
+def test_a_successors_writes_do_not_go_to_an_earlier_association_that_is_kept_for_its_messages(
+    run, peer, port, listens
+):
+    first = run("ours = listening(kind=socket.SOCK_SEQPACKET); time.sleep(100)")
+    earlier = peer.connect(port, local_port=port)
+    peer.send(earlier, b"unread")
+    peer.client.shutdown(earlier)
+    eventually(lambda: peer.of(hitless.Down))
+    later = peer.connect(port, local_port=port)
+    first.crash()
+    second = run(
+        f"""
+ours = sctp(socket.SOCK_SEQPACKET); ours.bind(("", PORT))
+if {listens}: ours.listen(1)
+for number in range(5):
+    ours.sendto(b"b %d" % number, PEER)
+say("got", ours.recv(100).decode())
+time.sleep(100)
+"""
+    )
+    assert second.await_saying("got") == ["unread"]
+    peer.await_last(b"b 4")
+    assert peer.got(later) == sent_by(b"b")

@@ -2,7 +2,6 @@
 
 import struct
 import threading
-import time
 
 import hitless
 import pytest
@@ -102,10 +101,10 @@ time.sleep(100)
     assert down.reason == hitless.CloseReason.SHUTDOWN
 
 
-def send_to_the_sidecar(peer, association, payload):
-    """Nothing shows when it is there."""
+def send_and_knock(peer, association, port, payload):
+    """Once the program can accept the new association, the sidecar has the message."""
     peer.client.await_acceptance(peer.send(association, payload))
-    time.sleep(0.3)
+    peer.connect(port)
 
 
 ONE_TO_MANY_CLOSER = f"""
@@ -124,22 +123,23 @@ def test_a_close_on_an_answer_loses_no_earlier_request_of_another_association(st
     one.send(answering, diameter(REQUEST, 0))
     first.await_saying("read")
     begin_handover(first)
-    send_to_the_sidecar(other, asking, diameter(REQUEST, 1))
+    send_and_knock(other, asking, port, diameter(REQUEST, 1))
     one.send(answering, diameter(ANSWER, 1))
     first.await_saying("closed")
-    eventually(lambda: other.of(hitless.Down))
+    eventually(lambda: other.of(hitless.Down, asking))
     first.crash()
     assert start(DIAMETER_READER % "SOCK_SEQPACKET").await_saying("read") == [diameter(REQUEST, 1).hex()]
 
 
 def test_a_request_that_a_handover_withholds_outlasts_a_shutdown_for_reading(start, peer, port):
     text = """
-ours = listening().accept()[0]
+door = listening()
+ours = door.accept()[0]
 say("read", ours.recv(100))
-sys.stdin.readline()
+door.accept()[0].close()
 ours.shutdown(socket.SHUT_RD)
 say("shut")
-sys.stdin.readline()
+door.accept()[0].close()
 ours.close()
 time.sleep(100)
 """
@@ -147,12 +147,10 @@ time.sleep(100)
     peer.send(association, diameter(REQUEST, 0))
     first.await_saying("read")
     begin_handover(first)
-    send_to_the_sidecar(peer, association, diameter(REQUEST, 1))
-    first.tell()
+    send_and_knock(peer, association, port, diameter(REQUEST, 1))
     first.await_saying("shut")
-    send_to_the_sidecar(peer, association, diameter(ANSWER, 1))
-    first.tell()
-    eventually(lambda: peer.of(hitless.Down))
+    send_and_knock(peer, association, port, diameter(ANSWER, 1))
+    eventually(lambda: peer.of(hitless.Down, association))
     first.crash()
     assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read")[0] == diameter(REQUEST, 1).hex()
 
@@ -160,9 +158,10 @@ time.sleep(100)
 def test_a_message_that_came_in_a_handover_outlasts_the_close_of_its_socket(run, peer, port):
     """The program is not given it, and so finds its socket empty. Its peer sees a graceful end."""
     text = """
-ours = listening().accept()[0]
+door = listening()
+ours = door.accept()[0]
 say("read", ours.recv(100))
-sys.stdin.readline()
+door.accept()[0].close()
 ours.close()
 time.sleep(100)
 """
@@ -170,9 +169,8 @@ time.sleep(100)
     peer.send(association, b"first")
     first.await_saying("read")
     begin_handover(first)
-    send_to_the_sidecar(peer, association, b"second")
-    first.tell()
-    eventually(lambda: peer.of(hitless.Down))
+    send_and_knock(peer, association, port, b"second")
+    eventually(lambda: peer.of(hitless.Down, association))
     first.crash()
     assert run(text).await_saying("read") == ["b'second'"]
 

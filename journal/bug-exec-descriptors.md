@@ -18,6 +18,7 @@ The cookie is checked after each wait, and looked up again if it differs from th
 The library now reads in the `jmp_buf` where a jump lands, and releases what the frames in between hold. A handler's calls have holds of their own. A receipt's state bears its write's number, so a sender may free it at any time.
 The tests are `test_a_call_outlasts_the_close_after_a_jump*` and `tests/exec_pair/test_jumps.py`. It costs four system calls for each question to the sidecar, and for each send that is too large for one record.
 At first every frame below the landing counted as left. That broke a call whose handler jumped within an alternate stack that lay above it (`*jumps_and_comes_back[Stay-*]`).
+A jump within the few instructions that took or freed a hold left that for ever, and the next close did not end the association. A thread now names its entry for all that time (`*wherever_jumps_have_left*`).
 
 Only on x86-64 can the library read the landing. Elsewhere, and at `setcontext` or `swapcontext`, it takes the call for left as far as a close goes, since the association would otherwise stay open with nobody to read it.
 It then frees nothing else, since a scheduler of coroutines may come back. Nor does it for a frame that is more than 1 MiB down the stack. A jump out of `socket` or `accept` may leak the new socket, as on Linux.

@@ -33,20 +33,29 @@ std::array<std::atomic<Holding>, 1 << 14> holdings;
 std::atomic<size_t> holdings_used;
 thread_local size_t last_holding = 0;
 
+// A jump may come between any two instructions. So this names its entry from before it has it until after it has freed
+// it, and the entry may be another thread's.
 struct OwnHold {
   std::atomic<std::atomic<Holding>*> holding;
   std::atomic<uintptr_t> frame;
+  std::atomic<pid_t> thread;
 };
 // The outermost first. The others are those of signals' handlers.
 thread_local std::array<OwnHold, 4> own_holds;
 
 void Release(OwnHold& own) {
-  if (!own.holding) return;
-  std::atomic<Holding>* const holding = own.holding.exchange(nullptr);
-  const Holding held = holding ? holding->exchange({}) : Holding{};
-  const int saved = errno;
-  if (const std::optional<Handle> copy = held.FindCopy()) Close(*copy);
-  errno = saved;
+  std::atomic<Holding>* const holding = own.holding;
+  if (!holding) return;
+  std::optional<DeferredSignals> deferred;
+  for (Holding held = *holding; held.thread == static_cast<uint64_t>(own.thread);) {
+    if (held.is_copy && !deferred) deferred.emplace();
+    if (!holding->compare_exchange_strong(held, {})) continue;
+    const int saved = errno;
+    if (const std::optional<Handle> copy = held.FindCopy()) Close(*copy);
+    errno = saved;
+    break;
+  }
+  own.holding = nullptr;
 }
 
 size_t Depth() {
@@ -101,16 +110,22 @@ Hold::Hold(const Handle& handle) {
   }
   Release(own_holds.back());
   depth_ = std::min(Depth(), own_holds.size() - 1);
-  const Holding ours = Holding::Of(gettid(), /*is_copy=*/false, handle.descriptor, handle.cookie);
+  OwnHold& own = own_holds[depth_];
+  const pid_t thread = own.thread = gettid();
+  own.frame = frame;
+  const Holding ours = Holding::Of(thread, /*is_copy=*/false, handle.descriptor, handle.cookie);
   for (size_t step = 0; step < holdings.size(); ++step) {
     const size_t index = (last_holding + step) % holdings.size();
     for (size_t used = holdings_used; used <= index && !holdings_used.compare_exchange_weak(used, index + 1);) {
     }
+    if (holdings[index].load().thread != 0) continue;
+    own.holding = &holdings[index];
+    own.frame = frame;  // A handler may have used this depth meanwhile.
     if (Holding none; !holdings[index].compare_exchange_strong(none, ours)) continue;
-    own_holds[depth_].holding = &holdings[last_holding = index];
-    own_holds[depth_].frame = frame;
+    last_holding = index;
     return;
   }
+  own.holding = nullptr;
 }
 
 Hold::~Hold() { Release(own_holds[depth_]); }

@@ -6,11 +6,12 @@ import signal
 import struct
 from pathlib import Path
 
+import hitless
 import pytest
 from lab import eventually
 from test_processes import compiled
 
-# A timer's handler jumps out of CALL, at any point of it. Then the program reports, and sends once more.
+# A timer's handler jumps out of CALL, at any point of it. Then the program reports, sends once more, and closes when it is told.
 JUMPER = r"""
 #include <arpa/inet.h>
 #include <setjmp.h>
@@ -33,7 +34,8 @@ int main(int count, char** words) {
   if (sigsetjmp(out, 1) == 0 || ++jumps < JUMPS) {
     for (setitimer(ITIMER_REAL, &(struct itimerval){{}, {0, 1 + rand() % 200}}, 0);;) CALL;
   }
-  dprintf(1, "calm\n"), write(ours, "last", 4), sleep(100);
+  dprintf(1, "calm\n"), write(ours, "last", 4);
+  getchar(), close(ours), sleep(100);
 }
 """
 RECEIPTS, LAST_RECEIPT_AT = 1 << 16, 16396  # in exec/channel.h
@@ -62,6 +64,15 @@ def test_jumps_out_of_a_call_leak_nothing(run, peer, port, tmp_path, call):
     peer.await_last(b"last")
     assert descriptors_of(program) == before
     eventually(lambda: count_busy_receipts(program) == 0)
+
+
+def test_a_socket_is_closed_wherever_jumps_have_left_its_calls(run, peer, port, tmp_path):
+    program = run(compiled(tmp_path, JUMPER, "-DCALL=recv(ours, text, 9, MSG_DONTWAIT)", "-DJUMPS=10000"))
+    association = peer.connect(port)
+    program.tell()
+    program.await_saying("calm")
+    program.tell()
+    eventually(lambda: peer.of(hitless.Down, association))
 
 
 # HANDLER jumps and comes back while CALL waits: by way of another stack, as a scheduler of coroutines does, or on its own.

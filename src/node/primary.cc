@@ -265,7 +265,8 @@ Instant Primary::EndTurn() {
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
   // Not before the mate has everything: a segment that cannot be marked is removed.
-  if (wal_ && mate_gates() && mate_->follower().Holds() >= released_) wal_->RevokeIfItCannotMove();
+  const bool may_spare_wal = mate_gates() ? mate_->follower().Holds() >= released_ : context_.config.pair.wal_optional;
+  if (wal_ && may_spare_wal) wal_->RevokeIfItCannotMove();
   const bool released = Release();
   ReportLoad();
 
@@ -323,7 +324,10 @@ void Primary::StopWal(bool has_successor) {
     Wal::Erase(context_);
   }
   if (is_named(wal_->id())) {
-    erasure_ = {.id = wal_->id(), .end = wal_->follower().feed().sealed(), .ticket = ++context_.wal_tickets};
+    erasure_ = {.id = wal_->id(),
+                .end = wal_->follower().feed().sealed(),
+                .home = wal_->home(),
+                .ticket = ++context_.wal_tickets};
     context_.environment.SyncWalRemovals(erasure_->ticket);
   }
   wal_.reset();
@@ -446,6 +450,7 @@ pair::Progress Primary::progress() const {
   if (mate_) progress.follower = mate_->progress(released_, PacketsWait());
   if (wal_) progress.wal = wal_->progress();
   progress.erasing_wal = erasing_wal();
+  progress.erasure_moves_home = erasing_wal() && erasure_->home != context_.arbiter.record()->home();
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
 }

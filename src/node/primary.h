@@ -70,6 +70,7 @@ class Primary final : private sctp::PacketSink {
   struct Erasure {
     uint64_t id = 0;
     replication::Position end;
+    uint64_t home = 0;
     uint64_t ticket = 0;
     bool durable = false;
   };

@@ -37,6 +37,7 @@ class Wal {
   // Nothing, until a WAL that has failed is whole again: recovery would fall back on the segment before the gap.
   replication::LogIndex Holds() const { return mending_ ? replication::LogIndex{} : follower_->Holds(); }
   uint64_t id() const { return name_.id; }
+  uint64_t home() const { return home_; }  // that its latest batch tells
   pair::WalProgress progress() const;
   WalState state() const;
   bool awaits_sync() const { return !failed_at_ && !follower_->feed().unacknowledged().empty(); }

@@ -15,10 +15,12 @@ void PrimaryRules::Step(const Progress& progress) {
   if (!context_.config.single) WriteRecord(progress);
 }
 
-// Not in a restoration, nor after it while the former store could still have our WAL resumed.
-bool PrimaryRules::MayNameStandby(const Progress& progress) const {
+// Whether the record may name a standby, or strike the WAL. Not in a restoration, nor after it while the former store
+// could still have that WAL resumed.
+bool PrimaryRules::MayOutgrowWal(const Progress& progress) const {
   if (context_.arbiter.after_reset()) return false;
-  return has_standby() || !progress.wal || !progress.wal->moves_home;
+  const bool moves_home = progress.erasure_moves_home || (progress.wal && progress.wal->moves_home);
+  return has_standby() || !moves_home;
 }
 
 Record PrimaryRules::Desired(const Progress& progress) const {
@@ -26,7 +28,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   desired.standby.reset();
   // Admission, steps two and three: once it holds all that was released before the gating began, swap it in.
   if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released) &&
-      MayNameStandby(progress)) {
+      MayOutgrowWal(progress)) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
   if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck() && !progress.erasing_wal) {
@@ -43,7 +45,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();
   // The swap that drops the standby must leave the WAL, which may then be the only second copy.
   const bool struck = wal_.to_be_struck() && wal_.CanSpare(desired.standby.has_value());
-  if (relieved || struck || progress.erasing_wal) desired.wal = {wal_.next_id()};
+  if ((relieved || struck || progress.erasing_wal) && MayOutgrowWal(progress)) desired.wal = {wal_.next_id()};
   vacancy_.Amend(desired);
   return desired;
 }

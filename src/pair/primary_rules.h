@@ -55,7 +55,7 @@ class PrimaryRules {
  private:
   bool MateSeesSameReset() const;
   bool MayReturnToFormerStore() const;
-  bool MayNameStandby(const Progress& progress) const;
+  bool MayOutgrowWal(const Progress& progress) const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;

@@ -50,6 +50,7 @@ struct Progress {
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<WalProgress> wal;            // of a primary
   bool erasing_wal = false;                  // of a primary: its revoked WAL may still be on the disk
+  bool erasure_moves_home = false;           // and the record has been restored since that WAL was last written
   bool disk_is_slow = false;                 // at its latest trial
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot

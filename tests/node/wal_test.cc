@@ -588,6 +588,75 @@ TEST_F(WalAfterARestoration, KnownBugPrimaryThatDiesBeforeTheAdmissionIsTakenOve
   EXPECT_EQ(pair.arbiter().record->lineage, former.record->lineage);
 }
 
+// The primary's disk goes bad while the arbiter is away, and that comes back empty. The parameter is `wal.optional`.
+class BadDiskBeforeARestoration : public WalOnDisk, public testing::WithParamInterface<bool> {
+ protected:
+  BadDiskBeforeARestoration() {
+    pair.wal_always = true;
+    pair.configure = [](pair::Config& config) { config.wal_optional = GetParam(); };
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    EXPECT_TRUE(IsSackedWithin(300ms));
+    pair.RunFor(2s);
+    pair.sound_disk = Side::kB;
+  }
+  void LoseArbiter() {
+    pair.arbiter_away = true;
+    pair.RunFor(3s);
+  }
+  void ResetArbiter() {
+    former = std::exchange(pair.arbiter(), {.arbiter = 2});
+    pair.arbiter_away = false;
+  }
+  void ExpectNoStaleResumption(size_t sacks_on_disk) {
+    IsSackedWithin(10s);
+    ASSERT_TRUE(pair.arbiter().record);
+    const bool went_on = pair.sacks > sacks_on_disk || pair.arbiter().record->standby;
+    for (const Side side : kSides) pair.Kill(side);
+    pair.disk_stalls.reset();
+    pair.arbiter() = former;
+    pair.Start(Side::kA);
+    pair.RunFor(20s);
+    EXPECT_FALSE(went_on && pair.arbiter().record->reason == pair::Reason::kResumed);
+  }
+  pair::Reading former;
+};
+
+TEST_P(BadDiskBeforeARestoration, WhoseMarksNeverLandLeavesNoStaleWalToTheFormerStore) {
+  LoseArbiter();
+  pair.disk_stalls = Side::kA;
+  ASSERT_FALSE(IsSackedWithin(1s));
+  ResetArbiter();
+  ExpectNoStaleResumption(pair.sacks);
+}
+
+TEST_P(BadDiskBeforeARestoration, ThatStallsOnlyThenLeavesNoneEither) {
+  pair.disk_stalls = Side::kA;
+  ResetArbiter();
+  ExpectNoStaleResumption(pair.sacks);
+}
+
+TEST_P(BadDiskBeforeARestoration, WhoseMarksLandLateStopsTrafficOnlyUntilThen) {
+  LoseArbiter();
+  pair.sync_takes = 3s;
+  ASSERT_FALSE(IsSackedWithin(1s));
+  ResetArbiter();
+  pair.RunFor(1s);
+  ASSERT_TRUE(pair.arbiter().record);
+  EXPECT_TRUE(IsSackedWithin(3s));
+  EXPECT_TRUE(pair.arbiter().record->standby);
+}
+
+TEST_P(BadDiskBeforeARestoration, ThatIsFullStopsALonePrimaryOnlyIfItsWalIsNotOptional) {
+  pair.disk_full = true;
+  ResetArbiter();
+  while (!pair.arbiter().record) pair.RunFor(1ms);
+  pair.Kill(Side::kB);
+  EXPECT_EQ(IsSackedWithin(2s), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(WalOptional, BadDiskBeforeARestoration, testing::Bool());
+
 // The standby left a spool when it was stopped, and no other disk has those messages.
 TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesTheStandbyItsSpoolUntilTheStandInIsWhole) {
   pair.sound_disk = Side::kB;

@@ -29,7 +29,10 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
-  const pair::Remains remains = found.back().remains;
+  pair::Remains remains = found.back().remains;
+  // A WAL that tells no home may be a pair's, and only the arbiter knows whether the mate went further.
+  if (context_.config.pair.single && remains.home == 0)
+    remains.sound = remains.sound && !once_had_mate_ && ShowsSingleGateway(*found.back().replica, context_.config.sctp);
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "sctp/types/addresses.h"
+
 namespace hitless::node {
 
 void Recovery::Read(uint64_t segment, ByteView piece) {
@@ -82,6 +84,16 @@ std::vector<Recovery::Found> Recovery::Finish() {
   for (Found& found : earlier_) found.remains.sound = false;
   earlier_.push_back(*std::move(latest_));
   return std::move(earlier_);
+}
+
+bool ShowsSingleGateway(const Replica& replica, const sctp::Config& config) {
+  const sctp::TcbTable& table = replica.associations.table();
+  const auto is_own = [&](const IpAddress& address) { return sctp::SideOf(config, address) == Side::kA; };
+  for (size_t place = 0; place < table.size(); ++place) {
+    const sctp::Tcb& tcb = table.At(place);
+    if (tcb.steering.HasReached(Side::kB) || !std::ranges::all_of(tcb.local_addresses, is_own)) return false;
+  }
+  return table.size() > 0;
 }
 
 }  // namespace hitless::node

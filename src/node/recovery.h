@@ -42,4 +42,8 @@ class Recovery {
   bool misfit_ = false;            // the rest of this segment cannot be read or applied
 };
 
+// Each association of a pair names an address of both machines. So this needs an association, and none that knows of a
+// second machine.
+bool ShowsSingleGateway(const Replica& replica, const sctp::Config& config);
+
 }  // namespace hitless::node

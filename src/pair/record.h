@@ -52,7 +52,7 @@ struct Record {
   uint64_t restorations() const { return is_restored() ? former->wal.position : 0; }
   bool is_restored() const { return former && former->lineage == lineage; }
   void CountRestoration() { former = {lineage, {sequence, restorations() + 1}}; }
-  // Its *home*: every restoration gives it another, even in the same store. A single gateway's is zero.
+  // Its *home*: every restoration gives it another, even in the same store.
   uint64_t home() const { return arbiter + (is_restored() ? former->wal.id : 0); }
 
   // In place of `arbiter`. It makes this a *posted offer*, which nodes take for no record, and only spares read.

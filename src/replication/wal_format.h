@@ -37,8 +37,8 @@ struct WalBatch {
   Position position;
   Position durable;  // what had been synced when this was written: damage up to there is no torn tail
   ByteView facts;
-  // Of the arbiter's record. Only a record with that home can say that the WAL is current. Zero from a single gateway,
-  // and from a version that does not tell.
+  // Of the arbiter's record. Only a record with that home can say that the WAL is current. Zero from a version that
+  // does not tell.
   uint64_t home = 0;
   static void Fields(auto& self, auto&& visit) { visit(self.position, self.durable, self.facts, Appended(self.home)); }
 };

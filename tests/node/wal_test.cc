@@ -28,6 +28,18 @@ class WalOnDisk : public ::testing::Test {
     while (pair.wal(Side::kA) == before) pair.RunFor(1ms);
     pair.Kill(Side::kA);
   }
+  // As c223497 writes it.
+  void ForgetHomes() {
+    for (auto& [segment, bytes] : pair.wal(Side::kA)) {
+      const Bytes written = std::exchange(bytes, {});
+      replication::SegmentReader reader(segment);
+      reader.Feed(written);
+      while (auto entry = reader.Next()) {
+        if (auto* const batch = std::get_if<replication::WalBatch>(&*entry)) batch->home = 0;
+        AppendEntry(bytes, segment, *entry);
+      }
+    }
+  }
   void SpoolAfterColdStart() {
     pair.Start(Side::kB);
     pair.RunFor(5s);
@@ -404,6 +416,7 @@ class WalOfAFormerPrimary : public WalBesideItsStandby {
   }
   void ExpectNoResumption(bool single) {
     pair.configure = [=](pair::Config& config) { config.single = single; };
+    if (single) pair.configure_sctp = [](sctp::Config& config) { config.addresses[Index(Side::kB)].clear(); };
     pair.Start(Side::kA);
     pair.RunFor(single ? 1s : 20s);
     ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
@@ -414,18 +427,70 @@ class WalOfAFormerPrimary : public WalBesideItsStandby {
 
 TEST_F(WalOfAFormerPrimary, IsNotResumedByASingleGateway) { ExpectNoResumption(/*single=*/true); }
 
-// Its batches tell no home: journal/bug-single-gateway-resumes-a-former-primary.md
-TEST_F(WalOfAFormerPrimary, KnownBugOfAnEarlierVersionIsNotResumedByASingleGateway) {
-  for (auto& [segment, bytes] : pair.wal(Side::kA)) {
-    const Bytes written = std::exchange(bytes, {});
-    replication::SegmentReader reader(segment);
-    reader.Feed(written);
-    while (auto entry = reader.Next()) {
-      if (auto* const batch = std::get_if<replication::WalBatch>(&*entry)) batch->home = 0;
-      AppendEntry(bytes, segment, *entry);
-    }
-  }
+TEST_F(WalOfAFormerPrimary, OfAnEarlierVersionIsNotResumedByASingleGateway) {
+  ForgetHomes();
   ExpectNoResumption(/*single=*/true);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
+// Each case leaves only one sign that a pair wrote it, or none.
+class WalOfAnEarlierVersion : public WalOnDisk {
+ protected:
+  WalOfAnEarlierVersion() { pair.wal_always = true; }
+  void BeSingle() {
+    pair.configure = [](pair::Config& config) { config.single = true; };
+    pair.configure_sctp = [](sctp::Config& config) { config.addresses[Index(Side::kB)].clear(); };
+  }
+  void StartSingle() {
+    BeSingle();
+    pair.Start(Side::kA);
+    pair.RunFor(1s);
+  }
+  bool IsResumed(bool had_mate = false) {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.Start(Side::kA);
+    if (had_mate) pair.RecallMate(Side::kA);
+    pair.RunFor(1s);
+    return pair.node(Side::kA).status().reading.record->reason == pair::Reason::kResumed;
+  }
+};
+
+TEST_F(WalOfAnEarlierVersion, IsResumedByTheSingleGatewayThatWroteIt) {
+  StartSingle();
+  ReceiveTwoMessages();
+  ForgetHomes();
+  EXPECT_TRUE(IsResumed());
+}
+
+TEST_F(WalOfAnEarlierVersion, IsNotResumedOnAMachineThatHasHadAMate) {
+  StartSingle();
+  ReceiveTwoMessages();
+  ForgetHomes();
+  EXPECT_FALSE(IsResumed(/*had_mate=*/true));
+}
+
+TEST_F(WalOfAnEarlierVersion, AloneIsDoubted) {
+  StartSingle();
+  EXPECT_TRUE(IsResumed(/*had_mate=*/true));
+}
+
+TEST_F(WalOfAnEarlierVersion, IsNotResumedWithoutAnAssociationToShowWhoWroteIt) {
+  pair.Form();
+  ForgetHomes();
+  BeSingle();
+  EXPECT_FALSE(IsResumed());
+}
+
+TEST_F(WalOfAnEarlierVersion, IsNotResumedByASingleGatewayThatHasTakenTheMatesAddressToo) {
+  pair.Form();
+  ASSERT_TRUE(pair.Open(Side::kB));
+  pair.RunFor(1s);
+  ForgetHomes();
+  BeSingle();
+  pair.configure_sctp = [](sctp::Config& config) {
+    config.addresses[Index(Side::kA)].push_back(std::exchange(config.addresses[Index(Side::kB)], {}).front());
+  };
+  EXPECT_FALSE(IsResumed());
 }
 
 // To A it looks as if nobody had taken over: journal/bug-primary-believes-the-former-store.md

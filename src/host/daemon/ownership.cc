@@ -47,6 +47,8 @@ void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pa
   if (ReadOwner(state_dir) != pair) std::ofstream(state_dir / kPairFile) << pair << '\n';
 }
 
+bool HasOwnershipNote(const std::filesystem::path& state_dir) { return ReadOwner(state_dir).has_value(); }
+
 ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir) {
   std::ifstream file(state_dir / kArbiterFile);
   ArbiterNote note;

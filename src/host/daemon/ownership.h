@@ -12,6 +12,7 @@ absl::Status CheckOwnership(const Config& config);
 // Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out, so that a mistake in
 // the first configuration is not written down.
 void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair);
+bool HasOwnershipNote(const std::filesystem::path& state_dir);
 // Notes which arbiter has the pair's record.
 struct ArbiterNote {
   uint64_t store = 0;

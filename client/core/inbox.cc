@@ -26,6 +26,7 @@ void Inbox::PushLost() {
   for (Entry& entry : entries_) entry.own = true;
   PushOwn({Lost{}});
   ++losses_waiting_;
+  wal_resumptions_.emplace_back();
 }
 
 void Inbox::NoteRefused(Refused refused) {
@@ -36,11 +37,6 @@ void Inbox::NoteRefused(Refused refused) {
 void Inbox::NoteReachability(Reachability reachability) {
   if (reachability_.size() == kMaxRefusals) reachability_.pop_front();
   reachability_.push_back(std::move(reachability));
-}
-
-// The events of a lost lineage that have yet to be taken still need its notice.
-void Inbox::NoteWalResumption(uint64_t number) {
-  if (number != 0 || losses_waiting_ == 0) wal_resumption_ = number;
 }
 
 void Inbox::NoteAccepted(Ticket ticket) {
@@ -88,7 +84,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const auto return_sends = [&] {
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
-    if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption_}});
+    if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption()}});
   };
   return_sends();
   for (size_t bytes = 0; !entries_.empty() && has_room(); return_sends()) {
@@ -135,6 +131,8 @@ void Inbox::NoteTaken(const Entry& entry) {
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;
+    wal_resumptions_.pop_front();
+    wal_resumption_told_ = 0;
     if (tally_) lost_checkpoints_ = tally_->TakeCheckpoints();
     uncommitted_.clear();
   }

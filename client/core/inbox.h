@@ -34,7 +34,7 @@ class Inbox {
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteReachability(Reachability reachability);
-  void NoteWalResumption(uint64_t number);  // zero if there has been none
+  void NoteWalResumption(uint64_t number) { wal_resumptions_.back() = number; }  // zero if there has been none
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
   void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.
@@ -89,7 +89,10 @@ class Inbox {
 
   void NoteGap(Ticket through, Status status);
   bool IsReturnDue() const;
-  bool IsWalResumptionDue() const { return owner_ && wal_resumption_ != 0 && wal_resumption_ != wal_resumption_told_; }
+  uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
+  bool IsWalResumptionDue() const {
+    return owner_ && wal_resumption() != 0 && wal_resumption() != wal_resumption_told_;
+  }
   void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
@@ -98,7 +101,7 @@ class Inbox {
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;
-  uint64_t wal_resumption_ = 0;
+  std::deque<uint64_t> wal_resumptions_{0};  // one for each Lost that waits, and one for the present lineage
   uint64_t wal_resumption_told_ = 0;
   std::optional<Spooled> spooled_;
   Fifo<Uncommitted> uncommitted_;  // taken

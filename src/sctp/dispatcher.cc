@@ -80,7 +80,9 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
   if (!tcb) return;
   const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
                                                         : header.tag == tcb->identity.peer_tag;
-  if (genuine) association_table_.Close(*tcb, {CloseReason::kPeerAborted, "the peer's host does not speak SCTP"});
+  if (!genuine) return;
+  association_table_.Close(
+      *tcb, {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
 }
 
 void Dispatcher::RetryEarlyInits() {

@@ -201,7 +201,8 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   context_.work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), context_.has_wal);
+  const bool may_be_undone = context_.has_wal && !ending.peer_has_ended_it();
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), may_be_undone);
   on_closed_(id);
 }
 

@@ -87,12 +87,9 @@ bool Store::On(const StateChanged& fact) {
 bool Store::On(const Closed& fact) {
   const Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.reason > CloseReason::kOperatorAborted) return false;
-  const bool graceful = fact.reason == CloseReason::kShutdown;
-  const bool peer_knows =
-      graceful || fact.reason == CloseReason::kPeerAborted || fact.reason == CloseReason::kPeerRestarted;
   if (tcb->is_up()) {
     if (tcb->doubts_inbound() && !tcb->held.empty()) orphans_.Add(tcb->application, InfoOf(fact.id), tcb->held);
-    const bool horizon_is_final = !fact.horizon_unknown && (peer_knows || !fact.may_be_undone);
+    const bool horizon_is_final = !fact.horizon_unknown && !fact.may_be_undone;
     const Ring<QueuedSend>& sends = tcb->outbound.sends();
     for (size_t i = 0; i < sends.size(); ++i) {
       const bool never_sent = horizon_is_final && sends[i].first_tsn >= tcb->outbound.position().horizon;
@@ -106,6 +103,9 @@ bool Store::On(const Closed& fact) {
   } else if (tcb->connect_context != 0) {
     user_.OnConnectFailed(tcb->application, tcb->connect_context, AnswerFor(fact.reason));
   }
+  const bool graceful = fact.reason == CloseReason::kShutdown;
+  const bool peer_knows =
+      graceful || fact.reason == CloseReason::kPeerAborted || fact.reason == CloseReason::kPeerRestarted;
   tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, graceful, tcb->is_up() && !peer_knows});
   held_bytes_ -= tcb->held.bytes();
   tcb->account->held_bytes -= tcb->held.bytes();

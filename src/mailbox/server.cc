@@ -133,9 +133,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
                  [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
                  [&](const frame::LineageEnded& ended) {
-                   if (service_ && ended.term == term_) {
-                     OnDispute(connection, "the end of this node's lineage", Proves(ended));
-                   }
+                   if (service_ && ended.term == term_) OnLineageEnded(connection, ended);
                    return Outcome();
                  },
                  [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
@@ -214,6 +212,13 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   if (found == connections_.end()) return;
   --found->second->spool_requests;
   outbox_.SendNow(id, frame);
+}
+
+void Server::OnLineageEnded(Connection& connection, const frame::LineageEnded& ended) {
+  const bool proven = Proves(ended);
+  if (const Lineage& later = ended.successor.lineage; proven && later.cluster_id == service_->lineage.cluster_id)
+    later_lineage_began_ = std::max(later_lineage_began_, later.first_epoch);
+  OnDispute(connection, "the end of this node's lineage", proven);
 }
 
 bool Server::Proves(const frame::LineageEnded& ended) const {
@@ -371,6 +376,7 @@ void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
   saw_later_state_ = false;
+  later_lineage_began_ = {};
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();

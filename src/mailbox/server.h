@@ -54,6 +54,8 @@ class Server {
   // An application has seen more of this lineage than the store holds, or its end, and is believed. The lineage
   // must end here too.
   bool saw_later_state() const { return saw_later_state_; }
+  // The first epoch of the latest lineage of this cluster that a voucher has shown in this term; zero if none has.
+  Epoch later_lineage_began() const { return later_lineage_began_; }
   // The longest that an owner's latest requests waited to be read.
   Duration RequestsWait() const;
   std::vector<ApplicationStatus> Describe() const;
@@ -70,6 +72,7 @@ class Server {
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
+  void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
   bool Proves(const frame::LineageEnded& ended) const;
   bool Proves(const frame::Attach& attach, const std::string& application) const;
   void OnDispute(Connection& connection, std::string_view what, bool proven);
@@ -112,6 +115,7 @@ class Server {
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;
   bool saw_later_state_ = false;
+  Epoch later_lineage_began_;
 };
 
 }  // namespace hitless::mailbox

@@ -241,6 +241,7 @@ pair::Progress Node::GatherProgress() const {
   progress.whole = replica_->whole;
   progress.disk_is_slow = self_test_.disk().is_slow();
   progress.testimony = self_test_.testimony();
+  progress.later_lineage_began = server_.later_lineage_began();
   progress.proven_stale =
       server_.saw_later_state() || (primary() && (primary()->engine().condemned() || primary()->disproved_by_mate() ||
                                                   spooler_.FindDisproofOf(*replica_)));

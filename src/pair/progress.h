@@ -56,6 +56,7 @@ struct Progress {
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
   bool proven_stale = false;                 // an application or a peer has seen more than this state holds, or its end
+  Epoch later_lineage_began;                 // if an application has proved that one has; zero otherwise
 };
 
 // What a starting node found in its WAL, or a node that has lost its say still has in memory.

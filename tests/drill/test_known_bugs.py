@@ -80,6 +80,6 @@ def test_surges_keep_the_three_seconds(seed):
     simulate("surges", seed)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-cold-start-in-a-former-store.md; any change may shift the dice")
-def test_former_store_begins_no_lineage_beside_a_later_one():
-    simulate("resets", 1930001551)
+@pytest.mark.parametrize("seed", [mended(1930001551)])
+def test_former_store_begins_no_lineage_beside_a_later_one(seed):
+    simulate("resets", seed)

@@ -128,6 +128,7 @@ TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   machines[1].silent = true;
   Run(300ms);
   EXPECT_TRUE(a().server.saw_later_state());
+  EXPECT_GT(a().server.later_lineage_began(), kFirst.first_epoch);
   EXPECT_THAT(application->Receive(), IsEmpty());
 }
 

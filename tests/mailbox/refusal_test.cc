@@ -189,6 +189,7 @@ TEST_F(Vouchers, OfALineageProvesOnlyTheEndOfAnEarlierOne) {
 
   const frame::Role of_first = serve(kFirst, kFirst);
   EXPECT_FALSE(IsBelieved(frame::LineageEnded{of_first.term, {later, later, of_first.seal}}));
+  EXPECT_EQ(a().server.later_lineage_began(), Epoch{});
   a().server.SetKeys({sctp::Secret{2}});
   EXPECT_FALSE(IsBelieved(frame::LineageEnded{of_first.term, of_later.voucher()}));
   a().server.SetKeys({sctp::Secret{2}, sctp::Secret{1}});

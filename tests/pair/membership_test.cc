@@ -23,6 +23,15 @@ TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
   EXPECT_FALSE(b_->spooled.value().exact);
 }
 
+TEST_F(Pair, NextLineageBeginsAboveOneThatAnApplicationHasSeenFromAnotherStore) {
+  a_->proven_stale = true;
+  a_->later_lineage_began = {1003};
+  Run(3s);
+  EXPECT_EQ(world_.store.record->reason, Reason::kColdStart);
+  EXPECT_GT(world_.store.record->lineage.first_epoch.value, 2000u);
+  EXPECT_FALSE(a_->spooled.value().exact);
+}
+
 TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
   a_->running = b_->swaps_reach_arbiter = false;
   Run(3 * b_->config.arbiter_timeout);

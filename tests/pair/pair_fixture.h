@@ -67,6 +67,7 @@ struct Machine {
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
   bool holds_released = true;
   bool proven_stale = false;
+  Epoch later_lineage_began;
   std::optional<LineageEnd> spooled;
   int requests = 0;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
@@ -121,6 +122,7 @@ class Pair : public testing::Test {
       progress.follower->overfull = other.lag.overfull;
     }
     progress.proven_stale = self.proven_stale;
+    progress.later_lineage_began = self.later_lineage_began;
     if (self.peers_answer) {
       progress.testimony = {.peers_answer_in = self.peers_round_trip,
                             .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};

@@ -1,13 +1,17 @@
-# A cold start in a former store runs beside a later lineage
+# A cold start in a former store ran beside a later lineage
 
-Review: new, found by `resets` seed 1930001551 at bf8a1cc. Status: open.
+Review: new. Found by the simulator (`resets` seed 1930001551 at bf8a1cc). Status: mended.
 
-**How it shows.** The nodes were parted, and B was paused. A ended the lineage in a new store, and began one at epoch 1003. Then the former store came back under its old identity, against the runbook, and A was paused.
-B found its old record there, made a cold start at epoch 4, and aborted A's new association. The application had seen epoch 1004, and so proved B's lineage ended. B ended 26 lineages in a second, two epochs at a time, until A woke.
-One of 2,000 seeds did this. The run's only complaint is that ABORT.
+**How it showed.** The nodes were parted, and B was paused. A ended the lineage in a new store, and began one at epoch 1003. Then the former store came back under its old identity, against the runbook, and A was paused.
+B found its old record there, made a cold start at epoch 4, and aborted A's new association. The application had seen epoch 1004, and so proved B's lineage ended. B ended 26 lineages in a second, two epochs at a time, until A woke and went on.
+One of 2,000 seeds did this.
 
-**Cause,** read from the trace. B had heard neither A nor the new store, so nothing told it of the later lineage until the application did. And that proof ends a lineage without raising the next above it.
+**Cause.** Nothing told B of the later lineage until the application did. And that proof ended a lineage without raising the next above it.
 
-**Left to try.** Begin the next lineage above the epoch that the application has proved. That would end the repetition, though not the first ABORT.
+**Fix.** The next lineage begins 1,000 epochs above the one that a sealed voucher has shown. In that seed B now ends one lineage of its own and then serves. A yields when it wakes, and spools its copy.
 
-**Test.** `test_former_store_begins_no_lineage_beside_a_later_one`.
+**Tests.** `Pair.NextLineageBeginsAbove*`, and the seed: `test_former_store_begins_no_lineage_beside_a_later_one`.
+
+**Cost.** A's lineage ends, as it would have by a cold start in the right store. The spool of B's short lineage is not exact.
+
+**Limit.** The cold start still aborts A's associations. B has heard neither A nor the new store, so it sees just what it would if A had died and there had been no other store. It must then make one.

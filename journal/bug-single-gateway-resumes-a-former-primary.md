@@ -1,18 +1,21 @@
 # A former primary that was restarted as a single gateway resumed its stale WAL
 
-Review: new, found by attacking [the stand-in](bug-single-gateway-resumes-a-stand-in.md). Status: partly mended.
+Review: new. Found by a tester, in attacking [the stand-in](bug-single-gateway-resumes-a-stand-in.md). Status: mended.
 
 **How it showed.** With `wal.always`, a primary died, and its successor SACKed more and died too. The first machine was restarted as a single gateway. It resumed the lineage, without what the successor did.
 
 **Cause.** Only the arbiter's record shows that there was a successor, and a single gateway took its WAL's word for the record.
 
-**Fix.** A WAL is [resumed only at home](bug-primary-believes-the-former-store.md), and a single gateway is not the home of a pair's. It spools that WAL, and begins another lineage.
+**Fix.** A WAL is [resumed only at home](bug-primary-believes-the-former-store.md), and a single gateway has a home of its own. It spools a pair's WAL, and begins another lineage.
 
-**Test.** `WalOfAFormerPrimary.IsNotResumedByASingleGateway`, and a mutant.
+A WAL of c223497 tells no home, so it must show that a single gateway wrote it. Every association of a pair names an address of each machine. So the WAL must have an association, and none may name an address that the gateway lacks.
+In case it has been given its mate's address too, no peer may have reached the second machine, and `state_dir` must lack the file `pair`, which c223497 writes once it has heard a mate.
+
+**Tests.** `WalOfAFormerPrimary.*IsNotResumedByASingleGateway`, `WalOfAnEarlierVersion.*`, and two mutants.
 
 **Cost.** The last primary cannot show that it was the last, so its associations end too if it is made a single gateway. No document promised that they would last.
+A single gateway spools its own WAL once, at the upgrade, if it has no association, if it loses an address in the same restart, or if its machine was once in a pair and has not had `hitless clean`.
 
-**Limit.** A WAL that c223497 wrote does not tell, and is taken at its word: otherwise every upgrade of a single gateway would end its associations. Nothing else in its `state_dir` tells either
-(`*.KnownBugOfAnEarlierVersionIsNotResumedByASingleGateway`).
+**Limit.** All three signs are missing only if the gateway takes both machines' addresses, no peer had reached the second machine, and that file was removed. To refuse every WAL of c223497 would close that too, but end the associations of every single gateway at its upgrade.
 
-Attacked: by that test, and by reading. Nothing else was found.
+Attacked: the rule of the homes by its test and by reading. The signs in a WAL of c223497 have not been.

@@ -1,7 +1,5 @@
 #include "sctp/dispatcher.h"
 
-#include <absl/algorithm/container.h>
-
 #include "sctp/multihoming/round_trip_samples.h"
 #include "sctp/packets/out_of_the_blue.h"
 #include "sctp/types/addresses.h"
@@ -128,7 +126,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   const bool reflected = chunk.tag_reflected() && incoming.header.tag == tcb->identity.peer_tag;
   if (reflected && chunk.type() == ChunkType::kAbort) {
     // What left from an address that the association lacks could not be recognised, so the answer says nothing of it.
-    if (!absl::c_linear_search(tcb->local_addresses, incoming.route.local)) return;
+    if (!tcb->HasLocalAddress(incoming.route.local)) return;
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, {CloseReason::kShutdown});
     // A peer that has ignored the standby's address answers a probe from there like this, and means nothing by it.

@@ -77,7 +77,7 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
     return Refuse(incoming, offer.tag, "an INIT that no listener allows");
   }
   // We know an association by the peer's addresses and the ports alone, so a second one would end the first.
-  if (existing && !absl::c_linear_search(existing->local_addresses, incoming.route.local)) {
+  if (existing && !existing->HasLocalAddress(incoming.route.local)) {
     return Refuse(incoming, offer.tag, "an INIT to an address that its association does not have");
   }
   if (!existing && !HasRoom()) {

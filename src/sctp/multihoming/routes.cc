@@ -40,7 +40,7 @@ Route RouteOf(const Control& control, const PathEnds& path) {
 
 std::optional<Route> RouteLike(const Control& control, const Route& route) {
   const std::optional<size_t> remote = control.addresses.IndexOf(route.remote);
-  if (!remote || !absl::c_linear_search(control.local_addresses, route.local)) return std::nullopt;
+  if (!remote || !control.HasLocalAddress(route.local)) return std::nullopt;
   return Route{route.local, route.remote, control.addresses.list[*remote].udp_port, control.identity.transport};
 }
 

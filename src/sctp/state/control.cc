@@ -39,6 +39,10 @@ bool PeerAddresses::IsValid() const {
   return true;
 }
 
+bool Control::HasLocalAddress(const IpAddress& ip) const {
+  return std::ranges::find(local_addresses, ip) != local_addresses.end();
+}
+
 size_t Control::max_packet_size() const {
   return (std::max(group.path_mtu, kMinPathMtu) - kLargestEncapsulation) & ~size_t{3};
 }

@@ -142,6 +142,7 @@ struct Control {
   bool is_up() const { return state >= State::kEstablished; }
   // We have sent our SHUTDOWN or SHUTDOWN ACK.
   bool has_said_goodbye() const { return state == State::kShutdownSent || state == State::kShutdownAckSent; }
+  bool HasLocalAddress(const IpAddress& ip) const;
   size_t max_packet_size() const;
   size_t max_fragment_size() const;
   bool IsValid() const;

@@ -127,8 +127,9 @@ TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   Connect();
   peer.Send(peer.Data(3, "c"));
   MaybeHandOver();
+  gateway.Advance(2s);
   peer.Take();
-  gateway.Advance(5s);
+  gateway.Advance(3s);
   peer.Send(peer.Data(4, "d"));
   EXPECT_EQ(peer.Take(), Lines(2, "SACK 0"));
   peer.Send(peer.Data(1, "a"));
@@ -163,6 +164,20 @@ TEST_P(Receive, PeerKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed) {
   EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 0 3-4"});
   gateway.Advance(1500ms);
   EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 0"});
+}
+
+TEST_P(Receive, GapBlocksAreHiddenBrieflyBetweenTheFirstTwoTimeoutsOfASlowPeer) {
+  Connect();
+  peer.Send(peer.Data(3, "c"));
+  MaybeHandOver(0ms);
+  gateway.Advance(1200ms);
+  EXPECT_EQ(std::ranges::count(peer.Take(kSack), "SACK 0"), 0);
+  gateway.Advance(500ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 0"});
+  gateway.Advance(100ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 0 3-3"});
+  gateway.Advance(3100ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{});
 }
 
 TEST_P(Receive, DuplicatesAreReportedAndNotDelivered) {

@@ -22,7 +22,8 @@ TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-3"});
   EXPECT_EQ(peer.taken[0].route.local, kSideB);
   gateway.Advance(1500ms);
-  EXPECT_EQ(peer.Take(), (Lines{"SACK 1 3-3", "COOKIE-ACK", "COOKIE-ACK", "SACK 1 3-3", "COOKIE-ACK"}));
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 1 3-3", "COOKIE-ACK", "COOKIE-ACK", "SACK 1 3-3", "COOKIE-ACK",
+                                "SACK 1"}));  // The last is HoleWatch's.
   peer.Send(peer.Data(2, "x"));
   gateway.Advance(20s);
   EXPECT_EQ(peer.Take(), Lines{"SACK 3"});

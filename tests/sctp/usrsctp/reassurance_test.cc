@@ -104,6 +104,18 @@ TEST_F(RealUsrsctp, PeerThatHasForgottenItsLastChunksSendsThemAgain) {
   EXPECT_EQ(received(), messages);
 }
 
+// journal/bug-forgotten-hole-waits-five-seconds.md
+TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
+  size_t messages = MakePeerForgetItsLastChunks();
+  const auto send_on = [&](Duration duration) {
+    for (; duration > 0s; duration -= 50ms, Run(50ms)) messages += peers[0].Send(100);
+  };
+  send_on(1s);
+  ASSERT_LT(received(), 4u) << "its gap blocks alone have cured it";
+  send_on(1s);
+  EXPECT_EQ(received(), messages);
+}
+
 // These two show that the states above are reached, and that nothing else gets the peer out of them.
 TEST_F(RealUsrsctp, LostTimerStaysLostWithoutACookieAck) {
   MakePeerLoseItsTimer();

@@ -81,7 +81,10 @@ class Primary final : private sctp::PacketSink {
     bool has_segments = true;
   };
 
-  void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
+  void Send(const sctp::Datagram& datagram) override {
+    barrier_.OnSent(datagram);
+    gate_.Hold(replication::ToPeer{datagram});
+  }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
     gate_.HoldWith(turn, replication::ToPeer{datagram});

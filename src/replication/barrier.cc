@@ -1,5 +1,7 @@
 #include "replication/barrier.h"
 
+#include "wire/packet.h"
+
 namespace hitless::replication {
 
 void Barrier::Hold(const sctp::Datagram& datagram, Instant now) {
@@ -12,6 +14,13 @@ void Barrier::Pass(Instant confirmed_at, OutputGate& gate) {
   for (; oldest() < confirmed_at; waiting_.pop_front()) {
     gate.Hold(ToPeer{{waiting_.front().route, waiting_.front().packet}});
   }
+}
+
+void Barrier::WithdrawRefusals(ByteView sent) {
+  using wire::CommonHeader;
+  if (wire::ChunkType{sent[CommonHeader::kSize]} != wire::ChunkType::kInitAck) return;
+  const CommonHeader header = CommonHeader::Read(sent);
+  DropIf([&](const sctp::Datagram& denial) { return CommonHeader::Read(denial.packet) == header; });
 }
 
 }  // namespace hitless::replication

@@ -18,6 +18,11 @@ class Barrier {
   // the association's end may itself be a fact that is not yet committed.
   void Pass(Instant confirmed_at, OutputGate& gate);
 
+  // For every other packet that is made. An INIT ACK withdraws the refusals of earlier copies of its INIT, which bear
+  // the same tag, and would leave after it.
+  void OnSent(const sctp::Datagram& datagram) {
+    if (!waiting_.empty()) WithdrawRefusals(datagram.packet);
+  }
   // Forgets the packets for which `is_overtaken` holds.
   void DropIf(auto&& is_overtaken) {
     std::erase_if(waiting_, [&](const Waiting& waiting) {
@@ -34,6 +39,8 @@ class Barrier {
     sctp::Route route;
     Bytes packet;
   };
+
+  void WithdrawRefusals(ByteView sent);
 
   std::deque<Waiting> waiting_;
 };

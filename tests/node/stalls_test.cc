@@ -149,6 +149,36 @@ TEST_F(StandbysReturn, ProtectsAtOnceWithAdoption) {
   EXPECT_EQ(NodesThatSayProtected(), 2);
 }
 
+// journal/bug-late-refusal-aborts-the-repeat.md
+TEST_F(Stalls, RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat) {
+  pair.configure_sctp = [](sctp::Config& config) { config.max_associations = 1; };
+  pair.Form();
+  const uint32_t first = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const auto send_init = [&](uint16_t port) {
+    pair.peer_port = port;
+    pair.FromPeer(Side::kA, 0, {ChunkType::kInit, 0, sim::Writer{}.U32(7).U32(65536).U16(2).U16(2).U32(1).bytes});
+  };
+  sent.clear();
+  pair.paused = Side::kB;  // So the refusals wait at the barrier.
+  for (const uint16_t port : {5001, 5002}) send_init(port);
+  pair.RunFor(4ms);
+  pair.peer_port = 5000;
+  pair.FromPeer(Side::kA, first, {ChunkType::kAbort, 0, {}});
+  pair.RunFor(4ms);
+  send_init(5001);
+  pair.paused.reset();
+  pair.RunFor(100ms);
+
+  const auto count = [&](ChunkType type, uint16_t port) {
+    return std::ranges::count_if(sent,
+                                 [&](const auto& each) { return each.Has(type) && each.destination_port == port; });
+  };
+  EXPECT_EQ(count(ChunkType::kInitAck, 5001), 1);
+  EXPECT_EQ(count(ChunkType::kAbort, 5001), 0);
+  EXPECT_EQ(count(ChunkType::kAbort, 5002), 1);
+}
+
 // journal/bug-handshake-and-close.md
 TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
   pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};

@@ -141,6 +141,35 @@ TEST_F(TwoNetworks, DataFollowsAClosingPeerToItsThirdAddressAndNotToItsSecond) {
   EXPECT_EQ(PathOf(kData), Ends(kA2, third));
 }
 
+TEST_F(TwoNetworks, DataFollowsAClosingPeerThatOnlyTheStandbyReaches) {
+  ConnectAndLearn();
+  Send(1);
+  peer.Take();
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(20ms, [](const Route& route) { return route.local == kB2 && route.remote == kP2; });
+  EXPECT_EQ(PathOf(kData), Ends(kB2, kP2));
+}
+
+TEST_F(TwoNetworks, FollowingAClosingPeerReportsNoAddressAsUnreachable) {
+  group().path_max_retransmissions = 0;
+  ConnectAndLearn();
+  Send(1);
+  const auto changes = inbox().path_changes;
+  peer.route = {kB2, kP2, 9899};
+  peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  Live(20ms);
+  EXPECT_EQ(inbox().path_changes, changes);
+}
+
+TEST_F(TwoNetworks, RepeatedShutdownIsAnsweredThroughTheStandbyThatRelayedIt) {
+  ConnectAndLearn();
+  peer.route = {kB2, kP2, 9899};
+  for (int count = 0; count < 2; ++count) peer.Send(peer.Shutdown(0), Arrival::kRelayed);
+  peer.Take();
+  EXPECT_EQ(std::ranges::count(peer.taken, kB2, [](const SentPacket& each) { return each.route.local; }), 1);
+}
+
 TEST_F(TwoNetworks, ShutdownIsAnsweredOnTheNetworkThatItCameByToo) {
   ConnectAndLearn();
   peer.route = {kB2, kP2, 9899};

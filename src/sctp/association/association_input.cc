@@ -135,11 +135,17 @@ void Association::FollowClosingPeer(Reading& reading) {
   const auto source = tcb_.addresses.IndexOf(reading.incoming.route.remote);
   const Path* const way = source && source != paths_.Best().destination ? paths_.BestTo(*source) : nullptr;
   if (!way || !paths_.IsUsable(*way) || !paths_.IsConfirmed(*way) || reading.incoming.replayed()) return;
+  // The way by which it came may be the only one that works, as when only the standby reaches the peer.
+  const Path* const back = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
+  const bool goes_back = back && back != way && paths_.IsUsable(*back);
   if (tcb_.outbound.all_acknowledged()) {
     closer_.AlsoAnswerAt(*source);
+    const bool is_repeat = tcb_.state == State::kShutdownAckSent;
+    if (goes_back && is_repeat) reading.replies.AddChunk(paths_.RouteOf(*back), ChunkType::kShutdownAck);
   } else if (detour_ != Detour::kTaken) {
     detour_ = Detour::kAsked;
     heartbeats_.Accompany(reading.replies, *way);
+    if (goes_back) heartbeats_.Accompany(reading.replies, *back);
   }
 }
 
@@ -172,9 +178,8 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& readin
   });
   if (answered && detour_ == Detour::kAsked) {
     detour_ = Detour::kTaken;
-    // With three addresses the next best may be as dead as the best.
-    for (size_t left = 0; left < paths_.all().size() && paths_.Best().destination != answered->destination; ++left)
-      sender_.LeaveBestPath();
+    paths_.Prefer(*answered);
+    sender_.OnPeerShutdown();
   }
   sender_.OnPathAnswered();
   receiver_.RepeatDoubtfulSack();

@@ -171,6 +171,10 @@ void Paths::OnHeartbeatLost(Path& path) {
   AskTheOthers(path);
 }
 
+void Paths::Prefer(const Path& path) {
+  for (size_t left = 0; left < paths_.size() && &Best() != &path; ++left) CountAgainst(Best());
+}
+
 void Paths::OnPeerSilent() {
   EndSteady();
   ++errors_;

@@ -98,6 +98,8 @@ class Paths {
   void OnTimeout(Path& path);
   void OnHeartbeatLost(Path& path);
   void OnAnswer(Path& path, bool to_heartbeat = false);
+  // Counts an error against each path that ranks before this one, until that answers again.
+  void Prefer(const Path& path);
   // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
   void Suspect(Path& path, Path::Suspicion suspicion);
 

@@ -295,14 +295,6 @@ void Sender::OnPathAnswered() {
   }
 }
 
-void Sender::LeaveBestPath() {
-  Path& path = paths_.Best();
-  outstanding_.MarkLost(path.destination);
-  paths_.DestinationOf(path).retransmit_at = kNever;
-  paths_.OnTimeout(path);
-  OnPeerShutdown();
-}
-
 void Sender::OnPathsRenumbered() {
   context_.work += work::kOutstandingChunk * outstanding_.size();
   outstanding_.ForgetDestinations();

@@ -53,8 +53,6 @@ class Sender {
   void OnPeerHeartbeat();
   // A heartbeat has been answered, which may spare DATA the wait for its timer.
   void OnPathAnswered();
-  // For a peer that is closing. It counts as a timeout of that path, but not of the peer.
-  void LeaveBestPath();
   void OnPathsRenumbered();
 
  private:

@@ -14,7 +14,9 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
   `TwoNetworks.*AClosingPeer*` and `ShutdownIsAnsweredOnTheNetworkThatItCameByToo` show it. In `tests/drills/known-bugs/close-on-a-lost-network.toml` the pair lost 6 associations before, and none with two seeds after. `--baseline` lost 83.
   `two-networks` seed 3103, which first showed it, passes. Its aborts after a kill fit [a starved packet thread](bug-starved-packet-thread.md).
   Attacked: with three addresses, the answer from the third moved our DATA to the second, though that was dead and the first worked. Mended: `TwoNetworks.*ToItsThirdAddress*`.
-  The heartbeat takes only the best path to the source, so a peer that only the standby reaches still waits for our timeout.
+  The heartbeat took only the best path to the source, so a peer that only the standby reached still waited for our timeout. And the move counted as a timeout, which could report a sound address as unreachable.
+  **Mended:** a heartbeat also goes back the way that the SHUTDOWN came, and DATA takes the first path that answers. A repeated SHUTDOWN gets a SHUTDOWN ACK that way too. Each costs one more packet.
+  `TwoNetworks.*OnlyTheStandbyReaches`, `*ReportsNoAddressAsUnreachable` and `RepeatedShutdownIsAnswered*` show it. The drill above still passes; no real peer was reachable only through the standby.
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
 
 **What is the peer's.** usrsctp aborts a close five times RTO.Max after it began (T5-shutdown-guard, RFC 9260, 9.2), which is 0.6 s with carrier timers. Nothing that it is sent puts that off:

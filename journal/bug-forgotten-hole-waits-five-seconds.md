@@ -1,14 +1,20 @@
-# One fault can make a hole that waits for 5 s
+# One fault could make a hole that waited for 5 s
 
-Review: new, found by `make promises`. Status: open.
+Review: new. Found by the check of the promises. Status: mended.
 
-**How it shows.** In `threads` seed 192401 the standby's loop hung. A carrier peer sent one chunk there, resent its neighbours, and never resent that one. Its stream waited 5.2 s. Nothing was lost.
-In all, 4 of 25 such faults stalled for over 4 s, against none of 10 with c223497, so it may be a regression.
+**How it showed.** In `threads` seed 192401 the standby's loop hung. A carrier peer sent one chunk there, resent its neighbours, and never resent that one. Its stream waited 5.2 s. Nothing was lost.
+In all, 4 of 25 such faults stalled for over 4 s, against none of 10 with c223497.
 
-**Cause.** By the wire, it is a hole that [usrsctp has forgotten](forgotten-holes.md). We cure that by hiding the gap blocks, but only after 5 s.
+**Cause.** By the wire, it is a hole that [usrsctp has forgotten](forgotten-holes.md). We cured that by hiding the gap blocks, but only after 5 s.
 
-**What failed.** [Hiding them after 2 s](bug-hidden-gap-blocks.md) held up peers with RFC 9260's timers for longer.
+**Fix.** `HoleWatch` also hides them for half a second, from 1.25 s after the hole appeared. A peer whose RTO.Max is up to 0.4 s has a timeout in that spell, and counts again.
+One with RFC 9260's timers has its own timeouts before and after it, at 1 s and 2 s, so they find the gap blocks in place.
 
-**Left to try.** A wait of under 3 s for a peer that goes on sending new DATA past the hole.
+**Tests.** `RealUsrsctp.PeerThatSendsOnPastAForgottenHole*` and `Receive.GapBlocksAreHiddenBriefly*`. Two tests that list every SACK now expect those of the spell.
+In the rig, `threads` 192403 with 14 such hangs waited 0.5 s at worst. But so it did in one run without this fix, so only those tests show the cure.
 
-**Test.** `test_promises_are_kept[threads-192401]`, by chance.
+**What failed.** [Hiding them from 2 s on](bug-hidden-gap-blocks.md) held up peers with RFC 9260's timers for longer. The drill that showed that passes with the brief spell on four seeds, with worst waits of 2.34 to 2.44 s.
+
+**Cost.** A hole that lasts 1.25 s draws two more SACKs, and the peer sees us renege for half a second. `neglected_holes` counts that too.
+
+**Limit.** A peer with longer timers that forgets a hole still waits 5 s. So does any peer whose timeout misses the spell, as when our SACK is lost.

@@ -24,6 +24,7 @@ Both rules stay, because each puts a notice in the place of a silent loss, and c
 **Undone.** A closing peer used to get its sends one TSN at a time. That kept them off a forgotten TSN, but not off the SSN of a forgotten send beyond a hole. Such a send was acknowledged, and never delivered.
 A peer with no gap, and one whose SACKs of a gap are lost, send the same SHUTDOWNs (`OnProbation.KnownBugPeerThatCloses*`). Left to try: give it a gap, by a fragment far ahead that completes no message, so that it must SACK.
 That would serve only a peer that waits out the quiet time.
+One that gives up sooner can have no send confirmed. Its SHUTDOWN acknowledges the TSN whether our chunk or a forgotten one came first, and the SACK that lists the duplicate may be lost.
 
 **What is left cannot be mended:** a packet that outlives the quiet time, when the SACK that lists the duplicate is lost too (`AfterTheQuietTime.KnownBug*`), or comes after one that has confirmed the send.
 

@@ -1,12 +1,17 @@
-# A late refusal of an INIT ends the association that its repeat has opened
+# A late refusal of an INIT ended the association that its repeat had opened
 
-Review: new, found by `make promises`. Status: open.
+Review: new. Found by the check of the promises. Status: mended.
 
-**How it shows.** As memory came free, one INIT was refused, and its repeat was accepted 12 ms later. The refusal's ABORT left 30 ms after the COOKIE ACK, and ended the new association, which had carried nothing.
-It was seen once, on a host that was held up at times.
+**How it showed.** As memory came free, one INIT was refused, and its repeat was accepted 12 ms later. The refusal's ABORT left 30 ms after the COOKIE ACK, and ended the new association, which had carried nothing.
+It was seen once, on a host that was held up at times: `little-memory-one-takeover` of [this check](../docs/results/promises/bf8a1cc.md).
 
-**Cause.** Both INITs have the same tag, so the peer believes that ABORT. Why it left so late was not traced.
+**Cause.** Both INITs have the same tag, so the peer believes that ABORT. A refusal waits at the barrier for a round trip to the standby, and an INIT ACK does not, so the refusal could leave second.
+It was dropped only if the association was already up by then. This was found by reading and shown by a test; that run's records were not traced.
 
-**Left to try.** Trace it, and drop a refusal that still waits when its INIT's repeat is accepted.
+**Fix.** An INIT ACK withdraws the waiting refusals with its ports and tag (`Barrier::OnSent`). A refusal that has passed the barrier leaves before it.
 
-**Test.** `test_promises_are_kept[little-memory-192402]`, by chance. It showed in a variant of that run, `little-memory-one-takeover` of [this check](../docs/results/promises/bf8a1cc.md).
+**Test.** `Stalls.RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat`. The run that showed it passes, though it failed only by chance.
+
+**Cost.** Each INIT ACK looks through the packets at the barrier, which are at most 4,096 and usually none.
+
+**Limit.** A refusal that has left can still be overtaken, in the network or in a standby that is held up as it forwards it. No endpoint can call that back.

@@ -11,7 +11,7 @@ Review: new. Found by a tester, in attacking [the stand-in](bug-single-gateway-r
 A WAL of c223497 tells no home, so it must show that a single gateway wrote it. Every association of a pair names an address of each machine. So the WAL must have an association, and none may name an address that the gateway lacks.
 In case it has been given its mate's address too, no peer may have reached the second machine, and `state_dir` must lack the file `pair`, which c223497 writes once it has heard a mate.
 
-**Tests.** `WalOfAFormerPrimary.*IsNotResumedByASingleGateway`, `WalOfAnEarlierVersion.*`, and two mutants.
+**Tests.** `WalOfAFormerPrimary.*IsNotResumedByASingleGateway`, `WalOfAnEarlierVersion.*`, and two mutants. By hand, a real single gateway of c223497 with a usrsctp peer kept its association through the upgrade, whether it was stopped or killed.
 
 **Cost.** The last primary cannot show that it was the last, so its associations end too if it is made a single gateway. No document promised that they would last.
 A single gateway spools its own WAL once, at the upgrade, if it has no association, if it loses an address in the same restart, or if its machine was once in a pair and has not had `hitless clean`.

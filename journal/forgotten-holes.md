@@ -1,6 +1,6 @@
 # A peer that forgets to fill a hole
 
-**Decision.** When a peer has not filled a hole for 5 s ([at first 2 s](bug-hidden-gap-blocks.md)), we leave the gap blocks out of a SACK, which makes it send again. We keep the
+**Decision.** When a peer has not filled a hole for 5 s ([at first 2 s](bug-hidden-gap-blocks.md)), we leave the gap blocks out of a SACK, which makes it send again. We also do so [briefly after 1.25 s](bug-forgotten-hole-waits-five-seconds.md). We keep the
 chunks all the same, so nothing that was acknowledged is lost. If the association fails first, whole messages behind the hole are delivered
 before the notice.
 

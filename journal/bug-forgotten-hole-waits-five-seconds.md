@@ -11,7 +11,7 @@ In all, 4 of 25 such faults stalled for over 4 s, against none of 10 with c22349
 One with RFC 9260's timers has its own timeouts before and after it, at 1 s and 2 s, so they find the gap blocks in place.
 
 **Tests.** `RealUsrsctp.PeerThatSendsOnPastAForgottenHole*` and `Receive.GapBlocksAreHiddenBriefly*`. Two tests that list every SACK now expect those of the spell.
-In the rig, `threads` 192403 with 14 such hangs waited 0.5 s at worst. But so it did in one run without this fix, so only those tests show the cure.
+In the rig, `threads` 192401 and 192403 with 34 such hangs waited 0.5 s at worst. But so did a run of 14 without this fix, so only those tests show the cure.
 
 **What failed.** [Hiding them from 2 s on](bug-hidden-gap-blocks.md) held up peers with RFC 9260's timers for longer. The drill that showed that passes with the brief spell on four seeds, with worst waits of 2.34 to 2.44 s.
 

@@ -89,6 +89,21 @@ def test_pair_is_not_protected_while_the_router_answers_no_ping(make_site):
     await_protection(site.a, site.b)
 
 
+def test_repeated_trials_keep_the_pair_protected_until_the_router_refuses_a_route(make_site):
+    site = start_with_router(make_site, ROUTER)
+    await_protection(site.a, site.b)
+    for gateway in (site.b, site.a):
+        gateway.config.write_text(gateway.config.read_text().replace("[bgp]", "[bgp]\ntrial_interval_ms = 1000"))
+        gateway.ask("reload")
+    for _ in range(40):
+        time.sleep(0.1)
+        assert not {"standby-route", "primary-route"} & set(site.a.status()["flaws"])
+    (site.folder / "bird.conf").write_text(ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1))
+    site.office.shell("birdc -s bird.ctl configure")
+    for gateway in (site.a, site.b):
+        eventually(lambda: gateway.status()["flaws"] == ["primary-route"])
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-routes-taken-on-trust.md")
 def test_pair_is_not_protected_once_the_router_begins_to_refuse_a_route(make_site):
     site = start_with_router(make_site, ROUTER)

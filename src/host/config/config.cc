@@ -228,6 +228,7 @@ void ReadBgp(Section& section, BgpConfig& bgp) {
   section.Read("bfd_interval_ms", bgp.bfd_interval, 5ms, 1s);
   section.Read("bfd_multiplier", bgp.bfd_multiplier, 2, 255);
   section.ReadPort("port", bgp.port);
+  section.Read("trial_interval_ms", bgp.trial_interval, 1s, 24h);
   section.Read("bird_socket", bgp.bird_socket);
 }
 

@@ -65,13 +65,14 @@ struct KernelConfig {
   friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
 };
 
-// For routed sites. Only `port` concerns the gateway itself; the rest is for bird's configuration.
+// For routed sites. Only `port` and `trial_interval` concern the gateway itself; the rest is for bird's configuration.
 struct BgpConfig {
   uint32_t local_as = 0;
   uint32_t router_as = 0;
   Duration bfd_interval = 50ms;
   int bfd_multiplier = 3;
   uint16_t port = 7414;
+  Duration trial_interval = 1min;
   std::filesystem::path bird_socket = "/run/bird/bird.ctl";
 };
 

@@ -124,6 +124,7 @@ Instant Gateway::Turn() {
 Instant Gateway::RunNode(Instant now) {
   if (node_.exit()) return now;
   FollowHost(now);
+  RepeatRouteTrials(now);
   peers_.WatchBacklog(now);
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
@@ -149,6 +150,17 @@ void Gateway::FollowHost(Instant now) {
                       .bfd = kernel_->lacks_bfd(),
                       .route = kernel_->lacks_route(),
                       .diverts = kernel_->diverts()});
+}
+
+// A router says nothing when its filters change. A trial draws the mate's traffic, so both machines must be sound.
+void Gateway::RepeatRouteTrials(Instant now) {
+  constexpr Duration kBetweenLooks = 100ms;
+  if (!config_.bgp || now < routes_tried_at_ + config_.bgp->trial_interval) return;
+  if (now < protection_asked_at_ + kBetweenLooks) return;
+  protection_asked_at_ = now;
+  if (!node_.status().is_protected) return;
+  routes_tried_at_ = now;
+  kernel_->RepeatRouteTrials();
 }
 
 node::HostLoad Gateway::MeasureLoad(Instant now) {

@@ -49,6 +49,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
   void FollowHost(Instant now);
+  void RepeatRouteTrials(Instant now);
   void RunDiskTrial(size_t room);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
@@ -99,6 +100,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool has_bare_ip_ = false;
   Instant bare_ip_tried_at_ = kLongAgo;
   uint64_t interfaces_renewed_ = 0;
+  Instant routes_tried_at_ = Now();
+  Instant protection_asked_at_ = kLongAgo;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::shared_ptr<arbiter::Arbiter> next_arbiter_;

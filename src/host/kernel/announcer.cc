@@ -59,8 +59,13 @@ Instant Announcer::StepTrials(Instant now) {
   return next;
 }
 
-bool Announcer::lacks_route() const {
-  return tries_routes() && (trials_.empty() || !std::ranges::all_of(trials_, &RouteTrial::proven));
+void Announcer::RepeatTrials(Instant now) {
+  for (RouteTrial& trial : trials_) trial.Repeat(now);
+}
+
+bool Announcer::lacks_route(Instant now) const {
+  const auto is_proven = [&](const RouteTrial& trial) { return trial.proven(now); };
+  return tries_routes() && (trials_.empty() || !std::ranges::all_of(trials_, is_proven));
 }
 
 bool Announcer::diverts(Instant now) const {

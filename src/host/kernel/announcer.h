@@ -30,10 +30,11 @@ class Announcer {
   Announcer(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
 
   Instant Step(Instant now);  // returns when the next is due
+  void RepeatTrials(Instant now);
   // The daemon says so with a route for each such router: see `hitless bird`.
   bool lacks_bfd() const;
   // A router has yet to show that it takes our route to an address of the mate's.
-  bool lacks_route() const;
+  bool lacks_route(Instant now) const;
   // For that, it may just now be sending us what is for the mate.
   bool diverts(Instant now) const;
 

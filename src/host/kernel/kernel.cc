@@ -82,6 +82,7 @@ class Managed : public Kernel {
   }
 
   void ProbeSegment() override { Request(probe_); }
+  void RepeatRouteTrials() override { Request(repeat_trials_); }
   uint32_t mark() const override { return fence_.mark(); }
   bool fenced() const override { return fence_.attached() && !lacks_fence_; }
   bool damaged() const override { return lacks_fence_ || lacks_rules_; }
@@ -169,8 +170,9 @@ class Managed : public Kernel {
       attachment->ProbeSegment();
       if (attachment->PollSegmentAnswered()) on_answered_();
     }
+    if (announcer_ && repeat_trials_.exchange(false)) announcer_->RepeatTrials(now);
     if (announcer_) next = std::min(next, announcer_->Step(now));  // only now, when the addresses can receive
-    lacks_route_ = announcer_ && announcer_->lacks_route();
+    lacks_route_ = announcer_ && announcer_->lacks_route(now);
     diverts_ = announcer_ && announcer_->diverts(now);
     lacks_bfd_ = announcer_ && announcer_->lacks_bfd();
     return next;
@@ -184,6 +186,7 @@ class Managed : public Kernel {
   std::vector<std::unique_ptr<Attachment>> attachments_;
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
+  std::atomic<bool> repeat_trials_ = false;
   std::atomic<bool> lacks_fence_ = false;
   std::atomic<bool> lacks_rules_ = false;
   std::atomic<bool> lacks_route_ = false;

@@ -27,6 +27,8 @@ class Kernel {
   virtual void SetFence(Instant deadline) = 0;
   virtual void HoldAddresses(Side side, bool hold) = 0;
   virtual void ProbeSegment() = 0;
+  // See lacks_route.
+  virtual void RepeatRouteTrials() {}
 
   // The SO_MARK for a packet that is handed over now; zero for none. It changes when the fence reopens after more than
   // a brief lapse, which keeps in a packet that has been waiting since before. An SCTP packet without it does not leave

@@ -21,18 +21,28 @@ constexpr uint8_t kEchoReply6 = 129;
 
 bool RouteTrial::draws(Instant now) const { return stage_ == Stage::kTrying && now < began_at_ + kTrial; }
 
+void RouteTrial::Repeat(Instant now) {
+  if (stage_ != Stage::kProven) return;
+  *this = RouteTrial(router_, own_, mates_);
+  proven_until_ = now + kTrial + kSlowestRouter;
+}
+
 void RouteTrial::OnAnswer(Instant now) {
   socket_ = {};
   ping_at_ = now;
   if (stage_ == Stage::kTrying) diverts_until_ = now + std::min(now - began_at_, kSlowestRouter) + kRoutersJitter;
+  if (stage_ == Stage::kTrying && proven(now)) proven_until_ = kNever;
   stage_ = stage_ == Stage::kGreeting ? Stage::kTrying : Stage::kGivingBack;
 }
 
 Instant RouteTrial::Step(Instant now) {
   if (IsAnswered()) OnAnswer(now);
   if (stage_ == Stage::kGivingBack && diverts(now)) return diverts_until_;
-  if (stage_ == Stage::kGivingBack) stage_ = Stage::kProven;
-  if (stage_ == Stage::kProven) return kNever;
+  if (stage_ == Stage::kGivingBack || stage_ == Stage::kProven) {
+    stage_ = Stage::kProven;
+    proven_until_ = kNever;
+    return kNever;
+  }
   if (stage_ == Stage::kTrying && now >= began_at_ + kBetweenTrials) {
     began_at_ = now;
     diverts_until_ = now + kTrial + kSlowestRouter;

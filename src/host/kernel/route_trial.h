@@ -17,12 +17,14 @@ class RouteTrial {
 
   // While the machine has both addresses. Returns when the next is due.
   Instant Step(Instant now);
+  // Begins anew, if it is over. The last proof stands for as long as a router may take.
+  void Repeat(Instant now);
 
   const IpAddress& address() const { return mates_; }
   bool draws(Instant now) const;
   // The router may be sending us what is for the mate. It takes as long to give the address back as it took to move it.
   bool diverts(Instant now) const { return now < diverts_until_; }
-  bool proven() const { return stage_ == Stage::kProven; }
+  bool proven(Instant now) const { return now < proven_until_; }
 
  private:
   enum class Stage { kGreeting, kTrying, kGivingBack, kProven };
@@ -36,6 +38,7 @@ class RouteTrial {
   FileDescriptor socket_;  // bound to the address of this stage
   Instant began_at_ = kLongAgo;
   Instant diverts_until_ = kLongAgo;
+  Instant proven_until_ = kLongAgo;
   Instant ping_at_ = kLongAgo;
 };
 

@@ -37,6 +37,12 @@ int CountTestedPaths(const sctp::Tcb& tcb) {
   return tested;
 }
 
+pair::Comparison HandshakeOf(const IpAddress& peer) {
+  pair::Comparison handshake(pair::Comparison::Subject::kHandshake, peer);
+  handshake.SetRemembered(true);  // so that only the mate's express word counts
+  return handshake;
+}
+
 }  // namespace
 
 void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
@@ -250,8 +256,12 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   peer.probed_on = tcb ? tcb->id : AssociationId{};
   peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
   peer.comparison.SetRemembered(!tcb);
-  const bool is_unproven = tcb && sctp::HasCarriedNothing(*tcb) && !FindEstablished(store, peer.answered_on, name);
-  peer.may_be_opening = is_unproven && (peer.may_be_opening || HealthOf(peer) == Health::kSilent);
+  if (!FindEstablished(store, peer.answered_on, name)) peer.answered_on = {};
+  if (!tcb || !sctp::HasCarriedNothing(*tcb) || peer.answered_on != AssociationId{}) {
+    peer.opening.reset();
+  } else if (!peer.opening && HealthOf(peer) == Health::kSilent) {
+    peer.opening = HandshakeOf(name);
+  }
   // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
   if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
@@ -267,8 +277,8 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
     if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
     Send(store, *tcb, address, /*full_size=*/true);
-    if (health != Health::kSound || peer.may_be_opening) Send(store, *tcb, address, /*full_size=*/false);
-    if (peer.may_be_opening) SendStateless(name, peer, address, /*full_size=*/true);
+    if (health != Health::kSound || peer.opening) Send(store, *tcb, address, /*full_size=*/false);
+    if (peer.needs_stateless_probes()) SendStateless(name, peer, address, /*full_size=*/true);
   }
 }
 
@@ -282,7 +292,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const bool may_yield = peer.namesakes > 1 && tries < most;
     if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
-    if (!tcb || peer.addresses.empty() || peer.may_be_opening) continue;
+    if (!tcb || peer.addresses.empty() || peer.needs_stateless_probes()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     if (!sctp::RouteLike(*tcb, address.route)) continue;
     const Health health = address.health.At(context_.watch);
@@ -295,7 +305,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
                   Crc32c(peer.name.empty() ? next->first.bytes() : AsBytes(peer.name)));
     return Send(store, *tcb, address, /*full_size=*/true);
   }
-  trial_.Forget();
+  trial_.OnNobodyToAsk();
 }
 
 void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
@@ -317,8 +327,10 @@ void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Addres
 void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   const auto peer = peers_.find(answer.peer);
   if (peer == peers_.end()) return;
-  peer->second.may_be_opening &= answer.stateless;
-  if (!answer.stateless) peer->second.answered_on = answer.association;
+  if (!answer.stateless) {
+    peer->second.opening.reset();
+    peer->second.answered_on = answer.association;
+  }
   for (Address& address : peer->second.addresses) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
@@ -391,6 +403,7 @@ void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
                         (address.comparison.is_losing_by_size(mate) || peer.comparison.is_losing_by_size(mate));
   }
+  NoteHandshake(name, peer, mate);
   survey_.all_proven &= IsProven(peer, mate);
   if (!peer.name.empty()) ++survey_.namesakes[peer.name];
   const auto named = namesakes_.find(peer.name);
@@ -400,6 +413,16 @@ void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage&
   if (has_only_small) survey_.only_small += vote;
   // It may be the first sign that this machine has lost them all.
   if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
+}
+
+// A filter on the association's ports may pass stateless probes. Only the mate can tell that from a stuck handshake.
+void RouteMonitor::NoteHandshake(const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
+  if (peer.opening) {
+    peer.opening->Hear(mate);
+    peer.opening->FillIn(Health::kSilent, survey_.coverage);
+  } else if (peer.answered_on != AssociationId{} && mate.failing != pair::KeySet()) {
+    HandshakeOf(name).Vouch(Health::kSound, mate, survey_.coverage);
+  }
 }
 
 // It takes most of the peers to show that the port is at fault, so that no one of them can move the primary about.

@@ -46,6 +46,8 @@ class RouteMonitor {
     std::optional<AwakeTime> narrow_since;
   };
   struct Peer {
+    bool needs_stateless_probes() const { return opening && !opening->is_vouched_for(); }
+
     pair::Comparison comparison;
     AssociationId association;  // any of its own will do
     AssociationId probed_on;    // none, if the last round was stateless
@@ -61,7 +63,8 @@ class RouteMonitor {
     pair::MomentInSecond moment;
     AwakeTime seen_at = kLongAgoAwake;
     bool silent = false;
-    bool may_be_opening = false;  // It may lack our COOKIE ACK, and then answers only stateless probes.
+    // It may lack our COOKIE ACK, and then answers only stateless probes. Not so if it answers the mate's heartbeats.
+    std::optional<pair::Comparison> opening;
     std::vector<Address> addresses;
   };
   // The machines differ on a peer or an address, and there is no verdict yet.
@@ -96,6 +99,7 @@ class RouteMonitor {
   uint32_t FirstKeyToList();
   void WalkOn(const pair::Coverage& mate);
   void Note(const IpAddress& name, Peer& peer, const pair::Coverage& mate);
+  void NoteHandshake(const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   void Publish();
   bool IsProven(const Peer& peer, const pair::Coverage& mate) const;
   bool HasLeft(const Peer& peer) const { return peer.seen_in_pass + 1 < pass_; }

@@ -54,6 +54,11 @@ void LossTrial::Forget() {
   Suspend();
 }
 
+void LossTrial::OnNobodyToAsk() {
+  Forget();
+  sent_at_ = watch_.awake();
+}
+
 void LossTrial::OnSent(const Ends& to, Duration timeout, uint32_t voter) {
   sent_at_ = watch_.awake();
   pending_.push_back({to, watch_.now(), watch_.awake() + timeout, voter});

@@ -32,6 +32,8 @@ class LossTrial {
   // In place of Step, while answers may lie unread or probes unsent.
   void Suspend() { pending_.clear(); }
   void Forget();
+  // In place of OnSent.
+  void OnNobodyToAsk();
 
   // A `voter` stands for one peer, whatever its addresses.
   void OnSent(const Ends& to, Duration timeout, uint32_t voter = 0);

@@ -62,13 +62,13 @@ class MomentInSecond {
   Duration offset_{};
 };
 
-// Compares the two machines' health towards one thing, which is a peer or one of its addresses.
+// Compares the two machines' health towards one thing: a peer, one of its addresses, or the end of its handshake.
 //
 // The two notice a peer's failure, and its return, at different times. So a verdict takes many rounds of probes in
 // which this machine does worse.
 class Comparison {
  public:
-  enum class Subject : uint8_t { kPeer, kAddress };
+  enum class Subject : uint8_t { kPeer, kAddress, kHandshake };
 
   Comparison(Subject subject, const IpAddress& address);
 
@@ -91,6 +91,7 @@ class Comparison {
   void FillIn(Health ours, Coverage& coverage) const;
   // Says that the subject answers us, if the mate misses it.
   void Vouch(Health ours, const Coverage& mate, Coverage& coverage) const;
+  bool is_vouched_for() const { return last_word_ == Health::kSound; }  // by the mate
 
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;

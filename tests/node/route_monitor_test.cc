@@ -44,6 +44,18 @@ class StandbyWithBrokenPort : public testing::Test {
     return ever;
   }
 
+  void Mend() {
+    broken_ = false;
+    ASSERT_TRUE(IsEverProtected(2s));
+  }
+
+  void RestartStandby(Duration away = 2s) {
+    pair_.Kill(Side::kB);
+    std::erase_if(questions_, [](const auto& question) { return std::get<Side>(question) == Side::kB; });
+    IsEverProtected(away);
+    pair_.Start(Side::kB);
+  }
+
   void HaveItDropped() {
     pair_.paused = Side::kB;
     IsEverProtected(2s);
@@ -84,9 +96,7 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRejoining) {
 }
 
 TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRestarting) {
-  pair_.Kill(Side::kB);
-  IsEverProtected(2s);
-  pair_.Start(Side::kB);
+  RestartStandby();
   EXPECT_FALSE(IsEverProtected(3s));
   EXPECT_EQ(pair_.node(Side::kB).role(), Role::kStandby);
 }
@@ -101,8 +111,7 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundWhenThePeerReopensItsAssociatio
 }
 
 TEST_F(StandbyWithBrokenPort, ThatLosesEverythingStaysCutOffForAWhileAfterTheLastAssociation) {
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
+  Mend();
   mute_ = {false, true};
   const auto is_cut_off = [&] { return pair_.node(Side::kA).status().flaws.Has(pair::Flaw::kStandbyPeers); };
   for (int turns = 0; turns < 500 && !is_cut_off(); ++turns) IsEverProtected(8ms);
@@ -115,8 +124,7 @@ TEST_F(StandbyWithBrokenPort, ThatLosesEverythingStaysCutOffForAWhileAfterTheLas
 
 // A successor that is behind with its input does not probe, so it has no answers to show either.
 TEST_F(StandbyWithBrokenPort, PrimaryThatWasCutOffDoesNotPassForSoundByGivingWay) {
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
+  Mend();
   mute_ = {true, false};
   for (int turns = 0; turns < 500 && pair_.node(Side::kB).role() != Role::kPrimary; ++turns) IsEverProtected(8ms);
   ASSERT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
@@ -136,8 +144,7 @@ TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {
 TEST_F(StandbyWithBrokenPort, IdlePathsThroughItShowSoonThatTheyHaveFailed) {
   const auto reaches = [&] { return pair_.node(Side::kA).Describe({}, 1).at(0).reaches; };
   EXPECT_EQ(reaches(), (std::array{true, false})) << "for large packets";
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
+  Mend();
   ASSERT_EQ(reaches(), (std::array{true, true}));
   mute_ = {false, true};
   IsEverProtected(2s);
@@ -149,8 +156,7 @@ class StandbyWhosePeerHasLeft : public StandbyWithBrokenPort {
   void SetUp() override {
     StandbyWithBrokenPort::SetUp();
     answers_stateless_ = true;
-    broken_ = false;
-    ASSERT_TRUE(IsEverProtected(2s));
+    Mend();
     pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
     broken_ = true;
   }
@@ -193,6 +199,26 @@ TEST_F(StandbyWhosePeerHasLeft, IsNotBlamedForAPathThatIsNarrowForBoth) {
   }
 }
 
+// journal/bug-forgotten-verdicts.md
+TEST_F(StandbyWhosePeerHasLeft, KnownBugIsNotDoubtedForAPathThatIsNarrowOnlyInboundForBoth) {
+  broken_ = false;
+  only_inbound_ = true;
+  for (Duration life = 8ms; life < 400ms; life += 8ms) {
+    path_is_narrow_ = false;
+    tag_ = pair_.Open(Side::kA).value();
+    IsEverProtected(500ms);
+    pair_.paused = Side::kB;  // so that the two do not probe in step
+    IsEverProtected(16ms);
+    pair_.paused.reset();
+    IsEverProtected(1500ms);
+    path_is_narrow_ = true;
+    IsEverProtected(life);
+    pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+    IsEverProtected(3s);
+    ASSERT_TRUE(IsEverProtected(1s)) << life / 1ms << pair_.node(Side::kA).status().flaws.ToString();
+  }
+}
+
 // The association is established here, while the peer waits for its COOKIE ACK and ignores heartbeats.
 TEST_F(StandbyWhosePeerHasLeft, BrokenWayIsReportedWhileItsNextHandshakeIsStuck) {
   broken_ = false;
@@ -213,8 +239,7 @@ class StandbyWhoseServicePortIsFiltered : public StandbyWithBrokenPort {
   void SetUp() override {
     StandbyWithBrokenPort::SetUp();
     answers_stateless_ = true;
-    broken_ = false;
-    ASSERT_TRUE(IsEverProtected(2s));
+    Mend();
     mute_ = {false, true};
   }
 };
@@ -224,8 +249,7 @@ TEST_F(StandbyWhoseServicePortIsFiltered, DoesNotTakeAPeerThatHasAnsweredForOneI
   EXPECT_FALSE(IsEverProtected(5s));
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(StandbyWhoseServicePortIsFiltered, KnownBugIsReportedThoughTheAssociationIsYoungerThanTheFilter) {
+TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedThoughTheAssociationIsYoungerThanTheFilter) {
   pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
   tag_ = pair_.Open(Side::kA).value();
   IsEverProtected(2s);
@@ -241,9 +265,44 @@ TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedFromAYoungerAssociationsFirs
   EXPECT_FALSE(IsEverProtected(5s));
 }
 
+// Only the primary has seen the peer answer on the association, so only the standby turns to stateless probes.
+class FilterThatBothShare : public StandbyWhoseServicePortIsFiltered {
+ protected:
+  bool IsPrimaryEverBlamed() {
+    mute_ = {true, true};
+    RestartStandby(200ms);
+    for (int turns = 0; turns < 1000; ++turns) {
+      IsEverProtected(8ms);
+      const pair::Flaws flaws = pair_.node(Side::kA).status().flaws;
+      if (flaws.Has(pair::Flaw::kPrimarySomePeers) || flaws.Has(pair::Flaw::kPrimaryPeers)) return true;
+    }
+    return false;
+  }
+};
+
+// A pair that has other peers sends no small stateless probes.
+TEST_F(FilterThatBothShare, IsNotBlamedOnThePrimary) {
+  pair_.on_packet = [answer = pair_.on_packet](Side from, const sim::Packet& packet) {
+    if (packet.Build().size() > 600) answer(from, packet);
+  };
+  EXPECT_FALSE(IsPrimaryEverBlamed());
+}
+
+// journal/bug-forgotten-verdicts.md
+TEST_F(FilterThatBothShare, KnownBugIsNotBlamedOnThePrimaryThoughItHidesTheOnlyPeer) {
+  EXPECT_FALSE(IsPrimaryEverBlamed());
+}
+
+TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedThoughItHasRestartedSince) {
+  RestartStandby();
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(5s));
+  mute_ = {};
+  EXPECT_TRUE(IsEverProtected(1s));
+}
+
 TEST_F(StandbyWithBrokenPort, IsNotBlamedForAnIdlePeerThatIsDown) {
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
+  Mend();
   tag_ = pair_.Open(Side::kA).value();
   mute_ = {true, true};
   pair_.on_event = [](std::string_view event) { EXPECT_NE(event, "unfit"); };
@@ -279,8 +338,7 @@ TEST_F(StandbyWithTwoAddresses, KeepsItsVerdictThoughAShortAssociationTestsOnlyT
 }
 
 TEST_F(StandbyWithBrokenPort, ThatBecomesPrimaryWritesToAPeerThatItMissesThroughItsMate) {
-  broken_ = false;
-  ASSERT_TRUE(IsEverProtected(2s));
+  Mend();
   mute_ = {false, true};
   IsEverProtected(2s);
   pair_.FromPeer(Side::kA, tag_, fuzz::DataChunk(1, fuzz::kWholeMessage, 4));
@@ -300,8 +358,7 @@ class TrialOfARoute : public StandbyWithBrokenPort {
  protected:
   void SetUp() override {
     StandbyWithBrokenPort::SetUp();
-    broken_ = false;
-    ASSERT_TRUE(IsEverProtected(2s));
+    Mend();
     pair_.OnHostFaults(Side::kB, {.route = true, .diverts = true});
     mute_ = {true, false};
   }

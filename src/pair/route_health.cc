@@ -82,6 +82,13 @@ void Comparison::Hear(const Coverage& mate) {
   if (!word || !mate.testing) return;
   last_word_ = word;
   word_is_new_ = true;
+  if (word != Health::kSilent) was_narrow_for_mate_ = word == Health::kOnlySmall;
+}
+
+// A narrow path passes for a silent one whenever its last small answer is a second old.
+bool Comparison::is_losing_by_size(const Coverage& mate) const {
+  const Health mates = HealthOf(mate);
+  return is_losing() && (mates == Health::kSound || (mates == Health::kSilent && !was_narrow_for_mate_));
 }
 
 Health Comparison::HealthOf(const Coverage& mate) const {

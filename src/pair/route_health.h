@@ -102,7 +102,7 @@ class Comparison {
   static bool IsSilent(const IpAddress& address, const Coverage& to);  // as that node's latest probes show
   bool is_losing() const { return rounds_worse_ > 0; }                 // though there may be no verdict yet
   // A path that is narrow for the mate too is no fault of this machine's.
-  bool is_losing_by_size(const Coverage& mate) const { return is_losing() && HealthOf(mate) != Health::kOnlySmall; }
+  bool is_losing_by_size(const Coverage& mate) const;
   bool worse() const { return worse_; }
 
  private:
@@ -120,6 +120,7 @@ class Comparison {
   int rounds_better_ = 0;
   int rounds_relied_on_ = 0;  // that are left, in which the peer may still shun the mate
   bool worse_ = false;
+  bool was_narrow_for_mate_ = false;  // when it was last answered at all
 };
 
 }  // namespace hitless::pair

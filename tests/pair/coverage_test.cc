@@ -198,6 +198,18 @@ TEST(Comparison, PeerThatHasLeftCountsOnlyIfTheMateSaysThatItIsAnswered) {
   EXPECT_TRUE(ours.worse());
 }
 
+TEST(Comparison, PathThatIsNarrowForBothRaisesNoDoubtThoughEachFindsItSilentInTurn) {
+  Comparison ours(Comparison::Subject::kPeer, kPeerAddress);
+  Coverage narrow{.testing = true}, silent = narrow;
+  ours.FillIn(Health::kOnlySmall, narrow);
+  ours.FillIn(Health::kSilent, silent);
+  ours.OnRound(Health::kSilent, narrow);
+  ours.Hear(silent);
+  EXPECT_FALSE(ours.is_losing_by_size(silent));
+  ours.OnRound(Health::kOnlySmall, {.testing = true});
+  EXPECT_TRUE(ours.is_losing_by_size(silent)) << "the mate's large probes have been answered since";
+}
+
 TEST_F(Covering, VerdictOutlastsASilenceThatBothShareByTenSeconds) {
   ours_.is_answered = [](bool) { return false; };
   Run(2s);

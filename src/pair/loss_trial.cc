@@ -13,6 +13,11 @@ constexpr Duration kBetweenProbesOutsideTrial = 100ms;
 constexpr Duration kRestIfBothLose = 1s;
 constexpr Duration kWaitForLaterAnswer = 200ms;  // A lost probe is repeated several times by then.
 
+constexpr Duration kBetweenGentleProbes = 50ms;
+constexpr int kGentleBurst = 4;
+constexpr Duration kRestAfterHurry = (kGentleBurst + 3) * kBetweenGentleProbes;
+constexpr Duration kHurryAfterGentleLoss = 2s;
+
 constexpr size_t kProbesInTrial = 32;
 constexpr size_t kMostProbesInTrial = 4 * kProbesInTrial;
 constexpr size_t kAnswersToDismiss = 12;  // in a row, from the start
@@ -36,7 +41,14 @@ bool LossTrial::Step(const Coverage& mate) {
     trial_ = {.began_at = watch_.now(), .lost = lost_, .mate_answered = mate.answered, .mate_lost = mate.lost};
   }
   suspected_ = false;
-  return watch_.AwakeSince(sent_at_) >= Pause(mate);
+  return watch_.AwakeSince(sent_at_) >= Pause(mate) && (IsGentleNow() || MayHurry() || mate.on_trial);
+}
+
+bool LossTrial::IsGentleNow() const { return rested_at_ <= watch_.awake() + (kGentleBurst - 1) * kBetweenGentleProbes; }
+
+// To end a verdict takes many answers, and a standby that is held down has little time for them.
+bool LossTrial::MayHurry() const {
+  return lossy_ || tally_.convicts() || watch_.AwakeSince(lost_gently_at_) < kHurryAfterGentleLoss;
 }
 
 // Where only this machine loses, the verdict should come before the peers' first timeout, which RFC 9260 puts at 1 s.
@@ -61,7 +73,8 @@ void LossTrial::OnNobodyToAsk() {
 
 void LossTrial::OnSent(const Ends& to, Duration timeout, uint32_t voter) {
   sent_at_ = watch_.awake();
-  pending_.push_back({to, watch_.now(), watch_.awake() + timeout, voter});
+  pending_.push_back({to, watch_.now(), watch_.awake() + timeout, voter, IsGentleNow()});
+  rested_at_ = std::min(std::max(rested_at_, sent_at_) + kBetweenGentleProbes, sent_at_ + kRestAfterHurry);
 }
 
 void LossTrial::OnAnswer(const Ends& from, Instant asked_at, bool full_size) {
@@ -81,6 +94,7 @@ void LossTrial::Settle() {
     const Probe& probe = pending_.front();
     if (!probe.answered && watch_.awake() < probe.overdue_at) return;
     ++(probe.answered ? answered_ : lost_);
+    if (probe.gentle && !probe.answered) lost_gently_at_ = watch_.awake();
     if (trial_ && probe.sent_at >= trial_->began_at) trial_->probes.push_back(probe);
     untallied_.push_back(probe);
   }
@@ -91,7 +105,7 @@ void LossTrial::Tally(const Coverage& mate) {
   for (; !untallied_.empty(); untallied_.pop_front()) {
     const Probe& probe = untallied_.front();
     if (probe.answered || probe.followed) {
-      tally_.Count(!probe.answered, mate);
+      if (probe.gentle || MayHurry()) tally_.Count(!probe.answered, mate);
       suspected_ |= !probe.answered;
     } else if (watch_.awake() < probe.overdue_at + kWaitForLaterAnswer) {
       return;
@@ -139,7 +153,7 @@ void LossTrial::Confirm(const Coverage& mate) {
   const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
   const bool may_be_lucky = is_wary && mate.answered - trial_->mate_answered < kAnswersOfMateIfWary;
   if (goes_on && IsSound(mate) && may_be_lucky && trial_->probes.size() < kMostProbesInTrial) return;
-  lossy_ = goes_on && IsSound(mate) && !may_be_lucky;
+  lossy_ = goes_on && IsSound(mate) && !may_be_lucky && MayHurry();
   trial_.reset();
 }
 
@@ -162,7 +176,7 @@ bool LossTrial::IsSound(const Coverage& mate) const {
 
 void LossTrial::FillIn(Coverage& coverage) const {
   coverage.loses_some = tally_.convicts();
-  coverage.on_trial = trial_.has_value();
+  coverage.on_trial = trial_ && MayHurry();
   coverage.answered = answered_;
   coverage.lost = lost_;
 }

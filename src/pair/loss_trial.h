@@ -19,6 +19,9 @@ namespace hitless::pair {
 // after a few answers. One that is undecided goes on. The machine is lossy if it loses clearly more than a quarter, and
 // goes on losing, while the mate loses hardly any. Lighter loss is left to the LossTally.
 //
+// A quick run can exceed a rate limit, and so cause the loss that it finds. So a machine hurries only once it has lost
+// a *gentle* probe: one of at most twenty a second, in bursts of four.
+//
 // Between trials it sends ten probes a second, or the loss of a pair with few peers could miss them all for seconds.
 class LossTrial {
  public:
@@ -49,6 +52,7 @@ class LossTrial {
     Instant sent_at;
     AwakeTime overdue_at;
     uint32_t voter = 0;
+    bool gentle = false;
     bool answered = false;
     bool followed = false;  // A later one has been answered there, so its loss was not that of a cut.
   };
@@ -63,6 +67,8 @@ class LossTrial {
   };
 
   Duration Pause(const Coverage& mate) const;
+  bool IsGentleNow() const;
+  bool MayHurry() const;
   void Settle();
   void Tally(const Coverage& mate);
   void Judge(const Coverage& mate);
@@ -79,6 +85,8 @@ class LossTrial {
   LossTally tally_{watch_};
   AwakeTime sent_at_ = kLongAgoAwake;
   AwakeTime both_lost_at_ = kLongAgoAwake;
+  AwakeTime rested_at_ = kLongAgoAwake;  // when a whole burst is gentle again
+  AwakeTime lost_gently_at_ = kLongAgoAwake;
   uint32_t answered_ = 0;
   uint32_t lost_ = 0;
 };

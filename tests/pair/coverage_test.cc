@@ -361,26 +361,38 @@ TEST_F(LossyPort, IsSeldomConvictedLate) { EXPECT_LE(VerdictsAfterThePeersTimeou
 TEST_F(LossyPort, KnownBugIsNeverConvictedLate) { EXPECT_EQ(VerdictsAfterThePeersTimeout(1000), 0); }
 
 // Each machine may send 70 packets a second, in bursts of 10. Only this one has traffic, which takes 30 of them.
-TEST_F(Covering, KnownBugProbesAloneConvictNoMachineBehindARateLimit) {
-  const auto limit = [this] {
-    return [this, full_at = watch_.now()](bool) mutable {
-      constexpr Duration kEach = Duration(1s) / 70;
-      if (full_at > watch_.now() + 9 * kEach) return false;
-      full_at = std::max(full_at, watch_.now()) + kEach;
-      return true;
+class RateLimit : public Covering {
+ protected:
+  int StepsConvicted(const std::function<bool()>& is_lost_anyway) {
+    const auto limit = [&] {
+      return [&, full_at = watch_.now()](bool) mutable {
+        constexpr Duration kEach = Duration(1s) / 70;
+        if (full_at > watch_.now() + 9 * kEach) return false;
+        full_at = std::max(full_at, watch_.now()) + kEach;
+        return !is_lost_anyway();
+      };
     };
-  };
-  ours_.is_answered = limit();
-  mates_.is_answered = limit();
-  std::mt19937 dice;
-  int convicted = 0;
-  for (int step = 0; step < 250 * 120; ++step) {
-    if (step % 250 == 0) ours_.trial.Suspect();
-    if (dice() % 250 < 30) ours_.is_answered(true);
-    Run(4ms);
-    convicted += ours_.coverage.has_fault();
+    ours_.is_answered = limit();
+    mates_.is_answered = limit();
+    std::mt19937 dice;
+    int convicted = 0;
+    for (int step = 0; step < 250 * 120; ++step) {
+      if (step % 250 == 0) ours_.trial.Suspect();
+      if (dice() % 250 < 30) ours_.is_answered(true);
+      Run(4ms);
+      convicted += ours_.coverage.has_fault();
+    }
+    return convicted;
   }
-  EXPECT_EQ(convicted, 0);
+};
+
+TEST_F(RateLimit, ProbesAloneConvictNoMachine) {
+  EXPECT_EQ(StepsConvicted([] { return false; }), 0);
+}
+
+// journal/bug-trials-of-a-bad-port.md
+TEST_F(RateLimit, KnownBugProbesConvictNoMachineAfterAChanceLoss) {
+  EXPECT_EQ(StepsConvicted([count = 0]() mutable { return ++count % 200 == 0; }), 0);
 }
 
 TEST_F(Covering, CutThatBeginsDuringATrialIsNotLoss) {

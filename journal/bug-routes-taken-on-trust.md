@@ -1,6 +1,6 @@
 # A routed pair said "protected" though its router refuses its routes, or BFD was not up
 
-Review: W20 and S16 of [the ledger](ledger.md). Status: partly mended.
+Review: W20 and S16 of [the ledger](ledger.md). Found by an outside review. Status: partly mended.
 
 **How it showed.** Both nodes said "protected" while BFD was not up; an uplink that fails then is given up only by BGP's hold timer, after 3 s.
 They said so too with a router that takes from each machine only its own address, so that adoption cannot work.
@@ -17,8 +17,13 @@ The answers to the mate's probes are drawn away too. So heartbeats say that a tr
 During a trial the standby draws the primary's traffic, and relays it. If it dies just then, that traffic waits for the router: 1.0 s behind one that takes 0.9 s.
 While trials fail, the mate's probes count for only 7 s in 10, so a cut that BFD misses may be found 3 s late. A primary of c223497 is not told, and may give way needlessly behind a slow router. There are two more MEDs, and one more byte in a heartbeat.
 
-**Still open.** The trial is made when a gateway starts and when BFD comes up. A filter that is changed later goes unnoticed until then: `test_pair_is_not_protected_once_the_router_begins*`.
-Nothing but a trial shows it. Left to try is a repeat every few minutes, which would only shorten the wrong answer, and divert live traffic each time.
+**A filter that is changed later** went unnoticed until a gateway or BFD restarted. Now each machine repeats the trial once a minute while the pair is protected (`bgp.trial_interval_ms`), and the last proof stands for 3 s meanwhile.
+The first version of that took the router to give an address back as quickly as it had moved it. Behind one that took 1.9 s longer, a repeat moved the role. So a repeat pings on, and excuses the mate until the answers have stopped, for at most 3 s.
+The tests are `test_repeated_trials_*`. Each repeat sends the mate's traffic through this machine, and suspends the mate's probes, for 0.1 s more than the router takes to move the address there and back.
+A router that takes over 3 s to give it back can cause a needless switchover, and so can one that is slower to do so at a first trial than it was to move it.
+
+**Still open.** The wrong answer lasts until the next repeat, for up to 63 s: `test_pair_is_not_protected_once_the_router_begins*`.
+A router says nothing of a route that it refuses, and a route that is not the best carries no packet. So only a trial shows it, and one without end would take the address from its owner.
 
 **Failed attempt.** The first trial set off [another bug](bug-probe-shows-a-new-tag.md), in 2 of 39 runs of the drill `routed`, and was held back until that was mended.
 

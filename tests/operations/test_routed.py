@@ -89,12 +89,16 @@ def test_pair_is_not_protected_while_the_router_answers_no_ping(make_site):
     await_protection(site.a, site.b)
 
 
+def repeat_trials_each_second(*gateways):
+    for gateway in gateways:
+        gateway.config.write_text(gateway.config.read_text().replace("[bgp]", "[bgp]\ntrial_interval_ms = 1000"))
+        gateway.ask("reload")
+
+
 def test_repeated_trials_keep_the_pair_protected_until_the_router_refuses_a_route(make_site):
     site = start_with_router(make_site, ROUTER)
     await_protection(site.a, site.b)
-    for gateway in (site.b, site.a):
-        gateway.config.write_text(gateway.config.read_text().replace("[bgp]", "[bgp]\ntrial_interval_ms = 1000"))
-        gateway.ask("reload")
+    repeat_trials_each_second(site.a, site.b)
     for _ in range(40):
         time.sleep(0.1)
         assert not {"standby-route", "primary-route"} & set(site.a.status()["flaws"])
@@ -126,6 +130,36 @@ def test_pair_behind_a_slow_router_is_protected(make_site):
     site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_FORWARDING)
     start_routed(site, ROUTER.replace("protocol kernel {", "protocol kernel { kernel table 100;"))
     eventually(lambda: site.a.status()["protected"], 30)
+
+
+# Once the file `slow` exists, it gives the primary's address back 1.9 s late, though it moves it at once.
+SLOW_TO_GIVE_BACK = """
+ip -4 monitor route | while read -r address via hop rest; do
+  case "$via $rest" in via*"table 100"*)
+    [ -e slow -a "$address $hop" = "10.9.0.1 203.0.113.1" ] && sleep 1.9 && echo >>slow
+    ip route replace $address via $hop proto bird
+  esac
+done
+"""
+
+
+def test_repeated_trials_move_no_role_behind_a_router_that_is_slow_to_give_an_address_back(make_site):
+    site = make_site(steering="adoption", peers=ROUTED)
+    site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_TO_GIVE_BACK)
+    start_routed(site, ROUTER.replace("protocol kernel {", "protocol kernel { kernel table 100;"))
+    site.office.shell("ip address add 192.0.2.9/24 dev switch; echo 1 >/proc/sys/net/ipv4/ip_forward")
+    site.office.shell("echo 0 | tee /proc/sys/net/ipv4/conf/*/send_redirects")  # or the peer would bypass the router
+    for gateway in (site.a, site.b):
+        gateway.host.shell(f"ip route add 192.0.2.0/24 via {OFFICE}")
+    site.start_peer_with("0 10000 2905 10.9.0.1 dial\n")
+    site.hosts[-1].shell("ip route add default via 192.0.2.9")
+    site.await_associations(1)
+    eventually(lambda: site.a.status()["protected"], 20)
+    epoch = site.a.status()["epoch"]
+    (site.folder / "slow").touch()
+    repeat_trials_each_second(site.b)
+    eventually(lambda: (site.folder / "slow").stat().st_size >= 3, 30)
+    assert site.a.status()["epoch"] == epoch
 
 
 def test_pair_is_not_protected_until_bfd_is_up(make_site):

@@ -28,6 +28,10 @@ void RouteTrial::Repeat(Instant now) {
 }
 
 void RouteTrial::OnAnswer(Instant now) {
+  if (stage_ == Stage::kGivingBack) {
+    diverts_until_ = std::max(diverts_until_, std::min(now + kRoutersJitter, began_at_ + kTrial + kSlowestRouter));
+    return;
+  }
   socket_ = {};
   ping_at_ = now;
   if (stage_ == Stage::kTrying) diverts_until_ = now + std::min(now - began_at_, kSlowestRouter) + kRoutersJitter;
@@ -37,12 +41,14 @@ void RouteTrial::OnAnswer(Instant now) {
 
 Instant RouteTrial::Step(Instant now) {
   if (IsAnswered()) OnAnswer(now);
-  if (stage_ == Stage::kGivingBack && diverts(now)) return diverts_until_;
-  if (stage_ == Stage::kGivingBack || stage_ == Stage::kProven) {
+  // A repeat pings on, to see when the address has gone back. At the first trial there may be no mate to take it.
+  if (stage_ == Stage::kGivingBack && diverts(now) && !proven(now)) return diverts_until_;
+  if (stage_ == Stage::kGivingBack && !diverts(now)) {
     stage_ = Stage::kProven;
     proven_until_ = kNever;
-    return kNever;
+    socket_ = {};
   }
+  if (stage_ == Stage::kProven) return kNever;
   if (stage_ == Stage::kTrying && now >= began_at_ + kBetweenTrials) {
     began_at_ = now;
     diverts_until_ = now + kTrial + kSlowestRouter;

@@ -265,6 +265,13 @@ TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedFromAYoungerAssociationsFirs
   EXPECT_FALSE(IsEverProtected(5s));
 }
 
+// journal/bug-forgotten-verdicts.md
+TEST_F(StandbyWhoseServicePortIsFiltered, KnownBugIsReportedWhileNoAssociationIsEstablished) {
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(1s));
+}
+
 // Only the primary has seen the peer answer on the association, so only the standby turns to stateless probes.
 class FilterThatBothShare : public StandbyWhoseServicePortIsFiltered {
  protected:
@@ -390,6 +397,53 @@ TEST_F(TrialOfARoute, DoesNotExcuseAMachineWhoseBfdIsDown) {
   pair_.OnHostFaults(Side::kA, {.bfd = true});
   IsEverProtected(2s);
   EXPECT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
+}
+
+// The peer's second address is behind a router.
+class PeerWithTwoAddresses : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair_.second_address_of_peer = IpAddress::Parse("172.16.1.1");
+    pair_.on_packet = [this](Side from, const sim::Packet& packet) {
+      const sim::Chunk& chunk = packet.chunks.front();
+      const bool is_lost = is_cut_ && from == Side::kB && pair_.last_destination == pair_.second_address_of_peer;
+      if (chunk.type == sim::ChunkType::kHeartbeat && !is_lost)
+        questions_.emplace_back(from, pair_.last_destination, chunk.value);
+    };
+    pair_.Form();
+    tag_ = pair_.Open(Side::kA).value();
+    pair_.FromPeer(Side::kB, tag_, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
+  }
+
+  bool IsProtectedAfter(Duration duration) {
+    for (; duration > 0s; duration -= 8ms) {
+      for (auto& [side, address, information] : std::exchange(questions_, {})) {
+        pair_.peer = address;
+        pair_.FromPeer(side, tag_, {sim::ChunkType::kHeartbeatAck, 0, information});
+      }
+      pair_.RunFor(8ms);
+    }
+    return pair_.node(Side::kA).status().is_protected;
+  }
+
+  bool is_cut_ = false;  // the standby's way to that address
+
+ private:
+  fuzz::SmallPair pair_;
+  std::vector<std::tuple<Side, IpAddress, Bytes>> questions_;
+  uint32_t tag_ = 0;
+};
+
+TEST_F(PeerWithTwoAddresses, StandbyThatLosesOneIsReported) {
+  ASSERT_TRUE(IsProtectedAfter(5s));
+  is_cut_ = true;
+  EXPECT_FALSE(IsProtectedAfter(2s));
+}
+
+// journal/bug-forgotten-verdicts.md
+TEST_F(PeerWithTwoAddresses, KnownBugStandbyThatHasNeverReachedOneIsReported) {
+  is_cut_ = true;
+  EXPECT_FALSE(IsProtectedAfter(10s));
 }
 
 TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {

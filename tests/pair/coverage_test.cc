@@ -247,6 +247,13 @@ TEST_F(Covering, LightLossIsReportedSteadilyAndMovesNoRole) {
   EXPECT_FALSE(ours_.coverage.has_fault());
 }
 
+// journal/bug-forgotten-verdicts.md
+TEST_F(Covering, KnownBugLossOfOneProbeInThirtyIsReported) {
+  ours_.is_answered = LosesOneIn(30);
+  Run(10min);
+  EXPECT_TRUE(ours_.coverage.loses_some);
+}
+
 // The standby cannot probe while the primary keeps its address, so it has no counts to show.
 TEST_F(Covering, LossIsReportedWhileTheMateIsHeldDown) {
   ours_.is_answered = LosesOneIn(2);

@@ -1,6 +1,6 @@
 # The standby's trials caused the stalls behind a bad port
 
-Review: B68. Status: partly mended.
+Review: B68. Found by an outside review. Status: partly mended.
 
 **How it showed.** With adoption and a port that lost 70% of its packets, peers with factory timers waited 3.0 to 4.1 s in seven runs of nine. The fault itself cost at most 1.8 s.
 
@@ -18,15 +18,27 @@ Once the probes have convicted the way, and while the mate reaches every peer, t
 It costs that peer one more timeout, even if it sends nothing large. One with RFC 9260's timers and no quick failover stays, since it would take a minute to leave, and each of its large packets still waits for a timeout.
 
 **A port that loses a fifth: partly mended.** In `lossy-port` seed 4711 an association lost a whole flight, and after its timeout of 1 s the next, just before the verdict at 1.2 s. It waited 3.1 s.
-A machine that has lost three probes of a trial, while its mate has lost at most one, now probes every 4 ms and not every 12. In `LossyPort.IsSeldomConvictedLate`, one verdict of 200 takes over a second, and 31 did before; of 1,000, 11 do.
+A machine that has lost three probes of a trial, while its mate has lost at most one, now probes every 4 ms and not every 12. In `LossyPort.IsSeldomConvictedLate`, one verdict of 200 then took over a second, and 31 did before.
 Seeds 4711 and 4712 pass, with waits of at most 1.4 s. It costs up to 250 probes a second during such a trial. To speed up every trial failed `Covering.LossCountsOnlyIfTheMateDoesNotShareIt`.
 
 **What remains.** The probes may be lucky for any length of time, and the port then looks like a sound one: `LossyPort.KnownBugIsNeverConvictedLate`. More probes would only make that rarer.
 A plain endpoint does no better: with `tests/drills/known-bugs/lossy-port.toml`, where the loss goes on, `--baseline` still had 908 messages waiting 20 s after the last was due.
 
-**Open: the probes can exceed a rate limit, and convict the machine for what they themselves lose.** `Covering.KnownBugProbesAloneConvictNoMachineBehindARateLimit` allows each machine 70 packets a second, of which the primary's traffic takes 30.
-In that model a machine was called faulty for about 40% of the time, and for 13% with probes every 12 ms. To confirm at the slower pace was tried: it left that share as it was, and made 26 verdicts of 1,000 late.
-A fix is left to try: convict only for loss that goes on at the pace between trials.
+**The probes could exceed a rate limit, and convict the machine for what they themselves lost: partly mended.** `RateLimit.*` allows each machine 70 packets a second, of which the primary's traffic takes 30.
+A machine now probes quickly, and can be convicted, only for 2 s after it has lost a *gentle* probe: one of at most twenty a second, in bursts of four.
+
+| in the model of `tests/pair/coverage_test.cc` | before | after |
+| --- | --- | --- |
+| behind that limit: share of the time that it is called faulty | 40% | 0 |
+| the same, if one packet in 200 is lost anyway | 52% | 18% |
+| a port loses 36% of the probes: median time to the verdict | 380 ms | 400 ms |
+| the same: verdicts that take over a second, of 2,000 | 5 | 16 |
+| the same, in `LossyPort.KnownBug*`, of 1,000 | 11 | 13 |
+| it loses half or more: such verdicts, of 6,000 | 0 | 0 |
+| both lose 4, 15, 25 or 36%: verdicts in five hours each | 0 | 0 |
+
+So the cost is that the rare late verdict above is less rare. **Still open** is the second row: `RateLimit.KnownBugProbesConvictNoMachineAfterAChanceLoss`. One gentle loss sets off the quick probes, and the limit does the rest.
+To confirm at 12 ms was tried: it left the share as it was, and made 26 verdicts of 1,000 late. A verdict on gentle probes alone needs 32 of them, or 1.6 s, which is after the peers' first timeout.
 
 Attacked: equal rate limits on both machines, and loss that both share, convicted nobody. Loss of 15% on one machine keeps it at 176 probes a second for as long as it lasts, where it sent 76. With carrier peers, the mate was killed while either machine played dead, and 0.4 s after that had ended. No association was lost, and none waited over 1.5 s; without the fix they waited 4.9 s.
 `NarrowWay.AnswersAgainAsSoleSurvivor*` keeps one of those cases. A flapping verdict was only read.

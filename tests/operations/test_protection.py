@@ -48,6 +48,16 @@ def test_a_standby_that_could_not_serve_is_reported_and_is_not_handed_the_traffi
     assert site.a.ask("switchover", "--force")["primary"] == "b"
 
 
+def test_a_filter_on_the_standbys_service_port_is_reported_though_the_association_is_new_and_idle(site):
+    _drop(site.b.host, "udp dport 9899 @th,80,16 2905")
+    site.start_peer([2905])
+    site.await_associations(1, probed=False)
+    time.sleep(4)  # by when a new association counts as confirmed
+    _await_flaws(site, "standby-some-peers")
+    _mend(site)
+    assert site.a.status()["epoch"] == 1
+
+
 def test_a_primary_whose_port_loses_half_gives_way(site):
     site.start_peer([2905])
     site.await_associations(1)

@@ -88,6 +88,13 @@ mailbox::SpoolCount Index::Unreleased() const {
   return total;
 }
 
+// Without an epoch or a summary, it never passes for the latest copy.
+void Index::HideAllButFragments() {
+  label = {.id = label.id, .application = label.application, .lineage = label.lineage, .blocks = label.blocks};
+  summary = {};
+  std::erase_if(blocks, [](const auto& entry) { return !entry.second.has_fragments; });
+}
+
 std::string ToString(SpoolId id) { return fmt::format("{:016x}", id.value); }
 std::string FileName(SpoolId id) { return ToString(id) + ".spool"; }
 std::string CursorName(SpoolId id) { return ToString(id) + ".cursor"; }
@@ -149,32 +156,36 @@ Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor
   return error;
 }
 
-Folder::Error KeepOnlyFragments(Folder& folder, const Index& index) {
-  constexpr size_t kMostBytes = 4 * kMiB;
+std::optional<Leftover> CutToFragments(Folder& folder, const Index& index) {
   std::vector<mailbox::SpoolBlock> blocks;
   size_t bytes = 0;
-  for (auto entry = index.blocks.begin(); entry != index.blocks.end() && bytes < kMostBytes; ++entry) {
+  for (auto entry = index.blocks.begin(); entry != index.blocks.end() && bytes < Leftover::kMostBytes; ++entry) {
     if (!entry->second.has_fragments) continue;
     std::optional<mailbox::SpoolBlock> block = ReadBlock(folder, index.label.id, entry->second.offset);
-    if (!block) return "its fragments cannot be read";
+    if (!block) return std::nullopt;
     for (const mailbox::SpooledFragment& one : block->fragments) bytes += sctp::Charge(one.chunk.payload.size());
     block->number = static_cast<uint32_t>(blocks.size() + 1);
     blocks.push_back(*std::move(block));
   }
-  // Without an epoch or a summary, it never passes for the latest copy.
-  const Label label{.id = index.label.id,
-                    .application = index.label.application,
-                    .lineage = index.label.lineage,
-                    .blocks = static_cast<uint32_t>(blocks.size())};
-  Bytes frames;
-  AppendFrame(frames, label, mailbox::SpoolSummary{});
-  for (const mailbox::SpoolBlock& block : blocks) AppendFrame(frames, label, block);
+  Leftover cut{.index = {.label = index.label, .cursor = index.cursor}};
+  cut.index.HideAllButFragments();
+  cut.index.label.blocks = static_cast<uint32_t>(blocks.size());
+  AppendFrame(cut.file, cut.index.label, cut.index.summary);
+  for (const mailbox::SpoolBlock& block : blocks) {
+    cut.index.blocks[block.number] = {.offset = cut.file.size(), .has_fragments = true};
+    AppendFrame(cut.file, cut.index.label, block);
+  }
+  cut.index.file_size = cut.file.size();
+  return cut;
+}
 
-  const std::string partial = PartialName(FileName(label.id));
+Folder::Error WriteLeftover(Folder& folder, const Leftover& leftover) {
+  const SpoolId id = leftover.index.label.id;
+  const std::string partial = PartialName(FileName(id));
   Folder::Error error = folder.Remove(partial);
-  if (!error) error = WriteCursor(folder, label.id, index.cursor);
-  if (!error) error = folder.Append(partial, frames);
-  if (!error) error = folder.Rename(partial, FileName(label.id));
+  if (!error) error = WriteCursor(folder, id, leftover.index.cursor);
+  if (!error) error = folder.Append(partial, leftover.file);
+  if (!error) error = folder.Rename(partial, FileName(id));
   if (error) folder.Remove(partial);
   return error;
 }

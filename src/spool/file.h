@@ -49,6 +49,16 @@ struct Index {
   mailbox::SpoolCount Unreleased() const;
   // It has been released, and stays only for its fragments.
   bool is_leftover() const { return label.blocks > 0 && cursor.block > label.blocks && !damaged; }
+  // Its readers then get no more than its Leftover would give them.
+  void HideAllButFragments();
+};
+
+// A spool that is cut down to its fragments.
+struct Leftover {
+  static constexpr size_t kMostBytes = 4 * kMiB;
+
+  Index index;
+  Bytes file;
 };
 
 std::string ToString(SpoolId id);
@@ -66,8 +76,9 @@ Index ReadIndex(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);
-// Of a spool that has been released to its end: cuts it down to its fragments, and makes it a leftover.
-Folder::Error KeepOnlyFragments(Folder& folder, const Index& index);
+// Of a spool that has been released to its end. Nothing if its fragments cannot be read.
+std::optional<Leftover> CutToFragments(Folder& folder, const Index& index);
+Folder::Error WriteLeftover(Folder& folder, const Leftover& leftover);
 // Renames it to ID.damaged, which nothing reads or removes.
 Folder::Error SetAside(Folder& folder, SpoolId id);
 

@@ -85,7 +85,6 @@ void Shelf::On(const Inspect&) {
     log_.Write(Severity::kAlarm, "spool_damaged", "The folder of the spools cannot be read. Check the disk.");
   } else if (!loaded_) {
     loaded_ = Load(*names);
-    FinishReleases();
   }
   std::erase_if(spools_, [&](const auto& entry) {
     const bool removed = names && !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
@@ -95,6 +94,7 @@ void Shelf::On(const Inspect&) {
   for (auto& [id, spool] : spools_) {
     if (spool.draft && spool.draft->rest > 0) --spool.draft->rest;
   }
+  FinishReleases();
 }
 
 // If the disk fails this, the spool stays and it is tried again.
@@ -296,21 +296,29 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
 bool Shelf::KeepFragments(Spool& spool) {
   const auto has_fragments = [](const auto& entry) { return entry.second.has_fragments; };
   if (spool.draft || spool.index.damaged || std::ranges::none_of(spool.index.blocks, has_fragments)) return false;
-  if (KeepOnlyFragments(folder_, spool.index)) return false;
-  Index index = ReadIndex(folder_, spool.index.label.id);
-  if (!index.is_leftover()) return false;
-  spool.index = std::move(index);
+  CutDown(spool);
   return true;
+}
+
+// If the disk fails this, the file stays whole, and each inspection tries again.
+void Shelf::CutDown(Spool& spool) {
+  const SpoolId id = spool.index.label.id;
+  std::optional<Leftover> cut = CutToFragments(folder_, spool.index);
+  if (cut && !WriteLeftover(folder_, *cut)) {
+    spool = {.index = std::move(cut->index)};  // The blocks have new numbers, so a reader must open it again.
+    return;
+  }
+  spool.index.HideAllButFragments();
+  WriteCursor(folder_, id, spool.index.cursor);  // Without it, a restart would offer the spool in full.
+  if (std::exchange(spool.is_uncut, true)) return;
+  log_.Write(Severity::kAlarm, "spool_failed",
+             fmt::format("Spool {} has been read, and cannot be cut down. Check the disk.", ToString(id)));
 }
 
 // A process can die between the cursor and the cut. The spool would then be read again in full, beside a later one.
 void Shelf::FinishReleases() {
-  for (auto next = spools_.begin(); next != spools_.end();) {
-    auto& [id, spool] = *next;
-    const bool is_uncut = spool.index.is_leftover() && spool.index.label.epoch != Epoch{};
-    const bool goes = is_uncut && !KeepFragments(spool);
-    if (goes) RemoveFiles(folder_, id);
-    next = goes ? spools_.erase(next) : std::next(next);
+  for (auto& [id, spool] : spools_) {
+    if (spool.index.is_leftover() && (spool.is_uncut || spool.index.label.epoch != Epoch{})) CutDown(spool);
   }
 }
 

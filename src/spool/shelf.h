@@ -37,6 +37,7 @@ class Shelf {
     std::optional<Draft> draft;
     ConnectionId reader;
     uint32_t failed_block = 0;  // the last that an error kept from being read
+    bool is_uncut = false;      // a leftover whose file the disk has failed to cut down
 
     State state() const { return !draft ? State::kOnDisk : draft->failures > 0 ? State::kInMemory : State::kWriting; }
   };
@@ -52,7 +53,8 @@ class Shelf {
   void DropDraft(Spool& spool);
   void NoteIfSafe(Consignment consignment);
   void NoteDamage(Spool& spool);
-  bool KeepFragments(Spool& spool);  // false if it has none, or they cannot be kept
+  bool KeepFragments(Spool& spool);  // false if it has none, or no sound file
+  void CutDown(Spool& spool);
   void FinishReleases();
   void LimitLeftovers();
 

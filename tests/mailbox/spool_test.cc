@@ -371,6 +371,69 @@ TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
   EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
 }
 
+TEST_F(SplitSpools, LeftoverThatTheDiskFailsToCutDownIsKeptAndRepeatsNothing) {
+  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  const auto [name, whole] = *a().folder.files.begin();
+  application->Receive();
+  Read();
+  Release();
+  a().folder.files.at(name) = whole;
+  a().folder.full = true;
+  RestartWith(sim::SpoolFolder(a().folder));
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
+class SplitSpoolsOnABadDisk : public SplitSpools {
+ protected:
+  Lines ReadTheRestAfterARelease(bool sim::SpoolFolder::*fault) {
+    const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
+    Lose();
+    ComeBack(first, /*exact=*/false);
+    application->Receive();
+    Read();
+    a().folder.*fault = true;
+    Release();
+    a().folder.*fault = false;
+    Succeed();
+    b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+    Run(600ms);
+    application->Receive();
+    return Read();
+  }
+};
+
+TEST_F(SplitSpoolsOnABadDisk, FragmentsOutlastAReleaseThatCannotReadThem) {
+  EXPECT_THAT(ReadTheRestAfterARelease(&sim::SpoolFolder::unreadable), Contains("ab"));
+}
+
+TEST_F(SplitSpoolsOnABadDisk, FragmentsOutlastAReleaseThatCannotWriteThem) {
+  EXPECT_THAT(ReadTheRestAfterARelease(&sim::SpoolFolder::full), Contains("ab"));
+}
+
+TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
+  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  const auto [name, whole] = *a().folder.files.begin();
+  application->Receive();
+  Read();
+  a().folder.full = true;
+  Release();
+  ASSERT_EQ(a().folder.files.at(name), whole);
+  a().folder.full = false;
+  Run(2s);
+  EXPECT_LT(a().folder.files.at(name).size(), whole.size());
+}
+
 TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
   const Bytes second = ReleaseTheFirstHalfAlone();
   Succeed();

@@ -21,4 +21,8 @@ It took each bit of room before a trial had seen it.
 `hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. Refusing to write a spool would risk its messages.
 A reserve that is freed when the WAL fails would have to hold twice the state, for as long as the spool is read.
 
-Attacked: a single gateway filled its disk, and is mended. The rig's `lone-disk` passed. To let a twin read a spool unconfirmed would let both twins read it, so that was not built.
+Attacked: a single gateway filled its disk, and is mended. The rig's `lone-disk` passed.
+
+**An attempt that failed.** We let the gate of a lone primary with a failed WAL pass output that follows only an owner's claim. The test above then passed, but the attempt failed two other unit cases.
+Once any peer had sent a message, the claim waited behind that, and nobody attached. And after a restart the WAL named the former owner again, though its successor had been confirmed: two instances had then been told that they own the mailbox.
+A release may also wait for a commit, which needs the disk in any case. So it was undone.

@@ -1,6 +1,6 @@
 # A failed WAL ate the room that was made for it
 
-Review: B14. Status: partly mended.
+Review: B14. Status: partly mended. Found by an outside review.
 
 **How it showed.** A lone primary with 20 MB of state had a full disk. 180 MB were freed in steps of 15, and twelve useless segments took it all. And where spools had left less room than `wal.slack`,
 the WAL filled it, and then had none for the segment that would have replaced it.

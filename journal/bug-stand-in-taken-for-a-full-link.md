@@ -8,7 +8,7 @@ Review: new, found by attacking the stand-in. Status: mended.
 
 **Fix.** While the primary asks for a stand-in, the period of back-pressure is longer by twice the most that the standby waits for its disk.
 
-**Test.** `WalBesideItsStandby.ThatIsGivenUpHasAStandInWhoseDiskIsNotTakenForAFullLink`.
+**Test.** `StandInWithSyncsOf.IsNotTakenForAFullLink`.
 
 **Cost.** If the link really is the limit meanwhile, a commit may take 135 ms instead of 60.
 

@@ -1,6 +1,6 @@
 # With `wal.always`, a successor acknowledged messages that no disk had
 
-Review: B5. Status: partly mended.
+Review: B5. Status: partly mended. Found by an outside review.
 
 **How it showed.** The two machines lost power about 25 ms apart. Both disks survived, and 11 to 20 SACKed messages were in neither spool.
 
@@ -18,11 +18,20 @@ c223497 does not say how far it has synced. It stops reading input when 8 MiB wa
 last few milliseconds of messages to be written. After c223497, or a mate with memory alone, it waits for whatever is still unread of those 24 MiB.
 While the primary's disk is given up, its standby keeps whatever old WAL it has.
 
-**Still open** is what c223497 itself does: as a successor it reveals what it has inherited, and as a former primary it erases its WAL once it is fed (`BesideAnEarlierVersion.KnownBug*`).
-No later version can change that. It could only refuse to feed such a mate until its own WAL is whole, and all output waits for the mate, so each switchover would stall for as long as the backlog takes to write.
+**Beside c223497,** which as a successor reveals what it has inherited, and as a former primary erases its WAL once it is fed, this version makes up for what it can. It knows such a mate by its heartbeats.
+
+- It sends such a standby a batch only once its own WAL has it, and the first only once that is whole. It waits 37 to 90 ms at most, as [a stand-in](bug-disk-given-up.md) does.
+- It lets such a mate rejoin only once its WAL is whole, unless its disk is bad.
+- It keeps its old WAL, and a provisional spool, for a minute after such a mate has become its primary.
+
+`KnownToBeEarlier.*` shows the waits, and has a mutant. The rig's `upgrade` passed, but the deaths of both machines were not tried again beside the real c223497. While the versions differ, a commit waits for the disk and then for the link, not for both at once, and the pair is unprotected for as long as a WAL takes to fill.
+
+**Still open,** beside c223497, are a switchover from it with more state than the disk writes in 90 ms, the last sync before a switchover to it, and a disk that is late (`BesideAnEarlierVersion.KnownBug*`).
+All output waits for the mate, so to wait without a limit would stall each switchover for as long as the backlog takes to write.
 
 **Not tried.** Waiting for the successor's whole WAL would be simpler, but a takeover would then take as long as writing the backlog.
 
 Attacked: the simulator ran with `wal.always` in every seed, with spares, races and stops, and found nothing. Nor did the rig, with up to three changes of role just before both machines died.
-Beside c223497, in either role, such deaths still lost 17 to 1,336 messages, and the application was told.
-With 600 MB unread and disks of 100 MB/s, a takeover from c223497 stalled sends for 272 ms, and one from this version for 246 ms. A second application's backlog was not tried: `Unreplicated` counts deliveries for all mailboxes together, so more of it would come first.
+Beside c223497, in either role, such deaths lost, before the measures above, 17 to 1,336 messages, and the application was told.
+With 600 MB unread and disks of 100 MB/s, a takeover from c223497 stalled sends for 272 ms, and one from this version for 246 ms.
+`Unreplicated` counts deliveries for all mailboxes together, and that many are restated of each. No fact makes more than one that counts, so this can only be too many (`OnSomeDisk.IsWhatASuccessorInheritsForEachOfTwoApplications`).

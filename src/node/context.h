@@ -2,6 +2,7 @@
 
 #include "node/config.h"
 #include "node/counters.h"
+#include "node/disk_wait.h"
 #include "node/link.h"
 #include "node/load_controller.h"
 #include "pair/membership.h"
@@ -20,6 +21,8 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
+  // c223497 neither sends link::Saved nor heeds it. See journal/bug-successor-reveals-what-no-disk-has.md.
+  bool MateIgnoresDisks() const { return config.pair.wal_always && !mate.node_status().settings.known(); }
 
   Config config;
   Environment& environment;
@@ -36,8 +39,9 @@ struct Context {
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
-  uint64_t wal_tickets = 0;          // that this process has given out
-  size_t disk_room = SIZE_MAX;       // at the latest trial of the disk
+  uint64_t wal_tickets = 0;     // that this process has given out
+  size_t disk_room = SIZE_MAX;  // at the latest trial of the disk
+  DiskWait disk_wait{config.pair};
   WalReach mates_wal;                // as we last heard while we followed it
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;

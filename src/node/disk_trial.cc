@@ -24,6 +24,7 @@ void DiskTrial::Step(size_t held) {
 
 void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   trying_ = false;
+  context_.disk_wait.OnSynced(context_.watch.awake(), context_.watch.AwakeSince(tried_at_));
   slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;

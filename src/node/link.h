@@ -45,7 +45,10 @@ struct Acknowledgement {
   Epoch epoch;
   replication::Position position;
   bool on_disk = false;  // The follower's stand-in for the primary's WAL is whole.
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, Appended(self.on_disk)); }
+  Duration disk_wait{};  // the most that it now waits for a stand-in
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.epoch, self.position, Appended(self.on_disk), Appended(self.disk_wait));
+  }
 };
 
 // A peer's packet that reached the follower.

@@ -1,7 +1,5 @@
 #include "node/mate_feed.h"
 
-#include "node/stand_in.h"
-
 namespace hitless::node {
 namespace {
 
@@ -51,6 +49,11 @@ bool MateFeed::OnAcknowledged(replication::Position position) {
   return true;
 }
 
+void MateFeed::OnDiskWait(Duration wait) {
+  mates_disk_wait_ =
+      std::clamp(wait, DiskWait::Shortest(context_.config.pair), DiskWait::Longest(context_.config.pair));
+}
+
 void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
@@ -68,7 +71,7 @@ void MateFeed::OnSaved(replication::LogIndex index, bool whole, bool given_up) {
 void MateFeed::OnSynced(pair::WalMark mark, replication::LogIndex index, bool gating) {
   synced_ = mark;
   if (index <= synced_index_) return;
-  if (gating) unheard_.push_back({synced_index_, follower_.feed().AskForReceipt()});
+  if (gating && !context_.MateIgnoresDisks()) unheard_.push_back({synced_index_, follower_.feed().AskForReceipt()});
   synced_index_ = index;
 }
 
@@ -90,13 +93,12 @@ void MateFeed::EndTurn(bool gating) {
   if (const replication::Batch* batch = follower_.Seal(awake)) unsaved_.emplace_back(log_.latest(), batch->position);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
-  const Duration disk_wait = saved_.given_up ? StandIn::LongestWait(context_.config.pair) : 0s;
   const bool link_is_limit = context_.watch.AwakeSince(piece_carried_at_) < kLongestPiece;
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,
                                                                  .requests_wait = context_.requests_wait,
-                                                                 .disk_wait = disk_wait,
+                                                                 .disk_wait = WaitForDisk(),
                                                                  .gating = gating,
                                                                  .link_is_limit = link_is_limit,
                                                                  .best_capacity = context_.best_link_capacity});
@@ -118,6 +120,17 @@ bool MateFeed::HasRoomForPackets() const {
   return !back_pressure_.HoldsRequests(queued - std::min(queued, backlog()));
 }
 
+// A mate that ignores disks erases its WAL at the first batch, and as a successor reveals all that it has been sent.
+Duration MateFeed::WaitForOwnDisk() const {
+  if (!context_.MateIgnoresDisks() || standing_ != Standing::kGating || saved_.given_up) return 0s;
+  return sent_ == replication::Position{} ? DiskWait::Longest(context_.config.pair) : context_.disk_wait.limit();
+}
+
+bool MateFeed::AwaitsOwnDisk(const replication::Batch& batch) const {
+  const bool is_saved = batch.position <= saved_.position && (saved_.whole || sent_ > replication::Position{});
+  return !is_saved && !hands_over_ && context_.watch.AwakeSince(batch.sealed_at) < WaitForOwnDisk();
+}
+
 void MateFeed::SendUpTo(size_t backlog) {
   const replication::Feed& feed = follower_.feed();
   sent_ = std::max(sent_, feed.acknowledged());
@@ -129,6 +142,7 @@ void MateFeed::SendUpTo(size_t backlog) {
   }
   while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
     const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];
+    if (AwaitsOwnDisk(batch)) return;
     context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
     sent_ = batch.position;
     ++context_.counters.link_batches;
@@ -137,6 +151,7 @@ void MateFeed::SendUpTo(size_t backlog) {
 }
 
 void MateFeed::HandOver() {
+  hands_over_ = true;
   EndTurn(/*gating=*/true);
   SendUpTo(SIZE_MAX);
   if (!session()) return;
@@ -148,7 +163,9 @@ std::optional<Session> MateFeed::session() const {
 }
 
 pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Duration packets_wait) const {
-  const Duration delay = follower_.feed().Delay(context_.watch.awake());
+  // A slow disk is no fault of the link, or of the mate's loop. Their limits have room for the shortest wait.
+  const Duration excused = std::max<Duration>(WaitForDisk() - DiskWait::Shortest(context_.config.pair), 0s);
+  const Duration delay = std::max<Duration>(follower_.feed().Delay(context_.watch.awake()) - excused, 0s);
   return {.incarnation = incarnation_,
           .linked = session() && context_.mate.WorksBothWays(session_.network),
           .has_snapshot = follower_.has_snapshot(),

@@ -17,6 +17,7 @@ class MateFeed {
   // Goes on over a new connection. Returns false if we no longer have what follows `position`.
   bool Resume(Session session, replication::Position position);
   bool OnAcknowledged(replication::Position position);
+  void OnDiskWait(Duration wait);
   void OnHoldings(const link::Holdings& piece);
   // The primary's own WAL has the log up to `index`, or there is none to wait for.
   void OnSaved(replication::LogIndex index, bool whole, bool given_up);
@@ -50,6 +51,9 @@ class MateFeed {
 
   void NoteStanding(bool gating);
   void MeasureLink();
+  Duration WaitForDisk() const { return saved_.given_up ? mates_disk_wait_ : WaitForOwnDisk(); }
+  Duration WaitForOwnDisk() const;  // before a batch is sent, at most
+  bool AwaitsOwnDisk(const replication::Batch& batch) const;
   void SendUpTo(size_t backlog);
 
   Context& context_;
@@ -67,11 +71,13 @@ class MateFeed {
   pair::WalMark told_synced_;  // on this session
   replication::LogIndex synced_index_;
   std::deque<Unheard> unheard_;
+  Duration mates_disk_wait_ = DiskWait::Shortest(context_.config.pair);
   Duration round_trip_{};
   uint64_t pieces_carried_ = 0;                 // on this session, while the link was the limit
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // the last of them
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
+  bool hands_over_ = false;
   replication::BackPressure back_pressure_{context_.watch.awake()};
 };
 

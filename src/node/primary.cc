@@ -151,6 +151,7 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
   const bool sound =
       acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+  if (sound) mate_->OnDiskWait(acknowledgement->disk_wait);
   mate_has_it_on_disk_ = sound && acknowledgement->on_disk;
   ReportLoad();
   return sound;
@@ -206,12 +207,18 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
   } else if (!hello.empty || rules().Dismisses(hello.follower)) {
     return Dismiss(id, "The primary has gone on without this node.");
-  } else if (rules().accepts_follower()) {
+  } else if (rules().accepts_follower() && !MateShouldKeepItsWal()) {
     mate_.emplace(context_, log_, hello.follower, offered, /*in_sync=*/false);
   } else {
     return context_.link.Close(id);  // It will dial again, by when its predecessor may be out of the record.
   }
   context_.link.CloseAllBut(offered);
+}
+
+// One that ignores disks erases it once it has caught up. But if our disk is bad, only the mate can end the stall.
+bool Primary::MateShouldKeepItsWal() const {
+  return context_.MateIgnoresDisks() && wal_ && wal_->state() == WalState::kFilling && !wal_->has_all_revealed() &&
+         wal_->progress().delay <= context_.config.pair.slow_wal;
 }
 
 void Primary::Dismiss(ConnectionId id, std::string reason) {

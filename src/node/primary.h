@@ -104,6 +104,7 @@ class Primary final : private sctp::PacketSink {
   bool HasOtherWay(const sctp::Datagram& relayed) const;
   void ReceiveRelayed();
   void Greet(ConnectionId id, const link::Hello& hello);
+  bool MateShouldKeepItsWal() const;
   void Dismiss(ConnectionId id, std::string reason);
   void PassBarrier();
   void MatchFollowersToRules();

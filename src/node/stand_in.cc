@@ -24,13 +24,13 @@ bool StandIn::Apply(replication::Position position, ByteView facts) {
   return true;
 }
 
-Instant StandIn::EndTurn() {
+Instant StandIn::EndTurn(Duration longest_wait) {
   const pair::Config& config = context_.config.pair;
   if (wal_ && (wal_->progress().failed || wal_->progress().delay > config.slow_wal)) GiveUp();
   if (!wal_ && context_.watch.awake() >= rests_until_) Begin();
   if (wal_) wal_->EndTurn();
 
-  const Duration left = wal_ ? LongestWait(config) - wal_->progress().delay : 0s;
+  const Duration left = wal_ ? longest_wait - wal_->progress().delay : 0s;
   for (; !waiting_.empty() && (left <= 0s || waiting_.front().first <= wal_->Holds()); waiting_.pop_front()) {
     settled_ = waiting_.front().second;
   }

@@ -7,21 +7,18 @@ namespace hitless::node {
 // The WAL that a standby writes while its primary has given up its own, so that what is revealed is still on a disk.
 // No record names it, so it can be spooled and never resumed.
 //
-// The standby acknowledges a batch once this has it. But the primary has nothing else to go on with, so a disk that is
-// late is not waited for, and one that is bad is given up too.
+// The standby acknowledges a batch once this has it. But the primary has nothing else to go on with, so the disk is
+// waited for only for a while, and one that is bad is given up too.
 class StandIn {
  public:
   // `replica` must be whole. `unsaved` is what the primary's WAL may lack of it.
   StandIn(Context& context, Replica& replica, replication::Position applied, std::optional<Unreplicated> unsaved);
   StandIn(const StandIn&) = delete;
 
-  // For the disk: well short of what makes the primary doubt its standby.
-  static Duration LongestWait(const pair::Config& config) { return std::min(config.slow_standby, config.slow_wal) / 4; }
-
   // In place of Replica::Apply.
   [[nodiscard]] bool Apply(replication::Position position, ByteView facts);
   // Returns when the standby must look at `settled` again.
-  Instant EndTurn();
+  Instant EndTurn(Duration longest_wait);
 
   // What the standby may acknowledge.
   replication::Position settled() const { return settled_; }

@@ -26,6 +26,8 @@ constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
+// For the WAL of a primary that never says when it is whole: 6 GB at 100 MB/s.
+constexpr Duration kLongestUntoldFill = 1min;
 
 // On the wire, this tells what a follower sends for its primary from what a stale primary would send by the same port,
 // and in which epoch it was made. It can still be read after seven routers.
@@ -248,14 +250,18 @@ void Standby::OnSaved(const link::Saved& saved) {
 }
 
 bool Standby::PollWalReplaced() {
-  return fed() && replica_.whole && (!saved_ || saved_->whole) && !std::exchange(wal_replaced_, true);
+  return fed() && replica_.whole && !PrimarysWalFills() && !std::exchange(wal_replaced_, true);
+}
+
+bool Standby::PrimarysWalFills() const {
+  return saved_ ? !saved_->whole : context_.MateIgnoresDisks() && context_.watch.now() - began_ < kLongestUntoldFill;
 }
 
 Instant Standby::EndTurn() {
   HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
-  const Instant disk_due = stand_in_ ? stand_in_->EndTurn() : kNever;
+  const Instant disk_due = stand_in_ ? stand_in_->EndTurn(WaitForDisk()) : kNever;
   Acknowledge();
   if (!handed_over_) TendSession();
 
@@ -265,12 +271,19 @@ Instant Standby::EndTurn() {
   return SendHoldings() || more_missed ? context_.watch.now() : std::min(deferred_due, disk_due);
 }
 
+// A mate that is late is not admitted, so the wait is short until output depends on it.
+Duration Standby::WaitForDisk() const {
+  return saved_ && saved_->given_up ? context_.disk_wait.limit() : DiskWait::Shortest(context_.config.pair);
+}
+
 void Standby::Acknowledge() {
   if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
   const replication::Position position = stand_in_ ? std::max(stand_in_->settled(), acknowledged_) : applied_;
   const bool on_disk = stand_in_ && stand_in_->is_whole();
-  if (position == acknowledged_ && on_disk == said_on_disk_) return;
-  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk});
+  // The primary must hear of a longer wait before it meets it, or it would blame the link.
+  const bool waits_longer = std::exchange(said_disk_wait_, WaitForDisk()) < WaitForDisk();
+  if (position == acknowledged_ && on_disk == said_on_disk_ && !waits_longer) return;
+  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk, WaitForDisk()});
   acknowledged_ = position;
   said_on_disk_ = on_disk;
 }

@@ -47,7 +47,7 @@ class Standby {
   // If it keeps everything on a disk, its own WAL is whole too.
   bool PollWalReplaced();
   // The primary means to have a WAL, but neither that nor a stand-in is whole.
-  bool awaits_disk() const { return saved_ && !saved_->whole && !(stand_in_ && stand_in_->is_whole()); }
+  bool awaits_disk() const { return PrimarysWalFills() && !(stand_in_ && stand_in_->is_whole()); }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {
@@ -63,6 +63,8 @@ class Standby {
  private:
   bool Apply(const link::Facts& batch);
   void OnSaved(const link::Saved& saved);
+  bool PrimarysWalFills() const;
+  Duration WaitForDisk() const;
   void Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
@@ -105,6 +107,7 @@ class Standby {
   bool wal_replaced_ = false;
   std::optional<StandIn> stand_in_;
   bool said_on_disk_ = false;
+  Duration said_disk_wait_ = DiskWait::Shortest(context_.config.pair);
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

@@ -35,8 +35,8 @@ void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
 
 Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   // Requests get half of the period, and that half must cover the disk.
-  const Duration idle_wait = kRoundTripsInPeriod * reading.round_trip + 2 * reading.disk_wait;
-  period_length_ = std::min(kShortestPeriod + idle_wait, kLongestPeriod);
+  const Duration with_disk = kShortestPeriod + 2 * reading.disk_wait;
+  period_length_ = std::max(with_disk, std::min(with_disk + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod));
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.held_requests |= HoldsRequests(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.held_packets |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;

@@ -14,6 +14,9 @@ class SecondCopy : public ::testing::Test, EventLog {
  protected:
   explicit SecondCopy(bool wal_always = false) {
     pair.wal_always = wal_always;
+    pair.configure_sctp = [](sctp::Config& config) {
+      config.listeners.push_back({.port = kOtherPort, .application = "other"});
+    };
     pair.Form();
     tag = pair.Open(Side::kA).value();
     Send(Side::kA, 1, kBacklog, /*ordered=*/false);
@@ -43,16 +46,16 @@ class SecondCopy : public ::testing::Test, EventLog {
     return InWal(side);
   }
 
-  std::set<uint32_t> InWal(Side side) {
+  std::set<uint32_t> InWal(Side side, const std::string& application = "echo") {
     Recovery recovery(*this);
     for (const auto& [segment, bytes] : pair.wal(side)) recovery.Read(segment, bytes);
     const std::vector<Recovery::Found> found = recovery.Finish();
-    return found.empty() ? std::set<uint32_t>{} : TsnsIn(*found.front().replica);
+    return found.empty() ? std::set<uint32_t>{} : TsnsIn(*found.front().replica, application);
   }
 
-  static std::set<uint32_t> TsnsIn(const Replica& copy) {
-    if (!copy.mailboxes.Find("echo")) return {};
-    const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, "echo");
+  static std::set<uint32_t> TsnsIn(const Replica& copy, const std::string& application = "echo") {
+    if (!copy.mailboxes.Find(application)) return {};
+    const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, application);
     std::set<uint32_t> tsns;
     for (uint32_t block = 1; block <= extract.blocks(); ++block) {
       for (const auto& message : extract.Block(block).messages) tsns.insert(sctp::Wrap(message.tsns.first).value);
@@ -60,6 +63,7 @@ class SecondCopy : public ::testing::Test, EventLog {
     return tsns;
   }
 
+  static constexpr uint16_t kOtherPort = 3868;
   static constexpr uint32_t kBacklog = 2000;
   fuzz::SmallPair pair;
   uint32_t tag = 0;
@@ -278,6 +282,25 @@ TEST_F(OnSomeDisk, IsWhatASuccessorInheritsBeforeThatIsSacked) {
   EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
 }
 
+TEST_F(OnSomeDisk, IsWhatASuccessorInheritsForEachOfTwoApplications) {
+  const uint32_t echos_tag = tag;
+  pair.service_port = kOtherPort;
+  tag = pair.Open(Side::kA).value();
+  Send(Side::kA, 1, kBacklog, /*ordered=*/false);
+  pair.RunFor(1s);
+  pair.disk_stalls = Side::kA;
+  Send(Side::kA, kBacklog + 1, kLast / 2, /*ordered=*/false);
+  pair.RunFor(16ms);
+  pair.service_port = fuzz::SmallPair::kPort;
+  tag = echos_tag;
+  SendWhatMissesTheDiskOfA();
+  ASSERT_EQ(TsnsIn(*pair.node(Side::kB).copies().front()).size(), kBacklog + kLast);
+  pair.Kill(Side::kA);
+  const std::set<uint32_t> echos = InWalAtNextSack(Side::kB), others = InWal(Side::kB, "other");
+  EXPECT_EQ(std::distance(echos.upper_bound(kBacklog), echos.end()), kLast);
+  EXPECT_EQ(std::distance(others.upper_bound(kBacklog), others.end()), kLast / 2);
+}
+
 TEST_F(OnSomeDisk, IsWhatIsHandedOverBeforeThatIsSacked) {
   SendWhatMissesTheDiskOfA();
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
@@ -324,6 +347,81 @@ TEST_F(BesideAnEarlierVersion, WhatASuccessorInheritsIsOnItsDiskBeforeThatIsSack
 TEST_F(BesideAnEarlierVersion, KnownBugFormerPrimaryKeepsItsWalUntilItsSuccessorHasOne) {
   RejoinABesideAStalledDisk();
   EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
+}
+
+// Its heartbeats show what it is. These cases are of what its mate does about that.
+class KnownToBeEarlier : public BesideAnEarlierVersion {
+ protected:
+  void SetEarlier(Side side) {
+    pair.on_heartbeat = [side](Bytes& bytes) {
+      ByteView rest = bytes;
+      pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
+      if (heartbeat.node_status.member.side == side) heartbeat.node_status.settings = {};
+      bytes.clear();
+      AppendRecord(bytes, heartbeat);
+    };
+    pair.RunFor(100ms);
+  }
+  void SlowDiskOf(Side side, Duration sync_takes) {
+    pair.sound_disk = side;
+    pair.sound_sync_takes = sync_takes;
+  }
+  size_t InMemory(Side side) { return TsnsIn(*pair.node(side).copies().front()).size(); }
+};
+
+TEST_F(KnownToBeEarlier, StandbyIsSentOnlyWhatIsOnThePrimarysDisk) {
+  SetEarlier(Side::kB);
+  SendWhatMissesTheDiskOfA();
+  EXPECT_EQ(InMemory(Side::kB), kBacklog);
+}
+
+TEST_F(KnownToBeEarlier, StandbyIsNotBlamedForThePrimarysDisk) {
+  SetEarlier(Side::kB);
+  pair.on_event = [](std::string_view event) { EXPECT_NE(event, "unprotected"); };
+  const size_t sacks = pair.sacks;
+  SendWhatMissesTheDiskOfA();
+  pair.RunFor(484ms);
+  EXPECT_GT(pair.sacks, sacks);
+}
+
+TEST_F(KnownToBeEarlier, FormerPrimaryIsFedOnceTheWalIsWhole) {
+  SetEarlier(Side::kA);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
+  while (InMemory(Side::kA) == kBacklog) pair.RunFor(1ms);
+  EXPECT_EQ(pair.node(Side::kB).status().wal, WalState::kComplete);
+}
+
+TEST_F(KnownToBeEarlier, MateRejoinsOnceTheWalIsWhole) {
+  SetEarlier(Side::kA);
+  SlowDiskOf(Side::kB, 200ms);
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+  ExpectUntilComplete(Side::kB, kBacklog);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.node(Side::kA).role(), Role::kStandby);
+}
+
+TEST_F(KnownToBeEarlier, MateEndsTheStallOfAPrimaryWhoseDiskHangs) {
+  SetEarlier(Side::kA);
+  pair.disk_stalls = Side::kB;
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.node(Side::kA).role(), Role::kStandby);
+}
+
+TEST_F(KnownToBeEarlier, SuccessorIsGivenTimeToWriteTheBacklog) {
+  SetEarlier(Side::kB);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
+  pair.RunFor(50s);
+  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
+  pair.RunFor(11s);
+  EXPECT_TRUE(pair.wal(Side::kA).empty());
 }
 
 TEST(Unsaved, OfAPrimaryThatNeverSaysIsAllThatCanWaitForItsDiskAndNotMuchMore) {

@@ -291,8 +291,9 @@ TEST_F(OldWal, HasWhatItForgotOfferingFlaggedThoughTheRolesChangeFirst) {
 
 class WalBesideItsStandby : public WalOnDisk {
  protected:
-  WalBesideItsStandby() {
+  explicit WalBesideItsStandby(bool link_fallback = false) {
     pair.wal_always = true;
+    pair.configure = [=](pair::Config& config) { config.link_fallback = link_fallback; };
     pair.Form();
     tag = pair.Open(Side::kA).value();
     pair.RunFor(100ms);
@@ -355,10 +356,14 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesWhatCameWithASwitchoverToItsStand
   EXPECT_GT(pair.wal(Side::kB).at(segment).size(), before.size() + 100);
 }
 
-TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInWhoseDiskIsNotTakenForAFullLink) {
+class StandInWithSyncsOf : public WalBesideItsStandby, public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, StandInWithSyncsOf, ::testing::Values(24, 64));
+
+TEST_P(StandInWithSyncsOf, IsNotTakenForAFullLink) {
   pair.Bid(Side::kA, {1}, 64 * kMiB);
   pair.sound_disk = Side::kB;
-  pair.sound_sync_takes = 24ms;
+  pair.sound_sync_takes = GetParam() * 1ms;
   pair.disk_full = true;
   const auto stream = [&] {
     for (int turn = 0; turn < 125; ++turn) {
@@ -369,6 +374,7 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpHasAStandInWhoseDiskIsNotTakenForAFullL
     }
     return pair.node(Side::kA).counters().back_pressure;
   };
+  if (GetParam() > 24) stream();  // The limit grows by the round trip.
   const Duration at_first = stream();
   EXPECT_EQ(Milliseconds(stream() - at_first), 0);
   EXPECT_EQ(pair.node(Side::kA).store().inbound_bytes() / kMiB, 0u);
@@ -943,6 +949,34 @@ TEST_P(WalThatIsGivenUp, KnownBugLosesNothingWhileBothDisksAreFull) {
   const bool sacked = IsSackedWithin(200ms);
   KillBoth();
   EXPECT_EQ(SpooledBy(Side::kA), sacked ? 4u : 2u);
+}
+
+class BothDisksSlow : public WalBesideItsStandby {
+ protected:
+  BothDisksSlow() : WalBesideItsStandby(/*link_fallback=*/true) {
+    pair.sound_disk = Side::kB;
+    pair.sound_sync_takes = 64ms;
+    pair.RunFor(2s);  // Its self-test finds that out.
+    pair.sync_takes = 1s;
+    pair.on_event = [](std::string_view event) {
+      EXPECT_TRUE(event != "log_moved" && event != "unprotected") << event;
+    };
+    EXPECT_TRUE(IsSackedWithin(2s));
+  }
+};
+
+TEST_F(BothDisksSlow, NothingIsSackedBeforeTheStandInIsSynced) {
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_FALSE(IsSackedWithin(64ms)) << round;
+    const size_t before = pair.sacks;
+    pair.RunFor(64ms);
+    ASSERT_GT(pair.sacks, before) << round;
+  }
+}
+
+TEST_F(BothDisksSlow, OneThatComesToHangStopsNothing) {
+  pair.disk_stalls = Side::kB;
+  for (int round = 0; round < 50; ++round) ASSERT_TRUE(IsSackedWithin(120ms)) << round;
 }
 
 // A lone primary's disk is full, and its stand-in will take many turns to write what has waited for it.

@@ -132,4 +132,16 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
+    "slow-disks-both": Scenario(
+        [
+            "nothing 8",
+            *(f"double; deafen; wait {s}; off primary standby; on primary; on standby; read" for s in (1, 2, 4)),
+        ],
+        seconds=0,
+        slow_disk=(40, 200),
+        config=COLD,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
 }

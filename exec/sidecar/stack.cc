@@ -437,6 +437,7 @@ void Stack::CheckDeadline(Association& association) {
     association.dues.ending = Ending::kShutdown;
     return uplink_->Note(association);
   }
+  if (association.state == Association::State::kUnclaimed && IsAskedFor(association)) return;
   association.deadline = kNever;
   if (association.state == Association::State::kUnclaimed) {
     OnOverdue(association);

@@ -117,6 +117,7 @@ class Stack {
   void OnAnswered(const client::Answered& answered);
   void CatchUp(std::function<void()> then);
   void AskForMarks();
+  bool IsAskedFor(const Association& unclaimed) const;
   void OnOverdue(Association& unclaimed);
   void GiveEnd(Socket& socket, bool is_end_of_file, int error);
   Association& FindOrInvent(client::Association id);

@@ -188,6 +188,12 @@ void Stack::OnAnswered(const client::Answered& answered) {
   });
 }
 
+// A listen is answered, and a connect is placed, only behind the backlog. That wait is not the program's.
+bool Stack::IsAskedFor(const Association& unclaimed) const {
+  const auto is_for_it = [&](const auto& entry) { return entry.second->port == unclaimed.up.local_port; };
+  return !caught_up_ || std::ranges::any_of(listening_, is_for_it);
+}
+
 // Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
 void Stack::OnOverdue(Association& unclaimed) {
   awaited_.erase(&unclaimed);

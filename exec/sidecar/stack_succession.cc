@@ -35,7 +35,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
     Log("Its predecessor may not have acted on its last {} reads.", predecessors.last_reads);
 
   will_ = {.settled = false, .ports = predecessors.ports};
-  stale_ports_end_ = now_ + settings_.claim_within;
+  stale_ports_end_ = kNever;
   phase_ = Phase::kReplaying;
   has_replayed_ = false;
   held_for_ = 0s;
@@ -45,6 +45,8 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   for (const client::Up& up : resumed.associations) OnUp(up, 0, /*inherited=*/true);
   CatchUp([this] {
     caught_up_ = true;
+    stale_ports_end_ = now_ + settings_.claim_within;
+    for (const auto& [id, association] : unclaimed_) association->deadline = now_ + settings_.claim_within;
     for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
     Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, 0);
   });

@@ -848,3 +848,24 @@ while True:
     run(ECHO % "")
     peer.send(association, b"again")
     peer.await_last(b"again")
+
+
+def test_a_backlog_does_not_use_up_the_time_that_a_successor_has_to_connect(run, peer, port):
+    text = """
+links = [sctp() for _ in range(20)]
+for ours in links:
+    ours.setblocking(False); ours.connect_ex(PEER)
+say("asked")
+for ours in links:
+    select.select([], [ours], []); ours.send(b"here")
+time.sleep(100)
+"""
+    peer.listen(port)
+    first = run(text)
+    peer.await_messages(20)
+    run(text, "--claim-within", 0.01).await_saying("asked")
+    for up in peer.of(hitless.Up) * 6000:
+        peer.send(up.association, b".")
+    first.crash()
+    eventually(lambda: len(peer.got()) == 40 or peer.of(hitless.Down))
+    assert not peer.of(hitless.Down)

@@ -1,8 +1,10 @@
 """Two pairs and one spare, on etcd. The drill `spares` has the embedded arbiter, and traffic."""
 
+import signal
+
 import pytest
 from rig import await_protection, eventually
-from spared_fleet import SparedFleet
+from spared_fleet import OFFICE, SparedFleet
 
 
 @pytest.fixture
@@ -41,3 +43,21 @@ def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):
     fleet.power_off(("pair0", "b"))
     eventually(lambda: fleet.claims() or " no_spare: " in (fleet.folder / "log").read_text(), seconds=15)
     assert fleet.claims() == {}
+
+
+def test_machine_that_loses_its_side_asks_the_arbiter_of_its_last_reload(fleet):
+    """The same etcd under another of its addresses, and then the former one goes."""
+    own, mate = fleet.gateways["pair0", "b"], fleet.gateways["pair0", "a"]
+    fleet.office.shell("ip address add 10.3.255.2/16 dev switch")
+    fleet.office.start("socat", "TCP-LISTEN:2379,bind=10.3.255.2,fork,reuseaddr", f"TCP:{OFFICE}:2379")
+    eventually(lambda: own.host.run("curl", "-s", "--noproxy", "*", "http://10.3.255.2:2379/version").stdout)
+    own.config.write_text(own.config.read_text().replace(OFFICE, "10.3.255.2"))
+    own.ask("reload")
+    await_protection(own, mate)
+    own.host.shell(f"ip route add unreachable {OFFICE}/32")
+
+    own.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: mate.status()["held_by"] == {"b": "spare0"}, seconds=15)
+    own.process.send_signal(signal.SIGCONT)
+    address = f"10.3.254.{fleet.hosts.index(own.host)}:7415"
+    eventually(lambda: '"idle"' in mate.host.run("curl", "-s", "--noproxy", "*", f"http://{address}/status").stdout, 15)

@@ -80,7 +80,7 @@ absl::Status Lookout::Start() { return admin_.Start(repertoire_.AdminConfig()); 
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
   Arbiters arbiters;
-  if (absl::Status status = arbiters.Connect(repertoire_.pairs()); !status.ok()) return status;
+  if (absl::Status status = arbiters.Connect(repertoire_.PairsAsTheyAre()); !status.ok()) return status;
   const Config own = repertoire_.AdminConfig();
   const arbiter::Machine self = {repertoire_.name(), SocketAddress(own.self().management, own.ports.admin).ToString()};
   log_.Write(Severity::kInfo, "spare_idle",

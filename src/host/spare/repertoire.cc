@@ -102,11 +102,23 @@ Seat Repertoire::SeatAt(pair::Spare::Place place) const {
           .own_pair = has_own_side_ && pairs_[place.pair].pair == pairs_.front().pair};
 }
 
-absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
-  const Config& earlier = pairs_[place.pair];
+absl::StatusOr<Config> Repertoire::ReadAgain(size_t pair) const {
+  const Config& earlier = pairs_[pair];
   absl::StatusOr<Config> config = LoadConfig(earlier.file);
   if (!config.ok()) return config.status();
   if (config->pair != earlier.pair || !config->spares) return Unfit(*config, "is no longer that of a pair with spares");
+  return config;
+}
+
+std::vector<Config> Repertoire::PairsAsTheyAre() const {
+  std::vector<Config> current;
+  for (size_t pair = 0; pair < pairs_.size(); ++pair) current.push_back(ReadAgain(pair).value_or(pairs_[pair]));
+  return current;
+}
+
+absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
+  absl::StatusOr<Config> config = ReadAgain(place.pair);
+  if (!config.ok()) return config.status();
   return Seated(*std::move(config), SeatAt(place));
 }
 

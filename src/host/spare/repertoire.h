@@ -19,6 +19,8 @@ class Repertoire {
   bool has_own_side() const { return has_own_side_; }
   const std::vector<pair::Spare::Candidate>& candidates() const { return candidates_; }
 
+  // From the files as they are now, if those can be used: a gateway's reload may have changed the key or the arbiter.
+  std::vector<Config> PairsAsTheyAre() const;
   // From the file as it is now, for a gateway to run with.
   absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
   Seat SeatAt(pair::Spare::Place place) const;
@@ -26,6 +28,7 @@ class Repertoire {
   Config AdminConfig() const;
 
  private:
+  absl::StatusOr<Config> ReadAgain(size_t pair) const;
   absl::Status Add(Config config);
   bool Serves(const std::string& pair, Side side) const;
 

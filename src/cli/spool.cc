@@ -1,11 +1,13 @@
 // These work on the files, so they need no gateway. One that runs notices a removal within a second.
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/pair.h"
 #include "cli/spool_export.h"
 #include "host/spool/disk_folder.h"
 #include "host/spool/spool_json.h"
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "spool/shelf.h"
 
@@ -53,6 +55,16 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
   return sound;
 }
 
+// The operator's next step removes the spool. Only a file can be synced, so what goes through a pipe is theirs to save.
+bool Save(FILE* file, const std::string& path) {
+  struct stat kind;
+  if (std::fflush(file) != 0 || std::ferror(file) || fstat(fileno(file), &kind) != 0) return false;
+  if (!S_ISREG(kind.st_mode)) return true;
+  std::error_code unnamed;
+  const std::filesystem::path real = std::filesystem::canonical(path == "-" ? "/dev/stdout" : path, unnamed);
+  return fsync(fileno(file)) == 0 && (unnamed || host::SyncFolder(real.parent_path()).ok());
+}
+
 }  // namespace
 
 Outcome SpoolList(const host::Config& config, Format format) {
@@ -98,8 +110,7 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   for (const spool::SpoolId id : *ids) {
     if (!ExportSpool(folder, id, *exporter)) damaged += " " + spool::ToString(id);
   }
-  if (std::fflush(file.get()) != 0 || std::ferror(file.get()))
-    return absl::DataLossError("cannot write all of " + options.file);
+  if (!Save(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);
   if (!damaged.empty())
     return absl::DataLossError("All that can be read is exported, but these are damaged:" + damaged);
   return Exit::kDone;

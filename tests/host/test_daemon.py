@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -155,6 +156,19 @@ def test_lone_primary_resumes_from_its_wal(pair):
     pair.start("a")
     until(lambda: pair.status("a").get("role") == "primary")
     assert pair.status("a")["reason"] == "resumed"
+
+
+def test_wal_is_not_given_to_another_pair_even_after_a_clean(pair):
+    until(lambda: pair.status("a")["wal"] == "complete" and (pair.folder / "a/state/pair").exists())
+    pair.processes["a"].kill()
+    pair.processes["a"].wait()
+    pair.start("a", "clean", "--config", "a.toml")
+    assert pair.processes["a"].wait() == 0
+    config = pair.folder / "a.toml"
+    config.write_text(re.sub(r'^pair = ".*"', 'pair = "south"', config.read_text(), flags=re.MULTILINE))
+    pair.start("a")
+    until(lambda: pair.processes["a"].poll() is not None or "south/a" in pair.log("a"))
+    assert pair.processes["a"].poll() == 1 and "may hold that pair's messages" in pair.log("a")
 
 
 def test_wal_that_the_gateway_may_not_open_is_kept_until_it_may(pair):

@@ -70,10 +70,13 @@ class Daemon {
   bool ownership_noted_ = false;
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
   AdminServer admin_;
-  // What must not hold up the loop, in order: the operator's hook, and reloads.
-  Worker<std::function<void()>> chores_{"chores", [](std::span<std::function<void()>> chores) {
-                                          for (const auto& chore : chores) chore();
-                                        }};
+  // What must not hold up the loop, in order. The disk and the operator's hook must not wait for each other.
+  using Chore = std::function<void()>;
+  static void DoAll(std::span<Chore> chores) {
+    for (const Chore& chore : chores) chore();
+  }
+  Worker<Chore> notes_{"notes", DoAll};
+  Worker<Chore> chores_{"chores", DoAll};  // the hook, and reloads
 };
 
 }  // namespace hitless::host

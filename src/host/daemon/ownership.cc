@@ -5,6 +5,9 @@
 #include <fstream>
 
 #include "host/kernel/inspection.h"
+#include "host/spool/disk_folder.h"
+#include "host/system/durable_file.h"
+#include "host/wal/segment_file.h"
 
 namespace hitless::host {
 namespace {
@@ -19,6 +22,13 @@ std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) {
   return std::getline(file, pair) && !file.eof() && IsName(pair) ? std::optional(pair) : std::nullopt;
 }
 
+// Neither a WAL nor a spool names its pair. What cannot be listed may be either.
+bool MayHoldMessages(const std::filesystem::path& state_dir) {
+  const auto segments = ListSegments(state_dir);
+  const auto spools = DiskFolder(SpoolPath(state_dir)).List();
+  return !segments.ok() || !segments->empty() || !spools || !spools->empty();
+}
+
 // One address is enough: the other network may still be coming up.
 bool IsHere(const Machine& machine) {
   return kernel::IsLocalAddress(*machine.link) || kernel::IsLocalAddress(machine.management);
@@ -28,10 +38,16 @@ bool IsHere(const Machine& machine) {
 
 absl::Status CheckOwnership(const Config& config) {
   if (const auto owner = ReadOwner(config.state_dir); owner && *owner != config.pair) {
+    const std::string cure =
+        MayHoldMessages(config.state_dir)
+            ? fmt::format(
+                  "Its WAL or spools may hold that pair's messages, so give the new pair another state_dir. "
+                  "If it is the same pair under a new name, remove {}",
+                  (config.state_dir / kPairFile).string())
+            : "If the machine is to change pairs, run `hitless clean` first";
     return absl::FailedPreconditionError(
-        fmt::format("{} belongs to the pair {}, but the configuration says pair = \"{}\". If the machine is to change "
-                    "pairs, run `hitless clean` first",
-                    config.state_dir.string(), *owner, config.pair));
+        fmt::format("{} belongs to the pair {}, but the configuration says pair = \"{}\". {}",
+                    config.state_dir.string(), *owner, config.pair, cure));
   }
   // With spares the record says whose the addresses are, and the gateway adds them.
   if (config.node.pair.single || config.spares || IsHere(config.self())) return absl::OkStatus();
@@ -44,7 +60,7 @@ absl::Status CheckOwnership(const Config& config) {
 
 // It is only a safeguard, so a disk that fails it must not stop the gateway.
 void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair) {
-  if (ReadOwner(state_dir) != pair) std::ofstream(state_dir / kPairFile) << pair << '\n';
+  if (ReadOwner(state_dir) != pair) ReplaceFile(state_dir / kPairFile, pair + '\n').IgnoreError();
 }
 
 bool HasOwnershipNote(const std::filesystem::path& state_dir) { return ReadOwner(state_dir).has_value(); }
@@ -58,17 +74,21 @@ ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir) {
 }
 
 void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note) {
-  std::ofstream(state_dir / kArbiterFile) << fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " "));
+  ReplaceFile(state_dir / kArbiterFile, fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " ")))
+      .IgnoreError();
 }
 
 bool MayBeginAlone(const std::filesystem::path& state_dir) {
   std::error_code absent;
-  return std::filesystem::remove(state_dir / kAloneFile, absent);
+  if (!std::filesystem::remove(state_dir / kAloneFile, absent)) return false;
+  SyncFolder(state_dir).IgnoreError();
+  return true;
 }
 
 void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::error_code never_written;
-  for (const char* file : {kPairFile, kArbiterFile}) std::filesystem::remove(state_dir / file, never_written);
+  std::filesystem::remove(state_dir / kArbiterFile, never_written);
+  if (!MayHoldMessages(state_dir)) std::filesystem::remove(state_dir / kPairFile, never_written);
 }
 
 }  // namespace hitless::host

@@ -9,8 +9,8 @@ namespace hitless::host {
 // It looks, and changes nothing.
 absl::Status CheckOwnership(const Config& config);
 
-// Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out, so that a mistake in
-// the first configuration is not written down.
+// Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out or the node serves,
+// so that a mistake in the first configuration is not written down.
 void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair);
 bool HasOwnershipNote(const std::filesystem::path& state_dir);
 // Notes which arbiter has the pair's record.
@@ -25,7 +25,7 @@ void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote&
 // With a file of this name the operator says that no mate has a record anywhere. It counts for one start.
 inline constexpr char kAloneFile[] = "begin-alone";
 bool MayBeginAlone(const std::filesystem::path& state_dir);
-// Removes both notes.
+// Removes both notes, but for that of the pair while a WAL or a spool is there: no other pair may get those.
 void ForgetOwnership(const std::filesystem::path& state_dir);
 
 }  // namespace hitless::host

@@ -1,12 +1,10 @@
 #include "host/spare/service_note.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <fstream>
 
-#include "host/system/errors.h"
-#include "host/system/file_descriptor.h"
+#include "host/system/durable_file.h"
 
 namespace hitless::host {
 namespace {
@@ -16,15 +14,6 @@ std::filesystem::path NotePath(const Repertoire& repertoire) {
 }
 
 std::string Line(const Config& config, Side side) { return config.pair + " " + config.machines[Index(side)].name; }
-
-absl::Status ReplaceNote(const Repertoire& repertoire, const std::string& text) {
-  const std::filesystem::path path = NotePath(repertoire), draft = path.string() + ".new";
-  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
-  const FileDescriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const bool written = write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
-                       rename(draft.c_str(), path.c_str()) == 0 && fsync(folder.get()) == 0;
-  return written ? absl::OkStatus() : SystemError("write " + path.string());
-}
 
 }  // namespace
 
@@ -44,7 +33,7 @@ std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire) 
 
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
   const std::string text = (place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing") + "\n";
-  return ReplaceNote(repertoire, text);
+  return ReplaceFile(NotePath(repertoire), text);
 }
 
 std::optional<pair::Spare::Claim> ReadClaimNote(const Repertoire& repertoire) {
@@ -60,8 +49,9 @@ std::optional<pair::Spare::Claim> ReadClaimNote(const Repertoire& repertoire) {
 }
 
 absl::Status WriteClaimNote(const Repertoire& repertoire, const pair::Spare::Claim& claim) {
-  return ReplaceNote(repertoire, fmt::format("claim: {} {} {} {}\n", claim.pair, repertoire.pairs()[claim.pair].pair,
-                                             claim.store, claim.revision));
+  return ReplaceFile(NotePath(repertoire),
+                     fmt::format("claim: {} {} {} {}\n", claim.pair, repertoire.pairs()[claim.pair].pair, claim.store,
+                                 claim.revision));
 }
 
 }  // namespace hitless::host

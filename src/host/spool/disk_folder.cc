@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
 
@@ -16,10 +17,9 @@ Error Failure(const char* action, const std::filesystem::path& path) {
   return std::string(SystemError(action + (" " + path.string()), error).message());
 }
 
-// Makes the names in a folder durable.
 Error SyncNames(const std::filesystem::path& path) {
-  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return folder.valid() && fsync(folder.get()) == 0 ? Error() : Failure("sync", path);
+  const absl::Status status = SyncFolder(path);
+  return status.ok() ? Error() : std::string(status.message());
 }
 
 }  // namespace

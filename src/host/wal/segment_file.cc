@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 
 namespace hitless::host {
@@ -24,11 +25,6 @@ absl::Status Forbidden(const std::filesystem::path& path) {
 }
 
 }  // namespace
-
-absl::Status SyncFolder(const std::filesystem::path& path) {
-  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return folder.valid() && fsync(folder.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
-}
 
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment) {
   return folder / fmt::format("{:020}.wal", segment);

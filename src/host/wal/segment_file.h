@@ -11,7 +11,6 @@
 
 namespace hitless::host {
 
-absl::Status SyncFolder(const std::filesystem::path& path);
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment);
 absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
 

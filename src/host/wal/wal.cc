@@ -1,5 +1,6 @@
 #include "host/wal/wal.h"
 
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "host/system/process.h"
 

@@ -143,6 +143,29 @@ class Operators:
         if not read or read - self.exported_ids:
             self.wrong("export_lacks_message", f"{len(read - self.exported_ids)} of {len(read)}")
 
+    def take_away(self, node):
+        """Exports that machine's spools to its own disk and removes them, as the runbook says. It then loses power."""
+        sizes = {}
+        for spool in json.loads(self.output(node, "spool", "list", "--json")):
+            path = f"{self.site.dir}/disk-{node}/{spool['id']}.jsonl"
+            self.hitless(node, "0", "spool", "export", "--id", spool["id"], "--write", path)
+            sizes[path] = os.path.getsize(path)
+            self.hitless(node, "0", "spool", "remove", "--id", spool["id"])
+        self.power(node)
+        if not sizes or any(not os.path.exists(path) or os.path.getsize(path) != sizes[path] for path in sizes):
+            self.wrong("export_is_gone")
+
+    def move_arbiter(self):
+        """Starts a second arbiter, and reloads both machines to ask that."""
+        site, address = self.site, "10.3.0.9:7513"
+        folders = "--data", f"{site.dir}/state-arbiter2", "--key-dir", f"{site.dir}/config/arbiter"
+        site.spawn("arbiter2", "arbiter", site.hitless("arbiter"), "arbiter", "--listen", address, *folders)
+        self.wait("0.5")
+        for node in self.nodes["standby"], self.nodes["primary"]:
+            sh(f"sed -i s/10.3.0.9:7413/{address}/ {site.dir}/config/{node}/hitless.toml")
+            self.hitless(node, "0", "reload")
+            self.wait("0.3")
+
     def hooks(self, node):
         """The role hook has heard of each role that this gateway was seen in, in order, and without a gap."""
         site = self.site

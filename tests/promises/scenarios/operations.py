@@ -109,6 +109,22 @@ SCENARIOS = {
         ),
         seconds=0,
     ),
+    "export-and-remove": Scenario(
+        [
+            f"backlog 5 2000; destroys; {ALONE}; off primary; on standby; until leads standby; on primary; until spool primary; wait 1; take_away primary; read"
+        ],
+        seconds=0,
+        config=COLD,
+        receive_buffer=SMALL,
+    ),
+    "moved-arbiter": Scenario(
+        [
+            "inside primary sync -f $STATE; move_arbiter; until protected - 15; wait 1; may_stall; off primary standby; on primary; until leads primary 8; on standby"
+        ],
+        seconds=0,
+        churners=0,
+        profiles=PATIENT,
+    ),
     "export": Scenario(
         [
             f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",

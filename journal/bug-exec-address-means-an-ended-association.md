@@ -4,11 +4,14 @@ Review: new, found by a tester. Status: mended.
 
 **How it showed.** A peer restarted while a one-to-many echo server was being restarted. The successor's first second of answers on the new association vanished, though `sendto` succeeded.
 
-**Cause.** The successor's socket had both associations, and an address meant the first. That one waited a second for a restart which had already come.
+Another successor, which connected, was given a peer's ended association for its messages. It read nothing for 10 s, and the one that was up was then aborted.
+
+**Cause.** The successor's socket had both associations, and an address meant the first. That one waited a second for a restart which had already come. In the second case the messages waited for the latest association to be taken up, which waited for them.
 
 **Fix.** An address means the peer's latest association, unless an earlier one waits for the program's part of a replay. A connect takes the ended ones for their messages, and writes to the one that is up.
 A restarted association waits for its successor only if the socket does not have that yet.
+A one-to-one socket gets the ended one first. Meanwhile the latest holds up no data and is not aborted, and after a restart it follows on the same socket.
 
-**Tests.** `test_a_successor_answers_a_peer_that_has_restarted`, `test_a_successors_writes_do_not_go_to_an_earlier_association*`.
+**Tests.** `test_a_successor_answers_a_peer_that_has_restarted`, `test_a_successors_writes_do_not_go_to_an_earlier_association*`, `test_a_successor_that_connects_*`.
 
-**Cost.** A successor may see such a restart as two associations, and not as `SCTP_RESTART`.
+**Cost.** A successor may see such a restart as two associations, and not as `SCTP_RESTART`. What it writes on a one-to-one socket before it is shown the end or the restart fails with the earlier association.

@@ -98,6 +98,8 @@ struct Association : std::enable_shared_from_this<Association> {
   bool for_work = false;  // while kConnecting: a message that the program has read may depend on it
   size_t kept = 0;        // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
   bool down = false;      // the gateway has said so, though the program may not know yet
+  // While kUnclaimed: an ended one with the same peer, whose messages the program reads before it connects again.
+  std::shared_ptr<Association> behind;
 
   Socket* socket = nullptr;
   std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie

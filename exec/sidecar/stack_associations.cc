@@ -196,6 +196,11 @@ bool Stack::IsAskedFor(const Association& unclaimed) const {
 
 // Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
 void Stack::OnOverdue(Association& unclaimed) {
+  if (const AssociationRef earlier = unclaimed.behind) {
+    if (!earlier->socket && earlier->records == 0) unclaimed.behind.reset();
+    unclaimed.deadline = now_ + settings_.claim_within;
+    return;
+  }
   awaited_.erase(&unclaimed);
   if (!unclaimed.is_ending()) {
     ++counters_.associations_unclaimed;
@@ -270,6 +275,11 @@ bool Stack::ClaimFor(Association& connecting) {
   auto chosen = fitting.begin();
   while (socket->style == Socket::Style::kOneToMany && (*chosen)->down && chosen + 1 != fitting.end() && !IsFull()) {
     Claim(**chosen++, *socket);
+  }
+  // The program asks for the latest only after the end of this one, so no data may wait for that.
+  if ((*chosen)->down && *chosen != fitting.back()) {
+    fitting.back()->behind = *chosen;
+    awaited_.erase(fitting.back().get());
   }
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
   NoteClaimed(*socket);
@@ -355,6 +365,7 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
 void Stack::Open(Association& association, sctp_sac_state announcement) {
   Socket& socket = *association.socket;
   association.state = State::kOpen;
+  association.behind.reset();
   association.deadline = kNever;
   association.last_used = now_;
   if (socket.style != Socket::Style::kOneToMany) socket.state = Socket::State::kConnected;
@@ -376,6 +387,10 @@ void Stack::End(Association& association, const client::Down& down, uint64_t seq
     association.deadline = now_ + kRestartWithin;
     // Its Down is consumed only once it has been replaced, or given up.
     association.waiting.push_front({.what = down, .sequence = sequence});
+    const auto heir = std::ranges::find_if(unclaimed_, [&](const auto& entry) {
+      return entry.second->behind == keep && entry.second->up.local_port == association.up.local_port;
+    });
+    if (heir != unclaimed_.end()) Replace(association, *unclaimed_.extract(heir).mapped(), SCTP_RESTART);
     return;
   }
   const bool graceful = down.reason == client::CloseReason::kShutdown;

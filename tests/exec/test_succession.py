@@ -230,6 +230,24 @@ def test_a_successor_answers_a_peer_that_has_restarted(linux, program, while_awa
     assert peer.receive() == ("answer", END)
 
 
+def test_a_successor_that_connects_gets_the_unread_messages_and_then_the_restarted_association(linux, program):
+    first, port = program(), next(_ports)
+    listen(first, port, "many")
+    peer = visit(linux, port, port)
+    peer.send(b"before")
+    with cable_unplugged():
+        peer.linger(0)
+        peer.close()
+    peer = visit(linux, port, port)
+    crash(first)
+    ours = program("--claim-within", 100).machine.socket(events=["association"])
+    ours.call("bind", ("0.0.0.0", port))
+    ours.call("connect", (GUEST, port))
+    assert texts(ours, 3) == ["up", "before", "restart"]
+    ours.send(b"answer")
+    assert peer.receive() == ("answer", END)
+
+
 def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
     assert run("sh", "-c", "exit 3").wait(TIMEOUT_S) == 3
     assert run("/nonexistent").wait(TIMEOUT_S) == 127

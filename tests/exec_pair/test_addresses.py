@@ -75,3 +75,28 @@ time.sleep(100)
     assert second.await_saying("got") == ["unread"]
     peer.await_last(b"b 4")
     assert peer.got(later) == sent_by(b"b")
+
+
+def test_a_successor_that_connects_reads_an_earlier_association_to_its_end_and_then_gets_the_latest(run, peer, port):
+    first = run("ours = listening(kind=socket.SOCK_SEQPACKET); time.sleep(100)")
+    earlier = peer.connect(port, local_port=port)
+    peer.send(earlier, b"unread")
+    peer.client.shutdown(earlier)
+    eventually(lambda: peer.of(hitless.Down))
+    later = peer.connect(port, local_port=port)
+    text = """
+def connected():
+    ours = sctp(); ours.bind(("", PORT)); ours.setblocking(False); ours.connect_ex(PEER); ours.setblocking(True)
+    return ours
+ours = connected(); say("asked")
+select.select([ours], [], []); time.sleep(2.5)
+say("got", ours.recv(100).decode(), len(ours.recv(100)))
+ours.close()
+ours = connected(); ours.send(b"again"); time.sleep(100)
+"""
+    second = run(text, "--claim-within", 2)
+    second.await_saying("asked")
+    first.crash()
+    assert second.await_saying("got") == ["unread 0"]
+    peer.await_last(b"again")
+    assert peer.got(later) == [b"again"]

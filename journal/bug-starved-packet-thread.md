@@ -1,6 +1,6 @@
 # Our real-time threads starved the thread that sends
 
-Review: new, found by `make promises`. Status: partly mended.
+Review: new. Found by the check of the promises. Status: mended.
 
 **How it showed.** For seconds after a change of role, the primary's packets left up to 1.4 s late. Peers aborted graceful closes, and a rolling restart stalled for 3.1 s (`operator` seed 3104, `workers` seed 2611).
 Both gateways shared two cores.
@@ -10,7 +10,7 @@ got 13 to 18% of it, about half of what it needs, while the other core was a fif
 `wal.always` as the default keeps the writer busy on every primary.
 
 **Fix.** While packets have been unsent for 10 ms, the loop sends too, for at most a millisecond at a time. That would hide a thread that hangs, so a hang is now also told by the threads' own progress.
-The loop cannot serve a queue that a starved thread has claimed. So a real-time loop lends its priority to the holder of a claim that is 5 ms old, by waiting a millisecond for its mutex.
+The loop cannot serve a queue that a starved thread has claimed. So a real-time loop raises the holder of a claim that is 5 ms old to the lowest real-time priority, until it lets go (`host::Claim`).
 Without that, packets to half the peers left up to 400 ms late, and a peer aborted its close (`twins` seed 1). Timed claims lasted up to 83 ms, of which the thread ran for under one.
 
 Each run below is 40 s of rolling restarts on five cores, on a host that was itself held up at times:
@@ -27,11 +27,10 @@ Each run below is 40 s of rolling restarts on five cores, on a host that was its
 
 **Test.** `StarvedPacketThread.*` and `ClaimedQueue.*`. All three scenarios have passed since, with their seeds.
 
-**Cost.** A loop whose packet threads are overloaded now spends time on sending, or waits. Each send takes a mutex. A thread that spins for ever with a claim may hold up the loop too. The highest rate was not measured again.
+**Cost.** A loop whose packet threads are overloaded now spends time on sending. A thread that spins for ever with a claim does so in real time, until the hang is noticed. The highest rate was not measured again.
 
-**Still open.** That millisecond a turn breaks P23, by which no other thread makes the loop wait: `ClaimedQueue.KnownBugMakesNoLoopWait`. The aborted call was worse.
-Left to try: raise the claimant's priority by a call that does not wait, until its claim ends.
+**An attempt that was replaced.** The loop first lent its priority by waiting a millisecond a turn for the holder's mutex. That broke P23, by which no other thread makes the loop wait: `ClaimedQueue.MakesNoLoopWait`. The table is of that form.
 
 **Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.
 
-Attacked: the rig's `twins` found the claimed queue. The loan of priority has not been attacked, except by stopping the threads for 2 s. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.
+Attacked: the rig's `twins` found the claimed queue. The loan of priority was attacked only in its first form, by stopping the threads for 2 s. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.

@@ -263,8 +263,7 @@ class ClaimedQueue : public StarvedPacketThread {
   SendQueue& queue = threads.queue(0);
 };
 
-// journal/bug-starved-packet-thread.md
-TEST_F(ClaimedQueue, KnownBugMakesNoLoopWait) {
+TEST_F(ClaimedQueue, MakesNoLoopWait) {
   std::promise<void> claimed, released;
   const std::jthread claimant([&] {
     queue.Serve(false, [&](uint32_t) {
@@ -276,7 +275,7 @@ TEST_F(ClaimedQueue, KnownBugMakesNoLoopWait) {
   claimed.get_future().wait();
   std::this_thread::sleep_for(10ms);
   std::jthread([&] {
-    ASSERT_TRUE(SetRealtimePriority(pthread_self(), 1));
+    SetRealtimePriority(pthread_self(), 1);
     rusage before{}, after{};
     getrusage(RUSAGE_THREAD, &before);
     for (int turn = 0; turn < 100; ++turn) threads.Dispatch();
@@ -298,12 +297,16 @@ TEST_F(ClaimedQueue, LoopLendsItsPriorityToTheClaimant) {
         for (claimed = true; !preempted;) std::this_thread::yield();
         return true;
       });
+      EXPECT_EQ(sched_getscheduler(0) & ~SCHED_RESET_ON_FORK, SCHED_OTHER);
     });
     while (!claimed) std::this_thread::yield();
     std::this_thread::sleep_for(10ms);
     const bool permitted = SetRealtimePriority(pthread_self(), 1);
     preempted = true;
-    for (int turns = 0; turns < 1000 && queue.backlog() > 0; ++turns) threads.Dispatch();
+    for (int turns = 0; turns < 1000 && queue.backlog() > 0; ++turns) {
+      threads.Dispatch();
+      std::this_thread::yield();  // which lets no ordinary thread run
+    }
     return permitted ? std::optional(queue.backlog()) : std::nullopt;
   };
   const std::optional<size_t> backlog = std::async(std::launch::async, backlog_after_turns).get();

@@ -57,7 +57,7 @@ bool PacketThreads::Dispatch() {
   }
   // Nobody else can serve the queue of a thread that has lost its core.
   for (SendQueue& queue : queues_) {
-    if (lagging_ && queue.HurryClaimant()) break;
+    if (lagging_) queue.HurryClaimant();
   }
   for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
     if (Now() >= until) return backlog() == 0;

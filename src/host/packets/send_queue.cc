@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "host/system/clock.h"
-
 namespace hitless::host {
 namespace {
 
@@ -11,7 +9,6 @@ namespace {
 constexpr size_t kPacketsPerPeerInRound = 3 * kMaxPacketsAtOnce;
 // Several times what the largest system call takes.
 constexpr Duration kLongestClaim = 5ms;
-constexpr Duration kLongestLoan = 1ms;
 
 }  // namespace
 
@@ -33,9 +30,7 @@ void SendQueue::Submit() {
 
 std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
                                             const std::function<bool(uint32_t opening)>& too_late) {
-  Instant unclaimed = kNever;
-  if (backlog_ == 0 || !claimed_at_.compare_exchange_strong(unclaimed, Now())) return std::nullopt;
-  const std::lock_guard lock(claimant_);
+  if (backlog_ == 0 || !claim_.Take()) return std::nullopt;
   if (round_.empty()) {
     SortByPeer();
     PlanRound(in_gso_batches);
@@ -49,15 +44,11 @@ std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
   }
   ++served_;
   backlog_ -= outcome.taken;
-  claimed_at_ = kNever;
+  claim_.Release();
   return outcome;
 }
 
-bool SendQueue::HurryClaimant() {
-  if (claimed_at_.load() > Now() - kLongestClaim) return false;
-  claimant_.LendPriority(kLongestLoan);
-  return true;
-}
+void SendQueue::HurryClaimant() { claim_.HurryIfOlderThan(kLongestClaim); }
 
 void SendQueue::SortByPeer() {
   {

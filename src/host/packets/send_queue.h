@@ -4,9 +4,9 @@
 #include <deque>
 #include <numeric>
 
-#include "base/time.h"
 #include "host/packets/gso_batches.h"
 #include "host/packets/packet_batch.h"
+#include "host/system/claim.h"
 
 namespace hitless::host {
 
@@ -32,11 +32,11 @@ class SendQueue {
 
   // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
   std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
-  // If another thread has been in the middle of that for long, lends it the caller's priority for a moment.
-  bool HurryClaimant();
+  // If another thread has been in the middle of that for long, it finishes in real time. For the loop.
+  void HurryClaimant();
 
   size_t backlog() const { return backlog_; }  // submitted
-  bool is_being_served() const { return claimed_at_.load() != kNever; }
+  bool is_being_served() const { return claim_.is_taken(); }
   uint64_t times_served() const { return served_; }
 
  private:
@@ -60,8 +60,7 @@ class SendQueue {
   SpareBatches<OutgoingPacket> spares_;
   std::atomic<size_t> backlog_ = 0;
   std::atomic<uint64_t> served_ = 0;
-  std::atomic<Instant> claimed_at_ = kNever;
-  Mutex claimant_;  // held during a claim, so that the kernel knows whom to hurry
+  Claim claim_;
 
   // The claimant's.
   alignas(kCacheLine) std::vector<Batch> arrived_;

@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include "base/assert.h"
-#include "base/time.h"
 
 namespace hitless::host {
 
@@ -28,13 +27,6 @@ class Mutex {
       if (pthread_mutex_trylock(&mutex_) == 0) return;
     }
     HITLESS_ASSERT(pthread_mutex_lock(&mutex_) == 0);
-  }
-  // Waits that long for the holder, and leaves it unlocked. An ordinary thread has nothing to lend, and does not wait.
-  void LendPriority(Duration longest) {
-    if ((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_FIFO) return;
-    const Duration wall = std::chrono::system_clock::now().time_since_epoch() + longest;
-    const timespec until{.tv_sec = wall / 1s, .tv_nsec = (wall % 1s) / 1ns};
-    if (pthread_mutex_timedlock(&mutex_, &until) == 0) unlock();
   }
   void unlock() { pthread_mutex_unlock(&mutex_); }
 

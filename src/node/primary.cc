@@ -464,7 +464,7 @@ pair::Progress Primary::progress() const {
 }
 
 Duration Primary::PacketsWait() const {
-  const Duration here = queued_.empty() ? 0s : context_.watch.AwakeSince(queued_.front().arrived_at);
+  const Duration here = queued_.empty() ? 0s : context_.watch.AwakeSince(queued_.oldest());
   return std::max(here, context_.load.host().packets_wait);
 }
 

@@ -2,6 +2,7 @@
 
 #include "mailbox/server.h"
 #include "node/fair_queue.h"
+#include "node/input_queue.h"
 #include "node/mate_feed.h"
 #include "node/standby.h"
 #include "node/wal.h"
@@ -142,7 +143,7 @@ class Primary final : private sctp::PacketSink {
   replication::Barrier barrier_;
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
-  PacketQueue queued_;  // while nobody's packets can be taken
+  InputQueue queued_;  // while nobody's packets can be taken
   size_t queued_this_turn_ = 0;
   size_t queued_per_turn_ = 0;  // that are processed, on top of those
   FairQueue shares_{log_.replica().associations, context_.counters, context_.environment,

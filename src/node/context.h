@@ -8,6 +8,7 @@
 #include "pair/membership.h"
 #include "pair/reachability_probe.h"
 #include "pair/steering.h"
+#include "replication/link_capacity.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {
@@ -23,6 +24,12 @@ struct Context {
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
   // c223497 neither sends link::Saved nor heeds it. See journal/bug-successor-reveals-what-no-disk-has.md.
   bool MateIgnoresDisks() const { return config.pair.wal_always && !mate.node_status().settings.known(); }
+
+  transport::Quality MeasureLink(const Session& session) {
+    const transport::Quality quality = environment.Measure(session.connection);
+    link_capacity.Note(watch.awake(), quality.capacity, /*fallback=*/session.network != pair::Network::kLink);
+    return quality;
+  }
 
   Config config;
   Environment& environment;
@@ -45,8 +52,8 @@ struct Context {
   WalReach mates_wal;                // as we last heard while we followed it
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;
-  Duration requests_wait{};       // in the libraries and their connections, before we read them
-  double best_link_capacity = 0;  // bytes a second, as measured in any term
+  Duration requests_wait{};                 // in the libraries and their connections, before we read them
+  replication::LinkCapacity link_capacity;  // as measured in either role
 };
 
 }  // namespace hitless::node

@@ -10,6 +10,8 @@ constexpr size_t kConnectionBacklog = 16 * kMiB;
 // A link that carries this much is moving, though it may take long over one batch.
 constexpr size_t kPiece = 32 * kKiB;
 constexpr Duration kLongestPiece = 250ms;
+// When messages wait so long, it must soon be known whether the link has slowed down or the load has grown.
+constexpr Duration kWorthMeasuringFor = 250ms;
 
 // A snapshot has so much in flight that even then most of its batches wait for some loss.
 constexpr double kNoticeableLoss = 0.0002;
@@ -101,13 +103,15 @@ void MateFeed::EndTurn(bool gating) {
                                                                  .disk_wait = WaitForDisk(),
                                                                  .gating = gating,
                                                                  .link_is_limit = link_is_limit,
-                                                                 .best_capacity = context_.best_link_capacity});
+                                                                 .owed = context_.link_capacity.owed()});
 }
 
 void MateFeed::MeasureLink() {
-  const transport::Quality link = context_.environment.Measure(session_.connection);
+  const transport::Quality link = context_.MeasureLink(session_);
   round_trip_ = link.least_round_trip;
-  context_.best_link_capacity = std::max(context_.best_link_capacity, link.capacity);
+  if (back_pressure_.HeldBack(context_.watch.awake()) >= kWorthMeasuringFor) {
+    context_.environment.MeasureSoon(session_.connection);
+  }
   const uint64_t pieces = link.carried_at_limit / kPiece;
   if (std::exchange(pieces_carried_, pieces) < pieces) piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);

@@ -69,7 +69,7 @@ void BackPressure::JudgeLink(Duration length, const Reading& reading) {
   const size_t offered_earlier = std::min(std::exchange(judged_backlog_, reading.backlog), offered);
   if (period_.held_requests || period_.held_packets) {
     // A standby has less to do than its primary, so no load excuses one that a free link outruns.
-    shortfall_.OnPressed(length, reading.link_is_limit ? period_.acknowledged_bytes : 0, reading.best_capacity);
+    shortfall_.OnPressed(length, reading.link_is_limit ? period_.acknowledged_bytes : 0, reading.owed);
   } else if (period_.gating && !spell_ && !window_ && reading.delay < period_length_ / 4) {
     shortfall_.OnCalm(length, offered - offered_earlier);
   }

@@ -23,7 +23,7 @@ class BackPressure {
     Duration disk_wait{};       // the most that the mate may wait for its disk before it acknowledges
     bool gating = true;         // Otherwise the mate is catching up, at whatever rate the link has.
     bool link_is_limit = true;  // Otherwise whatever waits, waits for the mate itself.
-    double best_capacity = 0;   // that the link has been measured to have, in bytes a second
+    double owed = 0;            // by the link, in bytes a second; see LinkCapacity
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}

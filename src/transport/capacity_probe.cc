@@ -9,11 +9,15 @@ namespace {
 
 constexpr size_t kSmallestBurst = 16 * kKiB;
 constexpr size_t kLargestBurst = 512 * kKiB;
+constexpr uint32_t kBatchesInBurst = 4;
 constexpr Duration kLongEnoughToTime = 1ms;
 constexpr Duration kWhileGrowing = 500ms;
 constexpr Duration kWaitForReport = 2s;
 constexpr Duration kBetweenBursts = 10s;
+constexpr Duration kWhenHastened = 1s;
+constexpr Duration kLongestDrain = 20ms;
 constexpr Duration kWaitForMorePadding = 50ms;
+constexpr double kFallen = 0.75;
 
 }  // namespace
 
@@ -30,6 +34,8 @@ std::optional<Datagram> CapacityProbe::Poll(Instant now) {
   }
   if (now >= next_burst_at_) {
     ++burst_;
+    last_burst_at_ = now;
+    time_to_drain_ = 0s;
     left_ = count_ = static_cast<uint32_t>(std::max<size_t>(burst_size_ / padding_.size(), 4));
     next_burst_at_ = now + kWaitForReport;
   }
@@ -37,9 +43,20 @@ std::optional<Datagram> CapacityProbe::Poll(Instant now) {
   return Datagram{{.kind = Header::Kind::kPadding, .number = burst_, .segment = --left_, .latest = count_}, padding_};
 }
 
+bool CapacityProbe::EndsBatch(const Datagram& datagram) {
+  const Header& header = datagram.header;
+  return header.kind == Header::Kind::kPadding && header.segment % std::max(header.latest / kBatchesInBurst, 1u) == 0;
+}
+
 void CapacityProbe::Receive(Instant arrived_at, const Datagram& datagram) {
   if (datagram.header.kind == Header::Kind::kPadding) OnPadding(arrived_at, datagram);
   if (datagram.header.kind == Header::Kind::kPaddingReport) OnReport(arrived_at, datagram.header);
+}
+
+void CapacityProbe::Hasten(Instant now, const Quality& link) {
+  if (ClearsWay(now)) return;
+  time_to_drain_ = std::clamp<Duration>(link.round_trip - link.least_round_trip, 0s, kLongestDrain);
+  next_burst_at_ = std::max(std::min(next_burst_at_, last_burst_at_ + kWhenHastened), now + time_to_drain_);
 }
 
 void CapacityProbe::OnPadding(Instant arrived_at, const Datagram& padding) {
@@ -71,7 +88,8 @@ void CapacityProbe::OnReport(Instant now, const Header& report) {
   if (took == 0s) return;
   std::shift_right(rates_.begin(), rates_.end(), 1);
   rates_.front() = report.segment * 1e6 / report.held_us;
-  if (rates_.back() == 0) next_burst_at_ = now + kWhileGrowing;
+  // A fall is confirmed soon, since a link that has slowed down is otherwise taken for one that is overloaded.
+  if (rates_.back() == 0 || rates_.front() < kFallen * capacity()) next_burst_at_ = now + kWhileGrowing;
 }
 
 // The median, because a host that is held up during a burst makes it look slower or faster.

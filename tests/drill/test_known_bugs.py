@@ -48,6 +48,7 @@ def test_drill_passes(workload, seed):
         mended("cuts-twins", 831),
         mended("lossy-port", 4711),
         mended("narrow-way", 1),
+        mended("slowed-link", 1),
         mended("threads", 192401),
         mended("twins", 1),
         mended("two-networks", 3103),
@@ -74,7 +75,7 @@ def simulate(kind, seed):
 
 
 @pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
-@pytest.mark.parametrize("seed", [1711, 3699, 3979, 52246, 52611])
+@pytest.mark.parametrize("seed", [1707, 1859])
 def test_surges_keep_the_three_seconds(seed):
     simulate("surges", seed)
 

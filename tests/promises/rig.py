@@ -89,11 +89,13 @@ class Site:
                 script += f"ip -n prm-{host} address add 10.{n}.0.{HOSTS[host] + 100 * (self.s.spare and host in self.boots)}/24 dev {net}0\n"
             if net in SIGNALING or (net == "link" and self.s.lossy_link):  # every frame is one packet of the wire's
                 script += f"{inside} ethtool -K {net}0 tso off gso off tx-udp-segmentation off\n"
-            if net == "link" and self.s.link_mbit:
-                script += (
-                    f"{inside} tc qdisc add dev link0 root tbf rate {self.s.link_mbit}mbit burst 256kb latency 20ms\n"
-                )
         sh(script)
+        if "link" in nets and self.s.link_mbit:
+            self.shape_link([host], self.s.link_mbit)
+
+    def shape_link(self, hosts, mbit):
+        for host in hosts:
+            sh(f"ip netns exec prm-{host} tc qdisc replace dev link0 root tbf rate {mbit}mbit burst 256kb latency 20ms")
 
     def rebuild_host(self, node):
         """As after a power cut: no sockets, addresses, rules or eBPF programs are left."""

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "replication/link_capacity.h"
+
 namespace hitless::replication {
 namespace {
 
@@ -23,12 +25,13 @@ class Pressure : public testing::Test {
       }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
+      capacity_.Note(now_, overrating_ * 1000 * link_rate_, on_fallback_);
       pressure_.Note(now_, {.backlog = backlog_,
                             .delay = delay,
                             .round_trip = round_trip_,
                             .requests_wait = std::min(RequestsWait(), longest_seen_),
                             .link_is_limit = !standby_is_limit_,
-                            .best_capacity = best_capacity_});
+                            .owed = capacity_.owed()});
     }
   }
 
@@ -50,11 +53,13 @@ class Pressure : public testing::Test {
 
   AwakeTime now_{1s};
   BackPressure pressure_{now_};
+  LinkCapacity capacity_;
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
   bool standby_is_limit_ = false;  // and so `link_rate_` is its rate
-  double best_capacity_ = 0;       // in bytes a second
+  double overrating_ = 0;          // of `link_rate_` by its measure; zero if there is none
+  bool on_fallback_ = false;
   size_t commit_size_ = kMessage;
   Duration longest_seen_ = 300ms;  // The application keeps the rest to itself.
   Duration round_trip_ = 100us;
@@ -131,15 +136,15 @@ TEST_F(Pressure, StandbyThatFellSickWhileThePairWasQuietIsNotExcusedByTheLoad) {
   EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
 }
 
-// journal/bug-load-costs-the-standby.md
-TEST_F(Pressure, KnownBugLoadThatIsThereFromTheStartIsNotBlamedOnASoundLink) {
+TEST_F(Pressure, LoadThatIsThereFromTheStartIsNotBlamedOnASoundLink) {
+  overrating_ = 1;
   request_rate_ = 40'000;
   Run(3s);
   EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
 }
 
 TEST_F(Pressure, LoadOnALinkWhoseCapacityWasOverratedIsStillExcused) {
-  best_capacity_ = 3 * 1000 * link_rate_;
+  overrating_ = 3;
   request_rate_ = 100;
   Run(1s);
   request_rate_ = 40'000;
@@ -147,9 +152,43 @@ TEST_F(Pressure, LoadOnALinkWhoseCapacityWasOverratedIsStillExcused) {
   EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
 }
 
+TEST_F(Pressure, LinkIsNotHeldToLuckyMeasuresNorToAFasterFallback) {
+  overrating_ = 1;
+  request_rate_ = 100;
+  Run(1s);
+  overrating_ = 10;
+  Run(30s);
+  on_fallback_ = true;
+  Run(3min);
+  overrating_ = 1;
+  on_fallback_ = false;
+  request_rate_ = 40'000;
+  Run(10s);
+  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, MeasureThatFallsDoesNotConvictALinkThatStillCarriesTheLog) {
+  overrating_ = 1;
+  Run(1s);
+  overrating_ = 0.1;
+  request_rate_ = 40'000;
+  Run(10s);
+  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
+}
+
 // journal/bug-load-costs-the-standby.md
-TEST_F(Pressure, KnownBugLinkThatHalvedWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  best_capacity_ = 1000 * link_rate_;
+TEST_F(Pressure, KnownBugLinkThatLostAFifthWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  overrating_ = 1;
+  request_rate_ = 100;
+  Run(1s);
+  link_rate_ = 24'000;
+  request_rate_ = 29'000;
+  Run(15s);
+  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, LinkThatHalvedWhileThePairWasQuietIsNotExcusedByTheLoad) {
+  overrating_ = 1;
   request_rate_ = 100;
   Run(1s);
   link_rate_ /= 2;
@@ -159,7 +198,7 @@ TEST_F(Pressure, KnownBugLinkThatHalvedWhileThePairWasQuietIsNotExcusedByTheLoad
 }
 
 TEST_F(Pressure, LinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  best_capacity_ = 1000 * link_rate_;
+  overrating_ = 1;
   request_rate_ = 100;
   Run(1s);
   link_rate_ = 3000;

@@ -42,6 +42,8 @@ class Carrier {
   virtual std::optional<int> lifeline() const { return std::nullopt; }
   virtual void OnLifelineReadable() {}
   virtual transport::Quality quality() const { return {}; }
+  // For any thread.
+  virtual void MeasureSoon() {}
 };
 
 // TCP, or a Unix socket.

@@ -65,6 +65,10 @@ transport::Quality Connections::Measure(ConnectionId id) {
   return connection ? connection->stream->quality() : transport::Quality{};
 }
 
+void Connections::MeasureSoon(ConnectionId id) {
+  if (const Connection* connection = FindOpen(id)) connection->stream->MeasureSoon();
+}
+
 void Connections::Close(ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;

@@ -84,6 +84,9 @@ class Networks:
         self.then(*then)
         self.site.rules()
 
+    def link_rate(self, mbit):
+        self.site.shape_link("ab", mbit)
+
     def sever(self, node, nets, way="both", verb="add"):
         ports = self.ports(node, nets)
         self.site.cut(mute=ports if way != "rx" else (), deaf=ports if way != "tx" else (), verb=verb)

@@ -15,6 +15,15 @@ SCENARIOS = {
         profiles=SLOW,
         quiet=10,
     ),
+    # The link slows down in a term that has been quiet. Then comes a load that it would have carried before.
+    "slowed-link": Scenario(
+        ["load 0; wait 3; switchover; until protected; wait 2; link_rate 70; load 1; wait 14; link_rate 200"],
+        seconds=0,
+        link_mbit=200,
+        size=1200,
+        rate=5000,
+        fallback=False,
+    ),
     "hiccup": Scenario(
         [
             f"{held}hiccup standby {rest}"

@@ -1,6 +1,6 @@
 # A burst at the rated load stalls sends, and passes for a fault
 
-Review: new, found by `make promises`. Status: open.
+Review: new. Found by the check of the promises. Status: open.
 
 **How it shows.** In `rated-holding` the peers send 1 GB at once, on top of the rated load, while the application does not read. Before any fault was struck, the application's sends waited for up to 6.6 s.
 The primary gave way because it "does not reach some peers", and its successor then dropped it as too slow for the log. Nothing was lost, and no association ended.

@@ -1,6 +1,6 @@
 # With `receive_memory` full for long, usrsctp peers abort
 
-Review: B70. Status: partly mended.
+Review: B70. Found by an outside review. Status: partly mended.
 
 **How it showed.** Under a limit of 16 MB, an application that did not read for 27 s cost 376 of about 416 associations, the first after 8.6 s (`little-memory`). No acknowledged message was lost.
 It happens with an application that reads too, if the queue for [loans](bug-unfinished-messages-lock-memory.md) is long. With a limit of 1 MiB, 1% loss and 120 messages of 1 MB, the peer aborted over 20 of 100 associations.

@@ -1,6 +1,6 @@
 # Load alone cost the standby, and starved gateways lose associations
 
-Review: B69 and B74. Status: partly mended.
+Review: B69 and B74. Found by an outside review; the slowed link, by a tester. Status: partly mended.
 
 ## Load on the link (mostly mended)
 
@@ -10,23 +10,27 @@ Review: B69 and B74. Status: partly mended.
 
 **Fix.**
 - Time in which the link is the limit, and carries 32 KiB after 32 KiB, is not lateness. One commit may then take 550 ms in all.
-- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or a quarter of the best capacity that this process has measured. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
+- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or what the link owes by its measured capacity. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
+- `replication::LinkCapacity` keeps the best measure of either role, so a link has a record when a term begins. The link owes a quarter of that, or three quarters once the measure itself has fallen below those.
+- While messages have waited for 250 ms, the link is measured each second. The log first pauses for the queue to drain, at most 20 ms. The padding goes in GSO batches of its own: mixed with the log, it made 70 Mbit/s look like 5.
 - Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
 
-**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `sim.lets_no_packets_crowd_out_the_log`; `test_drill_passes[large-messages-1]`.
+**Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `Pressure.LinkThatHalved...`, `Pressure.LoadThatIsThereFromTheStart...`, `TwoEnds.FullLinkIsSeenToHalve...`, `sim.lets_no_packets_crowd_out_the_log`; `test_drill_passes[large-messages-1]`.
 In drills with a burst for 7 s and then a power cut, mostly inbound in one and both ways in the other, the standby was kept and no `tuned` or `carrier` peer lost an association.
+In the rig's `slowed-link` a link of 200 Mbit/s falls to 70 in a quiet term. Messages then waited for 10.2 s, and now for 2.1 s. With the link left whole and a load beyond it from the start of the term, the standby was kept.
 
-**Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to and that quarter, counts as sound. One that is replaced by a far slower one, or was overrated fourfold, counts as slowed until the gateway restarts.
+**Cost.** Messages wait for as long as the load lasts: 5.3 and 5.8 s in those drills. A link that slows down, but still carries all that it ever had to and three quarters of its best, counts as sound. One that is replaced by a slower one counts as slowed until the gateway restarts. So may one whose shaper flatters it by a third when it is idle: a load beyond it then costs the standby.
 
 **An attempt that failed.** The standby reported each 32 KiB of a batch that it had. But behind a long queue one lost datagram holds up all that follows for 250 ms, so 15 of 600 seeds still dropped it. The transport counts what arrives beyond a hole too.
 
 **What no rule can keep.** The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 
-**Still open.** The link is judged by what it has carried in this term. So a load that is there as the term begins is blamed on it, which is why a flood in `surges` starts late and meets one fault. And a link that slowed down while the pair was quiet is not blamed if it keeps a quarter of its rate, or was never measured by this process as a primary. `Pressure.KnownBug...` show both. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
-The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed.
-Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so 3699 and 3979 now pass.
+**Still open.** A link that slowed down is taken for a load if it keeps three quarters of its rate (`Pressure.KnownBug...`), or if it had yet to be measured. A full link with a very short queue may give no new measure, and then owes only the quarter. A load that comes before any measure or calm is blamed on the link. The simulator measures no capacity, which is why a flood in `surges` starts late and meets one fault. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
+The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed. A rule that let them wait 400 ms now and then was built, but in two runs they never waited 200 ms. So it could not be shown to help, and was dropped. Without it, one run of two failed again.
+Most bursts of the rig's `holding` still cost the standby for a while.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB.
 
-**Left to try.** Compare the measured capacity with its best, though it takes 20 s to follow a change, and tell the standby that best. Let packets wait that long now and then, as commits may. Also, no back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
+**Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 
 ## Starved gateways (open)
 

@@ -869,3 +869,35 @@ time.sleep(100)
     first.crash()
     eventually(lambda: len(peer.got()) == 40 or peer.of(hitless.Down))
     assert not peer.of(hitless.Down)
+
+
+def test_a_planned_restart_loses_nothing_of_a_program_that_closes_once_a_hung_up_socket_is_empty(run, peer, port):
+    text = """
+ours, watch = listening().accept()[0], select.poll()
+watch.register(ours, select.POLLRDHUP)
+watch.poll()
+say("hung up")
+sys.stdin.readline()
+try:
+    while message := ours.recv(100, socket.MSG_DONTWAIT):
+        say("read", message.decode())
+        time.sleep(%f)
+except BlockingIOError:
+    pass
+ours.close()
+say("closed")
+time.sleep(100)
+"""
+    first, association = run(text % 0.1, "--finish-within", 3), peer.connect(port)
+    sent = [str(number) for number in range(100)]
+    for each in sent:
+        peer.send(association, each.encode())
+    peer.client.shutdown(association)
+    first.await_saying("hung up")
+    first.terminate()
+    first.tell()
+    first.wait(TIMEOUT_S)
+    second = run(text % 0)
+    second.tell()
+    second.await_saying("closed")
+    assert first.said("read") + second.said("read") == sent

@@ -1,13 +1,14 @@
 #include "replay/protocol.h"
 
-// RFC 4666. The keys are routing contexts.
+// RFC 4666. The keys are routing contexts, but for destinations, which are point codes.
 namespace hitless::exec {
 namespace {
 
 constexpr size_t kM3uaHeaderSize = 8;
 // A message's class and type (3.1.2), and the tags of parameters (3.2).
 constexpr uint32_t kError = 0x0000, kNotify = 0x0001, kDestinationAvailable = 0x0202;
-constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d;
+constexpr uint32_t kDestinationUnavailable = 0x0201, kDestinationAudit = 0x0203, kDestinationRestricted = 0x0206;
+constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d, kAffectedPointCode = 0x0012;
 constexpr uint32_t kRegistrationResult = 0x0208, kRegistrationStatus = 0x0212;
 constexpr uint32_t kStateChange = 1, kAlternateAspActive = 0x00020002;  // of a status (3.8.2)
 
@@ -39,14 +40,15 @@ void EachParameter(ByteView parameters, auto&& visit) {
 }
 
 struct Parameters {
-  std::vector<uint32_t> contexts;
+  std::vector<uint32_t> contexts, point_codes;
   uint32_t status = 0;
   bool registration_failed = false;
 
   explicit Parameters(ByteView all) {
     EachParameter(all, [&](uint32_t tag, ByteView value) {
-      for (size_t at = 0; tag == kRoutingContext && at + 4 <= value.size(); at += 4) {
-        contexts.push_back(NumberAt(value, at, 4));
+      for (size_t at = 0; at + 4 <= value.size(); at += 4) {
+        if (tag == kRoutingContext) contexts.push_back(NumberAt(value, at, 4));
+        if (tag == kAffectedPointCode) point_codes.push_back(NumberAt(value, at, 4));
       }
       if (tag == kStatus) status = NumberAt(value, 0, 4);
       if (tag == kRegistrationResult) AddResult(value);
@@ -79,8 +81,14 @@ Move ClassifyM3ua(ByteView message) {
   if (code == kError) return {.kind = kRejection, .procedure = Move::kAnyProcedure};
   // 4.3.4.3: an ASP that has been overridden is inactive, just as if it had asked.
   if (code == kNotify && parameters.status == kAlternateAspActive) return move(kAcceptance, kInactive);
-  if ((code == kNotify && parameters.status >> 16 == kStateChange) || code == kDestinationAvailable) {
-    return {.kind = kAnnouncement, .procedure = code};
+  if (code == kNotify && parameters.status >> 16 == kStateChange) {
+    return {.kind = kAnnouncement, .procedure = code, .keys = parameters.contexts, .state = parameters.status};
+  }
+  if (code == kDestinationAvailable) {
+    return {.kind = kAnnouncement, .procedure = code, .keys = parameters.point_codes, .reassures = true};
+  }
+  if (code == kDestinationUnavailable || code == kDestinationRestricted || code == kDestinationAudit) {
+    return {.kind = kDoubt, .procedure = code, .keys = parameters.point_codes};
   }
   for (const Procedure& procedure : kProcedures) {
     if (code == procedure.request) return move(kRequest, procedure);

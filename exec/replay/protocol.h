@@ -19,6 +19,7 @@ struct Move {
     kAcceptance,
     kRejection,
     kAnnouncement,  // of a state, unasked and unanswered
+    kDoubt,         // says that the destinations in its keys are out of reach, or asks whether they are
   };
   // What the procedure does once it is accepted.
   enum class Effect : uint8_t {
@@ -35,6 +36,8 @@ struct Move {
   uint8_t topic = 0;
   std::vector<uint32_t> keys;  // sorted; none stands for all
   bool habitual = true;        // a program that has just started makes this request by itself
+  bool reassures = false;      // an announcement that the destinations in its keys are within reach
+  uint32_t state = 0;          // that any other announcement gives to its keys
 };
 
 // By the payload protocol identifier or, if that is zero, by an opening request. But for Diameter's, that counts only

@@ -4,7 +4,11 @@
 
 namespace hitless::exec {
 
-Replay::Replay(const Transcript& transcript) : protocol_(transcript.protocol()), left_(transcript.steps()) {
+Replay::Replay(const Transcript& transcript)
+    : protocol_(transcript.protocol()),
+      left_(transcript.steps()),
+      peer_doubts_(transcript.leaves_doubts()),
+      told_(transcript.announced()) {
   Advance();
 }
 
@@ -19,14 +23,32 @@ void Replay::Advance() {
   }
 }
 
-Replay::Verdict Replay::OnWritten(ByteView payload) {
-  if (done() && !quiet_) return Verdict::kPass;
+Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, uint16_t stream) {
+  if (done() && !quiet_ && news_.empty()) return Verdict::kPass;
   const Move move = Classify(protocol_, payload);
-  if (move.kind == Move::Kind::kAnnouncement) return quiet_ ? Verdict::kSwallow : Verdict::kPass;
-  if (move.kind == Move::Kind::kOther || done()) return Verdict::kPass;
+  peer_doubts_ |= move.kind == Move::Kind::kDoubt;
+  if (move.kind == Move::Kind::kAnnouncement)
+    return OnAnnouncement(move, {{payload.begin(), payload.end()}, payload_protocol, stream});
+  if (move.kind == Move::Kind::kOther || move.kind == Move::Kind::kDoubt || done()) return Verdict::kPass;
   const Verdict verdict = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
   Advance();
   return verdict;
+}
+
+Replay::Verdict Replay::OnAnnouncement(const Move& move, Letter letter) {
+  if (move.reassures) return quiet_ && !peer_doubts_ ? Verdict::kSwallow : Verdict::kPass;
+  news_.erase(move.keys);
+  if (!quiet_) return Verdict::kPass;
+  const auto told = std::ranges::find(told_, move.keys, &Announced::keys);
+  if (told != told_.end() && told->state != move.state) news_[move.keys] = std::move(letter);
+  return Verdict::kSwallow;
+}
+
+std::vector<Letter> Replay::TakeNews() {
+  std::vector<Letter> news;
+  if (quiet_ || !done()) return news;
+  for (auto& [keys, letter] : std::exchange(news_, {})) news.push_back(std::move(letter));
+  return news;
 }
 
 Replay::Verdict Replay::OnRequest(const Move& move, ByteView payload) {
@@ -62,6 +84,7 @@ void Replay::OnArriving(Bytes& payload) {
   if (!quiet_ && asked_again_.empty()) return;
   const Move move = Classify(protocol_, payload);
   if (move.kind == Move::Kind::kRequest) quiet_ = false;
+  peer_doubts_ |= move.kind == Move::Kind::kDoubt;
   if (move.kind != Move::Kind::kAcceptance && move.kind != Move::Kind::kRejection) return;
   const auto request = std::ranges::find_if(
       asked_again_, [&](const Bytes& each) { return Classify(protocol_, each).procedure == move.procedure; });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <utility>
 
 #include "replay/transcript.h"
@@ -19,16 +20,19 @@ class Replay {
 
   // What the program is to read now.
   std::vector<Letter> TakeDue() { return std::exchange(due_, {}); }
-  Verdict OnWritten(ByteView payload);
+  Verdict OnWritten(ByteView payload, uint32_t payload_protocol = 0, uint16_t stream = 0);
   // For each live message, before the program gets it.
   void OnArriving(Bytes& payload);
   // From now on the program's announcements are news to the peer.
   void EndQuiet() { quiet_ = false; }
+  // Once the quiet is over: the swallowed announcements of states that have lasted, and are not what the peer was told.
+  std::vector<Letter> TakeNews();
 
   bool done() const { return left_.empty(); }
 
  private:
   void Advance();
+  Verdict OnAnnouncement(const Move& move, Letter letter);
   Verdict OnRequest(const Move& move, ByteView payload);
   Verdict OnAnswer(const Move& move);
 
@@ -36,6 +40,9 @@ class Replay {
   std::vector<Step> left_;
   bool awaits_answer_ = false;  // to the first of them
   bool quiet_ = true;
+  bool peer_doubts_;                              // that some destination is within reach
+  std::vector<Announced> told_;                   // to the peer, by a predecessor
+  std::map<std::vector<uint32_t>, Letter> news_;  // by their keys
   std::vector<Letter> due_;
   std::vector<Bytes> asked_again_;  // by the program, while the peer's answer to its predecessor was on the way
 };

@@ -7,6 +7,12 @@ namespace {
 
 using Keys = std::vector<uint32_t>;
 
+// Beyond so many destinations, one key stands for the rest until the session ends.
+constexpr size_t kMostDoubted = 16;
+constexpr uint32_t kOtherDestinations = UINT32_MAX;
+// Of states, the oldest is forgotten, and one for many keys is not kept. They must leave room for the steps.
+constexpr size_t kMostAnnounced = 32, kMostKeysAnnounced = 4;
+
 bool Covers(const Keys& wide, const Keys& narrow) {
   return wide.empty() || (!narrow.empty() && std::ranges::includes(wide, narrow));
 }
@@ -45,14 +51,16 @@ Bytes Transcript::Save() const {
 bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream) {
   const Move move = Classify(protocol, payload);
   if (move.kind == Move::Kind::kOther) return false;
+  if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return false;
   protocol_ = protocol;
   Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
                        : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter))
-                       : move.kind == Move::Kind::kRejection
-                           ? TakeUnanswered(other, move.procedure).has_value()
-                           : from == Party::kPeer && OnAnnouncement(std::move(letter));
+                       : move.kind == Move::Kind::kRejection  ? TakeUnanswered(other, move.procedure).has_value()
+                       : from == Party::kPeer                 ? OnAnnouncement(std::move(letter))
+                       : move.state != 0                      ? OnState(move)
+                                                              : OnDestinations(move);
   if (changed && Save().size() > kMaxSize) {
     steps_.clear();
     overflowed_ = true;
@@ -96,6 +104,27 @@ bool Transcript::OnAnnouncement(Letter letter) {
   return true;
 }
 
+bool Transcript::OnDestinations(const Move& move) {
+  const size_t before = doubted_.size();
+  for (const uint32_t destination : move.keys) {
+    const auto has = [&](uint32_t key) { return std::ranges::count(doubted_, key) != 0; };
+    if (move.reassures) {
+      std::erase(doubted_, destination);
+    } else if (!has(destination) && !has(kOtherDestinations)) {
+      doubted_.push_back(doubted_.size() < kMostDoubted ? destination : kOtherDestinations);
+    }
+  }
+  return doubted_.size() != before;
+}
+
+bool Transcript::OnState(const Move& move) {
+  if (move.keys.size() > kMostKeysAnnounced) return false;
+  std::erase_if(announced_, [&](const Announced& each) { return each.keys == move.keys; });
+  if (announced_.size() >= kMostAnnounced) announced_.erase(announced_.begin());
+  announced_.push_back({move.keys, move.state});
+  return true;
+}
+
 std::optional<Step> Transcript::TakeUnanswered(Party asker, uint32_t procedure) {
   const auto found = std::ranges::find_if(steps_, [&](const Step& step) {
     return !step.answered && step.asker == asker && (step.procedure == procedure || procedure == Move::kAnyProcedure);
@@ -120,6 +149,10 @@ void Transcript::Apply(Step step) {
     return is_touched(earlier) && (whole_session || !replayable || Covers(step.keys, earlier.keys));
   });
   if (whole_session) overflowed_ = false;
+  if (step.effect == Move::Effect::kClose) {
+    doubted_.clear();
+    announced_.clear();
+  }
   if (Undoes(step.effect) && std::ranges::none_of(steps_, is_touched)) return;
   steps_.insert(std::ranges::find(steps_, false, &Step::answered), std::move(step));
 }

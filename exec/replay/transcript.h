@@ -31,6 +31,14 @@ struct Step {
   }
 };
 
+// The state that the program has last announced for some keys.
+struct Announced {
+  std::vector<uint32_t> keys;
+  uint32_t state = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.keys, self.state); }
+};
+
 enum class Ending : uint8_t { kNone, kShutdown, kAbort };
 
 // How a program has taken its leave of an association.
@@ -67,16 +75,21 @@ class Transcript {
   bool lacks_writes() const { return lacks_writes_; }
   // The answers among the events up to this one have been read, ahead of the rest, and so could not be consumed.
   uint64_t answers_read_through() const { return answers_read_through_; }
+  // The peer has been told that some destination is out of reach, and not that it is back.
+  bool leaves_doubts() const { return !doubted_.empty(); }
+  const std::vector<Announced>& announced() const { return announced_; }
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
-          Appended(self.answers_read_through_));
+          Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_));
   }
 
  private:
   bool OnRequest(Party asker, const Move& move, Letter letter);
   bool OnAcceptance(Party asker, const Move& move, Letter letter);
   bool OnAnnouncement(Letter letter);
+  bool OnDestinations(const Move& move);
+  bool OnState(const Move& move);
   std::optional<Step> TakeUnanswered(Party asker, uint32_t procedure);
   void Apply(Step step);
 
@@ -86,6 +99,8 @@ class Transcript {
   Parting parting_;
   bool lacks_writes_ = false;
   uint64_t answers_read_through_ = 0;
+  std::vector<uint32_t> doubted_;
+  std::vector<Announced> announced_;
 };
 
 }  // namespace hitless::exec

@@ -139,6 +139,7 @@ void Stack::Deliver(Association& association, client::Event& event) {
   Socket* const socket = association.socket;
   const bool was_read = event.sequence <= association.transcript.answers_read_through() && IsAnswer(event);
   auto* const message = was_read ? nullptr : std::get_if<client::Message>(&event.what);
+  if (quiet_ends_ != kNever && socket && ChangesState(association, event)) EndQuiet();
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
     const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
@@ -371,6 +372,15 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
 }
 
+// The program may announce that to any of its peers.
+bool Stack::ChangesState(const Association& association, const client::Event& event) const {
+  const auto* const message = event.As<client::Message>();
+  if (!message) return event.As<client::Down>() != nullptr;
+  const Protocol protocol = ProtocolOf(association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
+  const Move::Kind kind = Classify(protocol, message->payload).kind;
+  return kind == Move::Kind::kRequest || kind == Move::Kind::kAcceptance;
+}
+
 void Stack::NoteProtocol(Association& association, const client::Message& message) const {
   const sctp_sndrcvinfo info{.sinfo_ppid = htonl(message.payload_protocol)};
   association.carries_diameter |= ProtocolOf(association, message.payload, info) == Protocol::kDiameter;
@@ -415,11 +425,9 @@ void Stack::Tick() {
   uplink_->Retry();
   AskForMarks();
   UpdatePorts();
-  const bool ends_quiet = now_ >= quiet_ends_;
-  if (ends_quiet) quiet_ends_ = kNever;
+  if (now_ >= quiet_ends_) EndQuiet();
   std::vector<AssociationRef> due;
   for (const auto& [id, association] : associations_) {
-    if (ends_quiet && association->replay && association->replay->done()) association->replay->EndQuiet();
     if (association->transcript.overflowed()) {
       complaints_.Add("An opening exchange is too long to keep, so a successor will abort that association.");
     }
@@ -446,7 +454,7 @@ void Stack::CheckDeadline(Association& association) {
   } else if (association.is_replaying()) {
     FailReplay(association, "has not played its part in time");
   } else if (association.replay) {
-    association.replay->EndQuiet();
+    EndQuiet(association);
   }
 }
 

@@ -102,6 +102,7 @@ class Stack {
   Socket* LastSocketOf(const Association& association) const;  // null unless it can still be told something
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
   Protocol ProtocolOf(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const;
+  bool ChangesState(const Association& association, const client::Event& event) const;
   void NoteProtocol(Association& association, const client::Message& message) const;
   void Congest(Association& association);
   void BackUp(Socket& socket);
@@ -161,6 +162,8 @@ class Stack {
   bool HasProgramRested(Duration silence);
   Instant StepPhase();
   void BeginServing();
+  void EndQuiet();  // on all associations
+  void EndQuiet(Association& association);
   void BeginSettling(bool cut_short);
   void Leave();
   void UpdatePorts();

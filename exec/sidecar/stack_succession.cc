@@ -136,7 +136,8 @@ void Stack::StepReplay(Association& association) {
 bool Stack::Replayed(Association& association, const Write& write) {
   if (!association.replay) return false;
   const bool was_replaying = association.is_replaying();
-  const Replay::Verdict verdict = association.replay->OnWritten(write.payload);
+  const Replay::Verdict verdict =
+      association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
   if (verdict == Replay::Verdict::kPass) return false;
   ++counters_.answers_withheld;
   if (verdict == Replay::Verdict::kFailed) {
@@ -371,6 +372,22 @@ void Stack::BeginServing() {
   quiet_ends_ = now_ + kAnnouncementsFollowWithin;
   std::map<client::Association, AssociationRef> oldest_first(associations_.begin(), associations_.end());
   for (const auto& [id, association] : oldest_first) Pump(*association);
+}
+
+void Stack::EndQuiet() {
+  quiet_ends_ = kNever;
+  for (const auto& [id, association] : associations_) {
+    if (association->replay && association->replay->done()) EndQuiet(*association);
+  }
+}
+
+void Stack::EndQuiet(Association& association) {
+  association.replay->EndQuiet();
+  if (!association.socket || !association.is_up() || association.is_ending() || phase_ >= Phase::kSettling) return;
+  for (Letter& letter : association.replay->TakeNews()) {
+    const sctp_sndrcvinfo info{.sinfo_stream = letter.stream, .sinfo_ppid = htonl(letter.payload_protocol)};
+    OnWrite(*association.socket, association, {info, std::move(letter.payload)});
+  }
 }
 
 void Stack::HandOver() {

@@ -177,6 +177,27 @@ TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
   EXPECT_TRUE(replay.done());
 }
 
+TEST_F(Succession, DestinationsAreAnnouncedAgainOnlyWhileThePeerMayDoubtOne) {
+  const auto about = [](uint16_t code, uint32_t point_code) {
+    Bytes message = M3ua(code);
+    for (const uint32_t word : {0x00120008u, point_code}) Put(message, word, 4);
+    return message;
+  };
+  constexpr uint16_t kDuna = 0x0201, kDava = 0x0202;
+  Asks(kPeer, kUp, kUpAck);
+  for (const uint32_t point_code : {1, 2}) Says(kProgram, about(kDuna, point_code));
+  Says(kProgram, about(kDava, 1));
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Verdict::kPass);
+  EXPECT_EQ(Replay(transcript).OnWritten(kAsInactive), Verdict::kSwallow);
+  Says(kProgram, about(kDava, 2));
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 2)), Verdict::kSwallow);
+
+  for (uint32_t point_code = 0; point_code < 5000; ++point_code) Says(kProgram, about(kDuna, point_code));
+  for (uint32_t point_code = 0; point_code < 4999; ++point_code) Says(kProgram, about(kDava, point_code));
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, 4999)), Verdict::kPass);
+  EXPECT_EQ(Replayed(), Messages{kUp});
+}
+
 TEST_F(Succession, CapabilitiesAnswerBearsTheSuccessorsIdentifiers) {
   protocol = Protocol::kDiameter;
   Says(kProgram, Diameter(257, 10));

@@ -558,6 +558,7 @@ TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturn
   machines[1].silent = false;
   Kill(twin);
   Run(600ms);
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kNotOwner) << "asked again, after a timeout";
   EXPECT_THAT(application->Receive(), ElementsAre("deposed", "resumed ''"));
   Run();
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
@@ -578,6 +579,23 @@ TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease) {
   EXPECT_EQ(status, Status::kNoSpool);
   EXPECT_THAT(application->Receive(), SizeIs(1));
   EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread"));
+}
+
+TEST_F(Spools, ReleaseThatIsRepeatedAfterADepositionSaysWhetherItHeld) {
+  const Bytes wal = Strand({"released", "unread"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  Read(2);
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run();
+  application->silent = true;
+  StartOwner();
+  application->silent = false;
+  Run(600ms);
+  EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kOk) << "asked again, after a timeout";
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
 }
 
 // An application that is told kNoSpool takes back what it has done, and expects the messages again.

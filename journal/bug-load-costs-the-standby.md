@@ -28,7 +28,7 @@ In the rig's `slowed-link` a link of 200 Mbit/s falls to 70 in a quiet term. Mes
 **Still open.** A link that slowed down is taken for a load if it keeps three quarters of its rate (`Pressure.KnownBug...`), or if it had yet to be measured. A full link with a very short queue may give no new measure, and then owes only the quarter. A load that comes before any measure or calm is blamed on the link. The simulator measures no capacity, which is why a flood in `surges` starts late and meets one fault. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
 The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). Packets lie unread for 250 ms now and then, so they may now wait for 400 ms, though not steadily (`Pair.LoadKeepsTheStandbyIfPacketsAreLate...`). Eight runs of that load, without the power cut, then all kept the standby. But in them packets waited for up to 254 to 393 ms, which leaves little to spare. The new measures or the overtaking of quiet associations may have lengthened that.
 Most bursts of the rig's `holding` still cost the standby for a while.
-Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB. At 6114659 all 3,000 pass, though nothing was mended for those two.
 
 **Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 

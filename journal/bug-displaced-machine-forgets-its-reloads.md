@@ -11,3 +11,5 @@ Review: new, found by a tester. Status: mended.
 **Test.** `test_machine_that_loses_its_side_asks_the_arbiter_of_its_last_reload`.
 
 **Cost.** None.
+
+Attacked: under load, after a change of key and after a move of the arbiter, the displaced machine became idle and was reclaimed.

@@ -11,3 +11,5 @@ Review: new, found by a tester. Status: mended.
 **Test.** `export-and-remove` of `make promises`, which can cut a disk's power. `make test` does not run it.
 
 **Cost.** Two syncs.
+
+Attacked: the case that showed it was run again on both machines, and each export was whole after the power cut.

@@ -11,3 +11,5 @@ Review: new, found by reading. Status: mended.
 **Test.** `test_wal_that_the_gateway_may_not_open_is_kept_until_it_may`.
 
 **Cost.** Such a machine stays down until the operator acts, even if its mate has a later copy.
+
+Attacked: with only the older of two segments forbidden, the gateway refused to start, and later spooled every message. A forbidden spool, or folder of spools, was kept too. After 60 s such a spool is called damaged.

@@ -11,3 +11,5 @@ Review: new, found by reading. Status: mended.
 **Test.** `Spools.Failed*ThatCouldNotBeRemovedSpoilsNoLaterOne`.
 
 **Cost.** One more system call for a spool, and for a release.
+
+Attacked: a real gateway's folder of spools refused every rename and removal (`chattr +a`), and recovered while it ran, after a kill, and after a restart. Each time all messages came once. A failed release was not tried.

@@ -133,7 +133,9 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
     if (size < 0) return size;
     if (header.serial == 0) return -ESHUTDOWN;
     const bool is_message = header.kind == Inbound::Kind::kMessage;
-    if (offset == 0 && header.serial <= slot.withheld_through && (is_message || TheCommons().paused)) {
+    if (offset == 0 && header.serial <= slot.withheld_through &&
+        (is_message || header.ends_gracefully || TheCommons().paused)) {
+      if (is_message) slot.cut_short = true;
       Discard(handle);
       continue;
     }
@@ -179,6 +181,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
     if (const int error = slot.error.exchange(0)) return -error;
     if (idle) return MustNotWait(handle.descriptor, flags) ? -EAGAIN : -ENOTCONN;
     if (result == -ESHUTDOWN) {
+      if (slot.cut_short) return -ECONNRESET;
       message.msg_flags = 0;
       message.msg_namelen = message.msg_controllen = 0;
       return 0;

@@ -168,7 +168,8 @@ std::deque<Record> Pipe::TakeAll() {
 void Pipe::Silence(const std::function<bool(const Record&)>& which) {
   for (size_t i = 0; i < records_.size(); ++i) {
     const bool can_be_kept = i >= written_ || records_[i].header.serial <= slot_->withheld_through;
-    if (can_be_kept && which(records_[i])) records_[i].role = Record::Role::kSilent;
+    const bool is_read = i < written_ && records_[i].header.serial <= slot_->last_read;
+    if (can_be_kept && !is_read && which(records_[i])) records_[i].role = Record::Role::kSilent;
   }
 }
 

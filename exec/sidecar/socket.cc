@@ -48,7 +48,9 @@ Record AssociationChange(const Socket& socket, Association& association, sctp_sa
     change.sac_outbound_streams = association.up.outbound_streams;
     change.sac_inbound_streams = association.up.inbound_streams;
   }
-  return Notification(socket, association, SCTP_ASSOC_CHANGE, ViewOf(change));
+  Record record = Notification(socket, association, SCTP_ASSOC_CHANGE, ViewOf(change));
+  record.header.ends_gracefully = state == SCTP_SHUTDOWN_COMP;
+  return record;
 }
 
 // As on Linux, the error is the cause of the peer's ABORT in network order, and the whole cause follows.
@@ -67,7 +69,9 @@ Record AssociationLost(const Socket& socket, Association& association, const cli
 
 Record ShutdownEvent(const Socket& socket, Association& association) {
   const sctp_shutdown_event event{.sse_assoc_id = association.id};
-  return Notification(socket, association, SCTP_SHUTDOWN_EVENT, ViewOf(event));
+  Record record = Notification(socket, association, SCTP_SHUTDOWN_EVENT, ViewOf(event));
+  record.header.ends_gracefully = true;
+  return record;
 }
 
 Record AddressChange(const Socket& socket, Association& association, const IpAddress& address, sctp_spc_state state) {

@@ -140,6 +140,7 @@ class Stack {
   void OnResumed(const client::Resumed& resumed);
   void OnDeposed(bool by_twin = true);
   void Disown(bool for_successor);
+  void SilenceDisowned(Socket& socket);
   void BreakDisowned();  // tells the program that they are lost
   void NoteClaimed(const Socket& socket);
   void Pause();

@@ -83,13 +83,26 @@ void Stack::Disown(bool for_successor) {
     if (!socket) continue;
     socket->arrivals.clear();
     if (for_successor) socket->pipe.Withhold();
-    socket->pipe.Silence([](const Record& record) { return record.is_message() && record.association->forgotten; });
+    SilenceDisowned(*socket);
   }
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kEnd; }, 0);
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, ENETDOWN);
   for (const auto& [context, connecting] : std::map(connecting_)) FailConnect(*connecting, ENETDOWN);
   for (const Mark& mark : std::exchange(marks_, {})) mark.then();
   caught_up_ = false;
+}
+
+// An association that has ended well has not done so for a program that is not given all of it.
+void Stack::SilenceDisowned(Socket& socket) {
+  std::set<AssociationRef> ended;
+  socket.pipe.Silence([&](const Record& record) {
+    if (record.role != Record::Role::kLive || !record.association->forgotten) return false;
+    if (record.is_message()) socket.slot.cut_short = true;
+    if (record.header.ends_gracefully) ended.insert(record.association);
+    return record.is_message() || record.header.ends_gracefully;
+  });
+  if (socket.style != Socket::Style::kOneToMany) return;
+  for (const AssociationRef& each : ended) Give(socket, AssociationLost(socket, *each, {}));
 }
 
 void Stack::BreakDisowned() {

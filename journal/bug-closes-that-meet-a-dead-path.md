@@ -17,6 +17,7 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
   The heartbeat took only the best path to the source, so a peer that only the standby reached still waited for our timeout. And the move counted as a timeout, which could report a sound address as unreachable.
   **Mended:** a heartbeat also goes back the way that the SHUTDOWN came, and DATA takes the first path that answers. A repeated SHUTDOWN gets a SHUTDOWN ACK that way too. Each costs one more packet.
   `TwoNetworks.*OnlyTheStandbyReaches`, `*ReportsNoAddressAsUnreachable` and `RepeatedShutdownIsAnswered*` show it. The drill above still passes; no real peer was reachable only through the standby.
+  Attacked: in the rig, 3,840 closes were all graceful while one network was lost and the primary or the standby was cut off from the other.
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
   **Partly mended:** while packets wait for room in the log, those of an association with at most 4 KB waiting overtake the others, in at most every other turn (`node::InputQueue`). Nothing overtakes a replay or a packet with its own tag, and an INIT overtakes nothing.
   `Primary.CloseDoesNotWaitBehindAnotherAssociationsBurst` and `WaitingPackets.*` show it. It costs the bursting associations up to half of the turns.

@@ -15,3 +15,5 @@ One of 2,000 seeds did this.
 **Cost.** A's lineage ends, as it would have by a cold start in the right store. The spool of B's short lineage is not exact.
 
 **Limit.** The cold start still aborts A's associations. B has heard neither A nor the new store, so it sees just what it would if A had died and there had been no other store. It must then make one.
+
+Attacked: on the real programs, with the later primary paused, cut off or dead, the other node began above its lineage each time, and nothing SACKed was lost.

@@ -18,3 +18,5 @@ In the rig, `threads` 192401 and 192403 with 34 such hangs waited 0.5 s at worst
 **Cost.** A hole that lasts 1.25 s draws two more SACKs, and the peer sees us renege for half a second. `neglected_holes` counts that too.
 
 **Limit.** A peer with longer timers that forgets a hole still waits 5 s. So does any peer whose timeout misses the spell, as when our SACK is lost.
+
+Attacked: in the rig, peers with quick failover and RFC 9260's timers waited as long with the brief spell as without: 2.1 s after one power cut, and 10 to 11 s after faults in quick succession.

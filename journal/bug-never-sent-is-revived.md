@@ -20,3 +20,4 @@ So as the notice leaves, nothing that lasts shows the WAL of a moment before to 
 
 Attacked: by reading every way in which an association ends. ICMP Protocol Unreachable counted as the peer's abort, though a firewall may send it, so those sends were still called *never sent* (mended, with a test).
 The changed test of the library demands one exact outcome for each setting, and the simulator's check only lost an excuse.
+Attacked on the real programs: after a firewall's Protocol Unreachable all 500 sends were *unknown* with a WAL, and most were *never sent* without one, or after the peer's own ABORT.

@@ -29,3 +29,4 @@ No rule can tell those apart, so the runbook demands a new identity (`WalOfAForm
 Attacked: by tests, a sweep of disk faults against the moment of a reset, the simulator and real processes. A full disk at a restoration stopped the pair for good, and so did a hanging one that was being tried again (both mended). Those mends held against crashes at eleven moments after the restoration, with either store, and a disk that recovers.
 A variant of `resets`, with a bad disk at every restoration and a power cut after it, had a stale WAL resumed in 2 of 4,000 seeds, because `wal.optional` did not wait for the marks.
 That is mended, by unit cases; the variant was not run again. 1,500 new seeds of `resets` pass, and so do the rig's three `put-back` scenarios. The model fails without each of its five rules.
+Attacked again on the real programs, with a full, frozen or broken disk around a reset, with and without `wal.optional`, and then a power cut and the former store: no WAL was resumed that lacked a SACKed message.

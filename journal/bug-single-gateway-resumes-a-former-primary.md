@@ -18,4 +18,5 @@ A single gateway spools its own WAL once, at the upgrade, if it has no associati
 
 **Limit.** All three signs are missing only if the gateway takes both machines' addresses, no peer had reached the second machine, and that file was removed. To refuse every WAL of c223497 would close that too, but end the associations of every single gateway at its upgrade.
 
-Attacked: the rule of the homes by its test and by reading. The signs in a WAL of c223497 have not been.
+Attacked: the rule of the homes by its test and by reading.
+Attacked on the real programs: a former primary of c223497 spooled its WAL, even with both addresses and after `hitless clean`, and a single gateway kept its association through eight kinds of upgrade and downgrade.

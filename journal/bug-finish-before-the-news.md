@@ -11,3 +11,6 @@ Review: new, found by reading. Status: mended.
 **Test.** `LeavingTooLate.*`.
 
 **Cost.** `Finish` then fails even if those commits had been accepted, since the library cannot tell.
+
+Attacked: a tester broke it in Python, where an exception can keep a batch with that news from the application after the library has handed it over. `mark()` and `finish()` now raise while no event has been taken from such a batch
+(`test_finish_fails_while_an_exception_keeps_the_news_of_a_deposition`).

@@ -7,6 +7,7 @@ import pickle
 import runpy
 import select
 import signal
+import subprocess
 import sys
 import threading
 
@@ -415,3 +416,45 @@ def test_an_interrupted_read_of_a_spool_is_neither_lost_nor_released(near, attac
     while batch := application.client.read_spool(TIMEOUT_S):
         events += batch
     assert [each.payload for each in events[1:]] == [each.payload for each in received]
+
+
+# An exception keeps Deposed from it: in `receive`, or on entry to the function that was to read the batch.
+DEPOSED = """
+import sys, hitless
+client, convert = hitless.Client("app", [sys.argv[1]]), hitless.events.from_native
+def interrupt_if_deposed(event):
+    if isinstance(event, hitless.Deposed):
+        hitless.events.from_native = convert
+        raise KeyboardInterrupt
+    return event
+def process(batch):
+    for event in list.__iter__(batch):
+        interrupt_if_deposed(event)
+while not any(isinstance(event, hitless.Resumed) for event in client.receive()):
+    pass
+if sys.argv[2] == "receive":
+    hitless.events.from_native = lambda native: interrupt_if_deposed(convert(native))
+print("owner", flush=True)
+try:
+    while True:
+        process(client.receive())
+finally:
+    try:
+        client.finish()
+    except hitless.NotOwner:
+        print("not owner", flush=True)
+"""
+
+
+@pytest.mark.parametrize("where", ["receive", "process"])
+def test_finish_fails_while_an_exception_keeps_the_news_of_a_deposition(near, attach, where):
+    command = [sys.executable, "-c", DEPOSED, near.socket, where]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as first:
+        try:
+            assert first.stdout.readline() == "owner\n"
+            first.send_signal(signal.SIGSTOP)
+            attach(near.socket).next(hitless.Resumed)
+            first.send_signal(signal.SIGCONT)
+            assert first.communicate(timeout=TIMEOUT_S)[0] == "not owner\n"
+        finally:
+            first.kill()

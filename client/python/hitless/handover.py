@@ -100,6 +100,11 @@ class Handover:
     def may_have_events(self) -> bool:
         return bool(self.counts) or self._state is not _NOTHING
 
+    def untaken(self) -> list:
+        """The last batch's events, unless one has been taken from it. This decides nothing."""
+        events, fate, *_ = self._state
+        return events if fate else []
+
     def give(self) -> list:
         self._calls = _calls_under_way(sys._getframe(1).f_back)
         return self._state[2].pop()

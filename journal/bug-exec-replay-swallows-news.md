@@ -19,3 +19,5 @@ The checkpoint also has each AS's last Notify. When the quiet ends, the replay's
 
 **Limits.** A Notify is withheld if no state of its AS is on record, as from a predecessor under 1.0.0, beyond 32 of them, or if it names more than four. So is a DAVA for a peer that has been sent no DUNA, which takes its destinations for available (RFC 4666, 4.5.1).
 A replay's own DUNA reaches the peer, a moment before its DAVA.
+
+Attacked: a DAVA for one routing context or network cleared the doubt of that point code in all. They are now kept apart (`DestinationIsDoubtedApartInEachContextAndNetwork`).

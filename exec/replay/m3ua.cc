@@ -1,6 +1,6 @@
 #include "replay/protocol.h"
 
-// RFC 4666. The keys are routing contexts, but for destinations, which are point codes.
+// RFC 4666. The keys are routing contexts, but for those of destinations.
 namespace hitless::exec {
 namespace {
 
@@ -8,7 +8,7 @@ constexpr size_t kM3uaHeaderSize = 8;
 // A message's class and type (3.1.2), and the tags of parameters (3.2).
 constexpr uint32_t kError = 0x0000, kNotify = 0x0001, kDestinationAvailable = 0x0202;
 constexpr uint32_t kDestinationUnavailable = 0x0201, kDestinationAudit = 0x0203, kDestinationRestricted = 0x0206;
-constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d, kAffectedPointCode = 0x0012;
+constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d, kAffectedPointCode = 0x0012, kNetworkAppearance = 0x0200;
 constexpr uint32_t kRegistrationResult = 0x0208, kRegistrationStatus = 0x0212;
 constexpr uint32_t kStateChange = 1, kAlternateAspActive = 0x00020002;  // of a status (3.8.2)
 
@@ -41,7 +41,7 @@ void EachParameter(ByteView parameters, auto&& visit) {
 
 struct Parameters {
   std::vector<uint32_t> contexts, point_codes;
-  uint32_t status = 0;
+  uint32_t status = 0, network = 0;
   bool registration_failed = false;
 
   explicit Parameters(ByteView all) {
@@ -50,10 +50,26 @@ struct Parameters {
         if (tag == kRoutingContext) contexts.push_back(NumberAt(value, at, 4));
         if (tag == kAffectedPointCode) point_codes.push_back(NumberAt(value, at, 4));
       }
+      if (tag == kNetworkAppearance) network = NumberAt(value, 0, 4);
       if (tag == kStatus) status = NumberAt(value, 0, 4);
       if (tag == kRegistrationResult) AddResult(value);
     });
     registration_failed = registration_failed && contexts.empty();
+  }
+
+  // A hash of each point code in each context of this network. Empty if they are too many.
+  std::vector<uint32_t> Destinations() const {
+    constexpr size_t kMost = 1024;
+    std::vector<uint32_t> keys;
+    if (contexts.size() * point_codes.size() > kMost) return keys;
+    for (const uint32_t context : contexts.empty() ? std::vector<uint32_t>{0} : contexts) {
+      for (const uint32_t point_code : point_codes) {
+        uint64_t hash = 0;
+        for (const uint32_t part : {network, context, point_code}) hash = (hash + part + 1) * 0x9e3779b97f4a7c15;
+        keys.push_back(static_cast<uint32_t>(hash >> 32));
+      }
+    }
+    return keys;
   }
 
   void AddResult(ByteView result) {
@@ -85,10 +101,10 @@ Move ClassifyM3ua(ByteView message) {
     return {.kind = kAnnouncement, .procedure = code, .keys = parameters.contexts, .state = parameters.status};
   }
   if (code == kDestinationAvailable) {
-    return {.kind = kAnnouncement, .procedure = code, .keys = parameters.point_codes, .reassures = true};
+    return {.kind = kAnnouncement, .procedure = code, .keys = parameters.Destinations(), .reassures = true};
   }
   if (code == kDestinationUnavailable || code == kDestinationRestricted || code == kDestinationAudit) {
-    return {.kind = kDoubt, .procedure = code, .keys = parameters.point_codes};
+    return {.kind = kDoubt, .procedure = code, .keys = parameters.Destinations()};
   }
   for (const Procedure& procedure : kProcedures) {
     if (code == procedure.request) return move(kRequest, procedure);

@@ -106,7 +106,7 @@ bool Transcript::OnAnnouncement(Letter letter) {
 
 bool Transcript::OnDestinations(const Move& move) {
   const size_t before = doubted_.size();
-  for (const uint32_t destination : move.keys) {
+  for (const uint32_t destination : move.keys.empty() && !move.reassures ? Keys{kOtherDestinations} : move.keys) {
     const auto has = [&](uint32_t key) { return std::ranges::count(doubted_, key) != 0; };
     if (move.reassures) {
       std::erase(doubted_, destination);

@@ -198,6 +198,22 @@ TEST_F(Succession, DestinationsAreAnnouncedAgainOnlyWhileThePeerMayDoubtOne) {
   EXPECT_EQ(Replayed(), Messages{kUp});
 }
 
+TEST_F(Succession, DestinationIsDoubtedApartInEachContextAndNetwork) {
+  const auto about = [](uint16_t code, std::vector<uint32_t> contexts, uint32_t network) {
+    Bytes message = M3ua(code, contexts);
+    for (const uint32_t word : {0x02000008u, network, 0x00120008u, 5u}) Put(message, word, 4);
+    return message;
+  };
+  constexpr uint16_t kDuna = 0x0201, kDava = 0x0202;
+  Asks(kPeer, kUp, kUpAck);
+  Says(kProgram, about(kDuna, {1, 2}, 7));
+  Says(kProgram, about(kDava, {1}, 7));
+  Says(kProgram, about(kDava, {2}, 8));
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Verdict::kPass);
+  Says(kProgram, about(kDava, {2}, 7));
+  EXPECT_EQ(Replay(transcript).OnWritten(about(kDava, {2}, 7)), Verdict::kSwallow);
+}
+
 TEST_F(Succession, CapabilitiesAnswerBearsTheSuccessorsIdentifiers) {
   protocol = Protocol::kDiameter;
   Says(kProgram, Diameter(257, 10));

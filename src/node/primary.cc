@@ -47,7 +47,6 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kColdStart,
-          .may_find_leftovers = reason == kFirstStart,
           .has_predecessor = !inherits_nothing,
           .from_wal = from_wal,
           .quiet_time = sctp::kLongestPacketLife - (from_wal ? 0s : legacy.followed_for),

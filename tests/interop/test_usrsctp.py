@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import time
 import urllib.request
@@ -57,17 +56,8 @@ class Site:
 
     def dial(self, server, port):
         self.start("server", EXAMPLES / server, PEER_UDP_PORT, GATEWAY_UDP_PORT)
-        self.start_dialling(port)
-
-    def start_dialling(self, port):
         peer = f'addresses = ["{PEER}"], port = {port}, udp_port = {PEER_UDP_PORT}'
         self.start_gateway(f'dial = [{{{peer}, application = "echo", redial_after_ms = 100}}]')
-
-    def start_peer(self, table):
-        (self.folder / "table").write_text(table + "\n")
-        ports = ["--udp-port", PEER_UDP_PORT, "--remote-udp-port", GATEWAY_UDP_PORT]
-        files = ["--associations", "table", "--record", "record"]
-        return self.start("peer", BIN / "hitless-peer", "--address", PEER, "--asconf", "on", *ports, *files)
 
     def output(self, name):
         return (self.folder / f"{name}.out").read_bytes()
@@ -133,23 +123,12 @@ def test_gateway_dials_the_daytime_server_again_and_again(site):
     assert {"INIT", "COOKIE ECHO"} <= site.chunks_up_to("DATA")
 
 
-def test_first_start_renews_its_dial_only_if_the_peer_has_a_leftover(site):
-    site.start_peer(f"0 7 7 {GATEWAY} listen")
-    until(lambda: b"ready" in site.output("peer"))
-    for renewals in (0, 1):
-        site.start_dialling(port=7)
-        until(lambda: site.counter("associations_opened") == 1 + renewals)
-        time.sleep(0.3)
-        assert site.counter("associations_opened") == 1 + renewals
-        for name in ("gateway", "echo"):
-            site.processes[name].kill()
-            site.processes[name].wait()
-        shutil.rmtree(site.folder / "state")
-
-
 def test_peer_adds_prefers_and_removes_an_address(site):
     site.start_gateway()
-    peer = site.start_peer(f"0 5000 7 {GATEWAY} dial")
+    (site.folder / "table").write_text(f"0 5000 7 {GATEWAY} dial\n")
+    ports = ["--udp-port", PEER_UDP_PORT, "--remote-udp-port", GATEWAY_UDP_PORT]
+    files = ["--associations", "table", "--record", "record"]
+    peer = site.start("peer", BIN / "hitless-peer", "--address", PEER, "--asconf", "on", *ports, *files)
 
     def expect(command, *paths):
         peer.stdin.write(f"{command}\n".encode())

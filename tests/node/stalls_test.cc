@@ -180,47 +180,20 @@ TEST_F(Stalls, RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat) {
 }
 
 // journal/bug-handshake-and-close.md
-class FirstDial : public Stalls {
- protected:
-  FirstDial() {
-    pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
-    pair.Form();
-    pair.RunFor(5s);
-  }
-  void AnswerInit() {
-    for (const sim::Packet& each : std::exchange(sent, {})) {
-      if (!each.Has(ChunkType::kInit)) continue;
-      EXPECT_EQ(each.tag, 0u);
-      tag = sim::Reader(each.chunks.front().value).U32();
-    }
-    const Bytes with_cookie = sim::Writer{}.U32(1).U32(65536).U16(2).U16(2).U32(1).U16(7).U16(8).U32(0).bytes;
-    pair.FromPeer(Side::kA, tag, {ChunkType::kInitAck, 0, with_cookie});
-    pair.RunFor(50ms);
-  }
-  bool IsRenewed() {
-    pair.FromPeer(Side::kA, tag, {ChunkType::kCookieAck, 0, {}});
-    pair.RunFor(200ms);
-    return Count(ChunkType::kAbort) > 0;
-  }
-  uint32_t tag = 0;
-};
-
-TEST_F(FirstDial, IsRenewedIfThePeerNeverSaysThatItIsVacant) {
-  for (int step = 0; step < 600 && Count(ChunkType::kCookieEcho) == 0; ++step) {
-    Count(ChunkType::kInit) > 0 ? AnswerInit() : pair.RunFor(50ms);
-  }
-  ASSERT_GT(Count(ChunkType::kCookieEcho), 0u);
-  EXPECT_TRUE(IsRenewed());
-}
-
-TEST_F(FirstDial, IsKeptIfThePeerIsVacantThoughAnOutageTakesTheFirstQuestions) {
-  AnswerInit();
-  pair.RunFor(20s);
-  pair.FromPeer(Side::kA, tag, {ChunkType::kAbort, /*tag reflected*/ 1, {}});
+TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
+  pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
+  pair.Form();
+  pair.RunFor(5s);
+  const auto init = std::ranges::find_if(sent, [](const sim::Packet& each) { return each.Has(ChunkType::kInit); });
+  ASSERT_NE(init, sent.end());
+  const uint32_t tag = sim::Reader(init->chunks.front().value).U32();
+  const Bytes with_cookie = sim::Writer{}.U32(1).U32(65536).U16(2).U16(2).U32(1).U16(7).U16(8).U32(0).bytes;
+  pair.FromPeer(Side::kA, tag, {ChunkType::kInitAck, 0, with_cookie});
   pair.RunFor(50ms);
   ASSERT_GT(Count(ChunkType::kCookieEcho), 0u);
-  EXPECT_FALSE(IsRenewed());
-  EXPECT_EQ(pair.node(Side::kA).Describe({}, 1).size(), 1u);
+  pair.FromPeer(Side::kA, tag, {ChunkType::kCookieAck, 0, {}});
+  pair.RunFor(200ms);
+  EXPECT_GT(Count(ChunkType::kAbort), 0u);
 }
 
 }  // namespace

@@ -295,10 +295,7 @@ TEST(CutOff, LonePrimaryEchoesNoCookieUntilItHearsTheArbiterAgain) {
   sim::Writer init_ack;
   constexpr uint16_t kStateCookie = 7;
   init_ack.U32(1).U32(65536).U16(2).U16(2).U32(1).Tlv(kStateCookie, AsBytes("biscuit"));
-  for (int answers = 0; answers < 20; ++answers) {  // A first start repeats its INIT to a peer that is not vacant.
-    pair.FromPeer(Side::kA, tag, {sim::ChunkType::kInitAck, 0, init_ack.bytes});
-    pair.RunFor(1ms);
-  }
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kInitAck, 0, init_ack.bytes});
   pair.RunFor(1s);
   EXPECT_EQ(echoes, 0);
   pair.without_arbiter.reset();

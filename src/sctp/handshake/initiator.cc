@@ -9,7 +9,6 @@ using wire::CauseCode;
 using wire::ChunkType;
 
 constexpr size_t kAttemptsPerTurn = 128;
-constexpr int kInitAcksThatShowLeftover = 16;  // more than loss, or answers that have queued up, would explain
 
 bool ReportsStaleCookie(const wire::Chunk& error) {
   const auto causes = wire::Causes::Parse(error.value());
@@ -19,8 +18,6 @@ bool ReportsStaleCookie(const wire::Chunk& error) {
 PeerEndpoint EndpointOf(const Dial& dial) {
   return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
 }
-
-PeerEndpoint DialledBy(const Tcb& tcb) { return PeerEndpoint::Of(tcb.identity, tcb.peer.origin); }
 
 // Each retransmission tries the next path, the mate's too: the peer answers where it was written from, and we may be
 // unable to hear it.
@@ -39,9 +36,6 @@ Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
 
 Initiator::Initiator(Context& context, AssociationTable& association_table)
     : context_(context), association_table_(association_table) {
-  if (context.startup.may_find_leftovers) {
-    for (const Dial& dial : context.config.dials) doubtful_dials_[EndpointOf(dial)] = 0;
-  }
   if (!context.startup.expects_leftovers) return;
   std::vector<PeerEndpoint> leftovers;
   for (const Dial& dial : context.config.dials) leftovers.push_back(EndpointOf(dial));
@@ -80,42 +74,23 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
   attempt.retransmit_at = context_.now + attempt.timeout.value();
   schedule_.emplace(attempt.retransmit_at, tcb.id);
 
-  if (tcb.state == State::kCookieWait) return SendInit(tcb, route);
-  if (const auto doubt = doubtful_dials_.find(DialledBy(tcb)); doubt != doubtful_dials_.end()) {
-    AskIfVacant(tcb, route);
-    if (attempt.transmissions > 1 || doubt->second > 1) SendInit(tcb, route);  // to tell silence from an outage
+  if (tcb.state == State::kCookieEchoed) {
+    attempt.may_echo |= context_.now < context_.unrivalled_until;
+    if (!attempt.may_echo && attempt.transmissions > 1) RepeatAborts(tcb, route);
+    if (!attempt.may_echo) return AskIfVacant(tcb, route);
+  }
+  Bundler bundler(context_, tcb);
+  if (tcb.state == State::kCookieWait) {
+    wire::Writer& writer = bundler.Add(route, ChunkType::kInit, 0);
+    writer.NestChunk(ChunkType::kInit, 0,
+                     [&] { WriteProposal(writer, context_, Proposal::Of(tcb), tcb.group, nullptr); });
     return;
   }
-  attempt.may_echo |= context_.now < context_.unrivalled_until;
-  if (!attempt.may_echo && attempt.transmissions > 1) RepeatAborts(tcb, route);
-  if (!attempt.may_echo) return AskIfVacant(tcb, route);
-
-  Bundler bundler(context_, tcb);
   bundler.AddChunk(route, ChunkType::kCookieEcho, tcb.peer_cookie);
   for (const ByteView parameter : unrecognized) {  // RFC 9260, 3.2.2: only in the same packet
     if (!bundler.HasRoomFor(ChunkType::kError, 2 * wire::kTlvHeaderSize + parameter.size())) break;
     bundler.AddCause(route, ChunkType::kError, CauseCode::kUnrecognizedParameters, parameter);
   }
-}
-
-void Initiator::SendInit(const Tcb& tcb, const Route& route) {
-  wire::Writer writer = wire::BeginPacket(context_.packet, {tcb.identity.local_port, tcb.identity.peer_port, {}});
-  writer.NestChunk(ChunkType::kInit, 0,
-                   [&] { WriteProposal(writer, context_, Proposal::Of(tcb), tcb.group, nullptr); });
-  context_.Send(route, wire::SealPacket(context_.packet), /*may_wait=*/false, tcb.group.dscp);
-}
-
-// A peer that answers every INIT, and never says that it is vacant, has a leftover. So OnCookieAck renews its first
-// association. Returns whether the dial was in doubt.
-bool Initiator::CountInitAck(const Tcb& tcb) {
-  const PeerEndpoint dialled = DialledBy(tcb);
-  const auto doubt = doubtful_dials_.find(dialled);
-  if (doubt == doubtful_dials_.end()) return false;
-  if (++doubt->second == kInitAcksThatShowLeftover) {
-    doubtful_dials_.erase(doubt);
-    RecordLeftovers(context_.store, {&dialled, 1}, context_.recorder);
-  }
-  return true;
 }
 
 // A cookie restarts only the association that the peer had when it made it (RFC 9260, 5.2.4), and that may be a
@@ -148,7 +123,6 @@ void Initiator::RepeatAborts(const Tcb& tcb, const Route& route) {
 void Initiator::OnVacant(const Tcb& tcb) {
   const auto found = attempts_.find(tcb.id);
   if (found == attempts_.end() || std::exchange(found->second.may_echo, true)) return;
-  doubtful_dials_.erase(DialledBy(tcb));
   Attempt& attempt = found->second;
   schedule_.erase({attempt.retransmit_at, tcb.id});
   --attempt.transmissions;  // The way that the question took works.
@@ -168,10 +142,7 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kCookieEcho, tcb.peer_cookie);
   }
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
-    CountInitAck(tcb);
     OnInitAck(tcb, incoming);
-  } else if (chunk.type() == ChunkType::kInitAck && CountInitAck(tcb)) {
-    Begin(tcb);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
     return OnCookieAck(tcb);
   } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {

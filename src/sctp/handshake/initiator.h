@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "sctp/association/association_table.h"
 #include "sctp/handshake/negotiation.h"
 
@@ -37,16 +35,12 @@ class Initiator {
   bool MayHaveRestartedPeer(const Tcb& tcb) const;
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
-  void SendInit(const Tcb& tcb, const Route& route);
-  bool CountInitAck(const Tcb& tcb);
   void AskIfVacant(const Tcb& tcb, const Route& route);
   void RepeatAborts(const Tcb& tcb, const Route& route);
   void OnVacant(const Tcb& tcb);
 
   Context& context_;
   AssociationTable& association_table_;
-  // Those of a first start whose peer has yet to show whether it has a leftover, and how many INIT ACKs each has had.
-  absl::btree_map<PeerEndpoint, int> doubtful_dials_;
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;

@@ -18,8 +18,6 @@ struct Startup {
   Duration steer_after{};  // no peer is asked to change its primary path sooner
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
-  // The first start. Those peers may have associations with an endpoint that we replace, or we may be new to them.
-  bool may_find_leftovers = false;
   bool has_predecessor = false;  // in this lineage, whose cookies are good
   bool from_wal = false;
   // For so long, DATA that a WAL has forgotten may still be in the network. No association on probation uses a new TSN.

@@ -79,6 +79,7 @@ struct Association : std::enable_shared_from_this<Association> {
     return std::ranges::any_of(waiting,
                                [](const client::Event& event) { return event.As<client::Message>() != nullptr; });
   }
+  bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool HasPeer(const Endpoint& peer) const {
     return peer.port == up.peer_port && std::ranges::find(peers, IpOf(peer)) != peers.end();
   }
@@ -100,6 +101,9 @@ struct Association : std::enable_shared_from_this<Association> {
   bool down = false;      // the gateway has said so, though the program may not know yet
   // While kUnclaimed: an ended one with the same peer, whose messages the program reads before it connects again.
   std::shared_ptr<Association> behind;
+  // The same peer's next one on a one-to-many socket. It takes the writes, but is shown only after the end of this one.
+  std::shared_ptr<Association> next;
+  bool is_next = false;
 
   Socket* socket = nullptr;
   std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie

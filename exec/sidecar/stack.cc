@@ -126,7 +126,7 @@ void Stack::Pump(Association& association, bool at_once) {
   const auto may_go = [&] {
     if (association.state == Association::State::kDetached) return true;
     const bool due = phase_ == Phase::kServing && !association.is_replaying();
-    return association.state == Association::State::kOpen && (due || at_once);
+    return association.state == Association::State::kOpen && !association.is_next && (due || at_once);
   };
   while (!association.waiting.empty() && may_go()) {
     client::Event event = std::move(association.waiting.front());
@@ -283,6 +283,7 @@ void Stack::Route(Socket& socket, Write write) {
     }
     if (write.payload.empty()) return;
     if (const AssociationRef ended = aftermath_.FindByProgramsId(id); ended && !ended->forgotten) {
+      if (ended->next && ended->next->socket) return OnWrite(*ended->next->socket, *ended->next, std::move(write));
       return FailWrite(*ended, write, /*sent=*/false);
     }
   }
@@ -321,6 +322,9 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     association.shut_down_here = true;
     dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
   } else if (Replayed(association, write)) {
+    return;
+  } else if (association.next && association.next->socket) {
+    if ((flags & SCTP_SENDALL) == 0) OnWrite(*association.next->socket, *association.next, std::move(write));
     return;
   } else if (association.down || association.failed_replay || association.cut_off ||
              write.info.sinfo_stream >= association.up.outbound_streams) {

@@ -126,6 +126,7 @@ class Stack {
   void OfferToListener(Association& association);
   void Claim(Association& association, Socket& socket);
   bool ClaimFor(Association& connecting);
+  void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
   void Order(Association& connecting);
   void Attach(Association& association, Socket& socket);
   void Replace(Association& old, Association& successor, sctp_sac_state announcement);

@@ -45,6 +45,17 @@ Association* FindSibling(const Socket& socket, const Association& association, S
   return nullptr;
 }
 
+// The last of the socket's associations that this one has followed on the same ports.
+Association* FindEarlier(const Socket& socket, const Association& association) {
+  for (const auto& [id, each] : socket.associations) {
+    if (each->state == State::kOpen && !each->next && each->up.association < association.up.association &&
+        each->up.local_port == association.up.local_port && each->SharesPeerWith(association)) {
+      return each.get();
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void Stack::OnEvent(client::Event event) {
@@ -196,8 +207,8 @@ bool Stack::IsAskedFor(const Association& unclaimed) const {
 
 // Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
 void Stack::OnOverdue(Association& unclaimed) {
-  if (const AssociationRef earlier = unclaimed.behind) {
-    if (!earlier->socket && earlier->records == 0) unclaimed.behind.reset();
+  if (unclaimed.behind) {
+    if (!unclaimed.is_held_back()) unclaimed.behind.reset();
     unclaimed.deadline = now_ + settings_.claim_within;
     return;
   }
@@ -256,6 +267,14 @@ void Stack::Claim(Association& association, Socket& socket) {
     socket.pipe.Announce();
   } else if (Association* const restarting = FindSibling(socket, association, State::kRestarting)) {
     Replace(*restarting, association, SCTP_RESTART);
+  } else if (Association* const earlier = FindEarlier(socket, association)) {
+    // The program may know a peer only by its address, so it must not be shown two of its associations at once.
+    Attach(association, socket);
+    association.state = State::kOpen;
+    association.is_next = true;
+    association.last_used = now_;
+    earlier->next = keep;
+    awaited_.erase(&association);
   } else {
     Attach(association, socket);
     Open(association, SCTP_COMM_UP);
@@ -276,16 +295,28 @@ bool Stack::ClaimFor(Association& connecting) {
   while (socket->style == Socket::Style::kOneToMany && (*chosen)->down && chosen + 1 != fitting.end() && !IsFull()) {
     Claim(**chosen++, *socket);
   }
-  // The program asks for the latest only after the end of this one, so no data may wait for that.
-  if ((*chosen)->down && *chosen != fitting.back()) {
-    fitting.back()->behind = *chosen;
-    awaited_.erase(fitting.back().get());
-  }
+  if ((*chosen)->down) HoldBack({chosen + 1, fitting.end()}, *chosen);
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
   NoteClaimed(*socket);
   unclaimed_.erase((*chosen)->up.association);
   Replace(connecting, **chosen, SCTP_COMM_UP);
   return true;
+}
+
+// The program asks for that link's later associations only after the end of this one, so no data may wait for them.
+// They are those on the same port, or else the latest that no other link counts on.
+void Stack::HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended) {
+  const auto is_elsewhere = [&](const AssociationRef& each) { return each->up.local_port != ended->up.local_port; };
+  if (std::ranges::all_of(later, is_elsewhere)) {
+    std::erase_if(later, [](const AssociationRef& each) { return each->down || each->is_held_back(); });
+    if (!later.empty()) later = {later.back()};
+  } else {
+    std::erase_if(later, is_elsewhere);
+  }
+  for (const AssociationRef& each : later) {
+    each->behind = ended;
+    awaited_.erase(each.get());
+  }
 }
 
 void Stack::Order(Association& connecting) {
@@ -366,6 +397,7 @@ void Stack::Open(Association& association, sctp_sac_state announcement) {
   Socket& socket = *association.socket;
   association.state = State::kOpen;
   association.behind.reset();
+  association.is_next = false;
   association.deadline = kNever;
   association.last_used = now_;
   if (socket.style != Socket::Style::kOneToMany) socket.state = Socket::State::kConnected;
@@ -382,15 +414,20 @@ void Stack::Unplug(Socket& socket) {
 void Stack::End(Association& association, const client::Down& down, uint64_t sequence) {
   Socket& socket = *association.socket;
   const AssociationRef keep = association.shared_from_this();
-  if (down.reason == client::CloseReason::kPeerRestarted && !FindSibling(socket, association, State::kOpen)) {
+  if (down.reason == client::CloseReason::kPeerRestarted && !association.next &&
+      !FindSibling(socket, association, State::kOpen)) {
     association.state = State::kRestarting;
     association.deadline = now_ + kRestartWithin;
     // Its Down is consumed only once it has been replaced, or given up.
     association.waiting.push_front({.what = down, .sequence = sequence});
-    const auto heir = std::ranges::find_if(unclaimed_, [&](const auto& entry) {
-      return entry.second->behind == keep && entry.second->up.local_port == association.up.local_port;
-    });
-    if (heir != unclaimed_.end()) Replace(association, *unclaimed_.extract(heir).mapped(), SCTP_RESTART);
+    std::vector<AssociationRef> later;
+    for (const auto& [id, each] : unclaimed_) {
+      if (each->behind == keep && each->up.local_port == association.up.local_port) later.push_back(each);
+    }
+    if (later.empty()) return;
+    HoldBack({later.begin() + 1, later.end()}, later.front());
+    unclaimed_.erase(later.front()->up.association);
+    Replace(association, *later.front(), SCTP_RESTART);
     return;
   }
   const bool graceful = down.reason == client::CloseReason::kShutdown;
@@ -460,6 +497,8 @@ void Stack::Detach(Association& association) {
     socket->associations.erase(association.id);
     socket->Publish();
   }
+  Association* const next = association.next.get();
+  if (next && next->is_next && next->socket && !next->socket->has_no_more) Open(*next, SCTP_COMM_UP);
 }
 
 // Ends an association of which the program will hear no more.

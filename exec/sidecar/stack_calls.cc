@@ -12,11 +12,11 @@ constexpr uint16_t kFirstEphemeral = 32768, kLastEphemeral = 60999;
 constexpr Duration kOwnerWithin = 500ms;
 constexpr Duration kAnswerWithin = 3s;
 
-// A successor's socket may still have a peer's earlier associations, for their messages. The address means the latest,
-// unless an earlier one waits for the program's part of a replay.
+// A successor's socket may still have a peer's earlier associations, for their messages. The address means the latest
+// of those that the program has been shown, unless an earlier one waits for its part of a replay.
 Association* FindByPeer(const Socket& socket, const Endpoint& peer) {
   const auto rank = [](const Association& each) {
-    return std::tuple(each.down && each.is_replaying(), !each.down, each.up.association);
+    return std::tuple(!each.is_next, each.down && each.is_replaying(), !each.down, each.up.association);
   };
   Association* found = nullptr;
   for (const auto& [id, each] : socket.associations) {

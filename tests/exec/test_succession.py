@@ -230,20 +230,24 @@ def test_a_successor_answers_a_peer_that_has_restarted(linux, program, while_awa
     assert peer.receive() == ("answer", END)
 
 
-def test_a_successor_that_connects_gets_the_unread_messages_and_then_the_restarted_association(linux, program):
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_successor_that_connects_gets_the_unread_messages_and_then_the_restarted_association(
+    linux, program, restarts
+):
     first, port = program(), next(_ports)
     listen(first, port, "many")
     peer = visit(linux, port, port)
-    peer.send(b"before")
-    with cable_unplugged():
-        peer.linger(0)
-        peer.close()
-    peer = visit(linux, port, port)
+    for _ in range(restarts):
+        peer.send(b"before")
+        with cable_unplugged():
+            peer.linger(0)
+            peer.close()
+        peer = visit(linux, port, port)
     crash(first)
     ours = program("--claim-within", 100).machine.socket(events=["association"])
     ours.call("bind", ("0.0.0.0", port))
     ours.call("connect", (GUEST, port))
-    assert texts(ours, 3) == ["up", "before", "restart"]
+    assert texts(ours, 1 + 2 * restarts) == ["up", *["before", "restart"] * restarts]
     ours.send(b"answer")
     assert peer.receive() == ("answer", END)
 

@@ -100,3 +100,57 @@ ours = connected(); ours.send(b"again"); time.sleep(100)
     assert second.await_saying("got") == ["unread 0"]
     peer.await_last(b"again")
     assert peer.got(later) == [b"again"]
+
+
+def test_a_peers_new_opening_is_answered_after_the_replay_of_its_earlier_association(run, peer, port):
+    up, up_ack, active, active_ack, data = (
+        bytes([1, 0, *kind, 0, 0, 0, 8]) for kind in [(3, 1), (3, 4), (4, 1), (4, 3), (1, 1)]
+    )
+    text = f"""
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, address = ours.recvfrom(100)
+    say("read", message.hex())
+    if answer := {{{up}: {up_ack}, {active}: {active_ack}}}.get(message):
+        ours.sendto(answer, address)
+"""
+    first = run(text, "--replay", "m3ua")
+    earlier = peer.connect(port, local_port=port)
+    for message, answer in (up, up_ack), (active, active_ack):
+        peer.send(earlier, message)
+        peer.await_last(answer)
+    first.stop()
+    peer.send(earlier, data)
+    peer.client.shutdown(earlier)
+    eventually(lambda: peer.of(hitless.Down))
+    later = peer.connect(port, local_port=port)
+    peer.send(later, up)
+    second = run(text, "--replay", "m3ua")
+    assert second.await_saying("read", 4) == [each.hex() for each in (up, active, data, up)]
+    assert eventually(lambda: peer.got(later)) == [up_ack]
+
+
+def test_two_links_that_have_both_ended_hold_up_no_data_for_their_successors(run, peer, port):
+    peer.listen(port)
+    first = run(
+        """
+def connected(): ours = sctp(); ours.connect(PEER); return ours
+links = [connected(), connected()]; sys.stdin.readline()
+links += [connected(), connected()]; say("four"); time.sleep(100)
+"""
+    )
+    eventually(lambda: len(peer.of(hitless.Up)) == 2)
+    for up in peer.of(hitless.Up):
+        peer.send(up.association, b"unread")
+        peer.client.shutdown(up.association)
+    eventually(lambda: len(peer.of(hitless.Down)) == 2)
+    first.tell()
+    first.await_saying("four")
+    first.crash()
+    text = """
+links = [sctp(), sctp()]
+for ours in links: ours.connect(PEER)
+for ours in links: say("got", ours.recv(100).decode())
+time.sleep(100)
+"""
+    assert run(text, "--claim-within", 100).await_saying("got", 2) == ["unread"] * 2

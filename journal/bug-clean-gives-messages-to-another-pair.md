@@ -6,8 +6,10 @@ Review: new, found by a tester. Status: mended.
 
 **Cause.** `hitless clean` removed the note of whose `state_dir` it is, and left the WAL. Neither a WAL nor a spool names its pair.
 
-**Fix.** The note stays while a WAL or a spool is there, so `hitless run` refuses that `state_dir` to another pair. The note is synced, and a primary that has never heard a mate writes it too.
+**Fix.** The note stays while a WAL or a spool is there, so `hitless run` refuses that `state_dir` to another pair. The note is synced, and a primary that has never heard a mate writes one too, as `pair-without-mate`.
 
 **Test.** `test_wal_is_not_given_to_another_pair_even_after_a_clean`.
 
 **Cost.** The new pair needs another `state_dir`. To rename a pair, or a single gateway, the operator removes the note by hand. A folder that an earlier version has cleaned has no note.
+
+Attacked: at first that primary wrote the file `pair`, which also says that [a mate has been heard](bug-single-gateway-resumes-a-former-primary.md). A single gateway that was upgraded, rolled back and upgraded again then ended its associations. Hence the second name: `test_single_gateway_notes_its_pair*`.

@@ -14,7 +14,7 @@ In case it has been given its mate's address too, no peer may have reached the s
 **Tests.** `WalOfAFormerPrimary.*IsNotResumedByASingleGateway`, `WalOfAnEarlierVersion.*`, and two mutants. By hand, a real single gateway of c223497 with a usrsctp peer kept its association through the upgrade, whether it was stopped or killed.
 
 **Cost.** The last primary cannot show that it was the last, so its associations end too if it is made a single gateway. No document promised that they would last.
-A single gateway spools its own WAL once, at the upgrade, if it has no association, if it loses an address in the same restart, or if its machine was once in a pair and has not had `hitless clean`.
+A single gateway spools its own WAL once, at the upgrade, if it has no association, if it loses an address in the same restart, or if its machine was once in a pair.
 
 **Limit.** All three signs are missing only if the gateway takes both machines' addresses, no peer had reached the second machine, and that file was removed. To refuse every WAL of c223497 would close that too, but end the associations of every single gateway at its upgrade.
 

@@ -2,6 +2,7 @@ import os
 import select
 import shutil
 import signal
+import time
 
 import hitless
 import pytest
@@ -110,3 +111,11 @@ def test_an_association_is_committed_by_itself_with_its_own_checkpoint(near, pee
     second = attach(near.socket, per_association=True)
     assert [each.checkpoint for each in second.next(hitless.Resumed).associations] == [b"1"]
     assert second.next(hitless.Message).payload == b"two"
+
+
+def test_single_gateway_notes_its_pair_but_not_that_it_had_a_mate(folder, near):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (notes := [each.name for each in folder.rglob("pair*") if each.suffix == ""]):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert notes == ["pair-without-mate"]

@@ -171,6 +171,19 @@ def test_wal_is_not_given_to_another_pair_even_after_a_clean(pair):
     assert pair.processes["a"].poll() == 1 and "may hold that pair's messages" in pair.log("a")
 
 
+def test_note_that_the_disk_has_failed_is_written_later(pair):
+    state = pair.folder / "b/state"
+    until(lambda: (state / "pair").exists() and (state / "arbiter").exists())
+    pair.processes["b"].kill()
+    pair.processes["b"].wait()
+    (state / "arbiter").unlink()
+    (state / "arbiter.new").mkdir()
+    pair.start("b")
+    until(lambda: "note_not_saved" in pair.log("b"))
+    (state / "arbiter.new").rmdir()
+    until((state / "arbiter").exists)
+
+
 def test_wal_that_the_gateway_may_not_open_is_kept_until_it_may(pair):
     pair.processes["b"].kill()
     until(lambda: pair.status("a")["standby"] is None and pair.status("a")["wal"] == "complete")

@@ -52,6 +52,7 @@ class Daemon {
   void OnSignal(int signals);
   void ReportRole(std::string_view role);
   void NoteOwnershipOnce();
+  void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
   void KeepArbiterNote();
   absl::Status RefuseSide();
@@ -67,7 +68,8 @@ class Daemon {
   std::optional<std::string> maintenance_;  // its reason
   std::string_view reported_role_ = "stopped";
   std::atomic<bool> exiting_ = false;
-  bool ownership_noted_ = false;
+  bool noted_alone_ = false;
+  bool noted_with_mate_ = false;
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
   AdminServer admin_;
   // What must not hold up the loop, in order. The disk and the operator's hook must not wait for each other.

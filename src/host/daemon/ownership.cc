@@ -13,13 +13,18 @@ namespace hitless::host {
 namespace {
 
 constexpr char kPairFile[] = "pair";
+constexpr char kLonePairFile[] = "pair-without-mate";  // in its place, until a mate has been heard
 constexpr char kArbiterFile[] = "arbiter";
 
 // A file that a power cut has left unfinished has no end of line, and says nothing.
-std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) {
-  std::ifstream file(state_dir / kPairFile);
+std::optional<std::string> ReadName(const std::filesystem::path& path) {
+  std::ifstream file(path);
   std::string pair;
   return std::getline(file, pair) && !file.eof() && IsName(pair) ? std::optional(pair) : std::nullopt;
+}
+
+std::filesystem::path OwnerFile(const std::filesystem::path& state_dir) {
+  return state_dir / (HasOwnershipNote(state_dir) ? kPairFile : kLonePairFile);
 }
 
 // Neither a WAL nor a spool names its pair. What cannot be listed may be either.
@@ -37,13 +42,13 @@ bool IsHere(const Machine& machine) {
 }  // namespace
 
 absl::Status CheckOwnership(const Config& config) {
-  if (const auto owner = ReadOwner(config.state_dir); owner && *owner != config.pair) {
+  if (const auto owner = ReadName(OwnerFile(config.state_dir)); owner && *owner != config.pair) {
     const std::string cure =
         MayHoldMessages(config.state_dir)
             ? fmt::format(
                   "Its WAL or spools may hold that pair's messages, so give the new pair another state_dir. "
                   "If it is the same pair under a new name, remove {}",
-                  (config.state_dir / kPairFile).string())
+                  OwnerFile(config.state_dir).string())
             : "If the machine is to change pairs, run `hitless clean` first";
     return absl::FailedPreconditionError(
         fmt::format("{} belongs to the pair {}, but the configuration says pair = \"{}\". {}",
@@ -58,12 +63,15 @@ absl::Status CheckOwnership(const Config& config) {
                                                    self.name, self.link->ToString(), self.management.ToString(), cure));
 }
 
-// It is only a safeguard, so a disk that fails it must not stop the gateway.
-void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair) {
-  if (ReadOwner(state_dir) != pair) ReplaceFile(state_dir / kPairFile, pair + '\n').IgnoreError();
+absl::Status NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair, bool has_heard_mate) {
+  const std::filesystem::path file = has_heard_mate ? state_dir / kPairFile : OwnerFile(state_dir);
+  const absl::Status status = ReadName(file) == pair ? absl::OkStatus() : ReplaceFile(file, pair + '\n');
+  std::error_code never_written;
+  if (status.ok() && has_heard_mate) std::filesystem::remove(state_dir / kLonePairFile, never_written);
+  return status;
 }
 
-bool HasOwnershipNote(const std::filesystem::path& state_dir) { return ReadOwner(state_dir).has_value(); }
+bool HasOwnershipNote(const std::filesystem::path& state_dir) { return ReadName(state_dir / kPairFile).has_value(); }
 
 ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir) {
   std::ifstream file(state_dir / kArbiterFile);
@@ -73,9 +81,8 @@ ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir) {
   return note.endpoints.empty() ? ArbiterNote{} : note;
 }
 
-void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note) {
-  ReplaceFile(state_dir / kArbiterFile, fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " ")))
-      .IgnoreError();
+absl::Status WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note) {
+  return ReplaceFile(state_dir / kArbiterFile, fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " ")));
 }
 
 bool MayBeginAlone(const std::filesystem::path& state_dir) {
@@ -88,7 +95,8 @@ bool MayBeginAlone(const std::filesystem::path& state_dir) {
 void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::error_code never_written;
   std::filesystem::remove(state_dir / kArbiterFile, never_written);
-  if (!MayHoldMessages(state_dir)) std::filesystem::remove(state_dir / kPairFile, never_written);
+  if (MayHoldMessages(state_dir)) return;
+  for (const char* file : {kPairFile, kLonePairFile}) std::filesystem::remove(state_dir / file, never_written);
 }
 
 }  // namespace hitless::host

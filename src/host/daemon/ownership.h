@@ -11,8 +11,8 @@ absl::Status CheckOwnership(const Config& config);
 
 // Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out or the node serves,
 // so that a mistake in the first configuration is not written down.
-void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair);
-bool HasOwnershipNote(const std::filesystem::path& state_dir);
+absl::Status NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair, bool has_heard_mate);
+bool HasOwnershipNote(const std::filesystem::path& state_dir);  // of a machine that has heard a mate
 // Notes which arbiter has the pair's record.
 struct ArbiterNote {
   uint64_t store = 0;
@@ -21,7 +21,7 @@ struct ArbiterNote {
   friend bool operator==(const ArbiterNote&, const ArbiterNote&) = default;
 };
 ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir);  // with no store, if there is none
-void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note);
+absl::Status WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note);
 // With a file of this name the operator says that no mate has a record anywhere. It counts for one start.
 inline constexpr char kAloneFile[] = "begin-alone";
 bool MayBeginAlone(const std::filesystem::path& state_dir);

@@ -119,7 +119,7 @@ SCENARIOS = {
     ),
     "moved-arbiter": Scenario(
         [
-            "inside primary sync -f $STATE; move_arbiter; until protected - 15; wait 1; may_stall; off primary standby; on primary; until leads primary 8; on standby"
+            "inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; until leads primary 8; on standby"
         ],
         seconds=0,
         churners=0,

@@ -11,3 +11,5 @@ Review: new, found by a tester. Status: mended.
 **Test.** `test_a_backlog_does_not_use_up_the_time_that_a_successor_has_to_connect`.
 
 **Cost.** An association that nobody takes up is aborted later, by the time that the backlog takes.
+
+Attacked: the time for a replay still ran while the program waited in a `connect`. It too now runs from the end of the backlog: `test_a_backlog_does_not_use_up*for_a_replay`.

@@ -450,6 +450,7 @@ void Stack::CheckDeadline(Association& association) {
     return uplink_->Note(association);
   }
   if (association.state == Association::State::kUnclaimed && IsAskedFor(association)) return;
+  if (association.is_replaying() && !caught_up_) return;  // The program may be waiting in a connect.
   association.deadline = kNever;
   if (association.state == Association::State::kUnclaimed) {
     OnOverdue(association);

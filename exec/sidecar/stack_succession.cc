@@ -45,8 +45,10 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   for (const client::Up& up : resumed.associations) OnUp(up, 0, /*inherited=*/true);
   CatchUp([this] {
     caught_up_ = true;
-    stale_ports_end_ = now_ + settings_.claim_within;
-    for (const auto& [id, association] : unclaimed_) association->deadline = now_ + settings_.claim_within;
+    const Instant deadline = stale_ports_end_ = Now() + settings_.claim_within;
+    for (const auto& [id, each] : associations_) {
+      if (each->state == Association::State::kUnclaimed || each->is_replaying()) each->deadline = deadline;
+    }
     for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
     Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, 0);
   });
@@ -350,7 +352,8 @@ Instant Stack::StepPhase() {
     case Phase::kReplaying:
       // A relay must have all its links before it is given data for them, or it rejects that data. But a program that
       // has been offered them all may serve one before it accepts the next.
-      if (std::ranges::none_of(awaited_, [](auto* each) { return each->state == Association::State::kUnclaimed; })) {
+      if (caught_up_ &&
+          std::ranges::none_of(awaited_, [](auto* each) { return each->state == Association::State::kUnclaimed; })) {
         phase_deadline_ = std::min(phase_deadline_, now_ + settings_.claim_within / 2);
       }
       if (awaited_.empty()) {

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import signal
 import struct
 import subprocess
 import sys
@@ -901,3 +902,32 @@ time.sleep(100)
     second.tell()
     second.await_saying("closed")
     assert first.said("read") + second.said("read") == sent
+
+
+def test_a_backlog_does_not_use_up_the_time_that_a_successor_has_for_a_replay(run, peer, port):
+    text = f"""
+ours = listening(kind=socket.SOCK_SEQPACKET); say("listening")
+upstream = sctp(); upstream.connect(PEER); say("connected")
+while True:
+    message, address = ours.recvfrom(100)
+    if message == {ASP_UP}:
+        ours.sendto({ASP_UP_ACK}, address); say("answered"); time.sleep(100)
+"""
+    peer.listen(port)
+    first = run(text, "--replay", "m3ua")
+    associations = [peer.connect(port) for _ in range(20)]
+    peer.send(associations[0], ASP_UP)
+    peer.await_last(ASP_UP_ACK)
+    second = run(text, "--replay", "m3ua", "--claim-within", 2)
+    second.await_saying("listening")
+    for association in associations * 6000:
+        peer.send(association, b".")
+    first.crash()
+    second.await_turn()
+    second.send_signal(signal.SIGSTOP)  # as if the backlog took that long
+    time.sleep(2.2)
+    if second.said("connected"):
+        pytest.skip("the backlog was through before the pause")
+    second.send_signal(signal.SIGCONT)
+    second.await_saying("answered")
+    assert "Aborting" not in second.log()

@@ -127,8 +127,9 @@ TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   Connect();
   peer.Send(peer.Data(3, "c"));
   MaybeHandOver();
-  gateway.Advance(2s);
   peer.Take();
+  gateway.Advance(2s);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 0", "SACK 0 3-3"}));
   gateway.Advance(3s);
   peer.Send(peer.Data(4, "d"));
   EXPECT_EQ(peer.Take(), Lines(2, "SACK 0"));

@@ -78,18 +78,15 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 
 ## Bugs
 
-Each file says how a bug showed, its cause, the fix and its cost, and the test. Its `Review` line has the bug's number in the outside review of 1.0.0.
+Each file says how a bug showed, its cause, the fix and its cost, and the test. Its `Review` line has the bug's number in the outside review of 1.0.0, and says who found it.
 [The ledger](ledger.md) says what became of each bug that the documents of that version admitted.
 
 ### Open
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
-- [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store runs beside a later lineage.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
-- [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault can make a hole that waits for 5 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
-- [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ends the association that its repeat has opened.
 
 ### Partly mended
 
@@ -97,7 +94,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
-- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
@@ -119,9 +115,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
-- [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
-- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
@@ -129,10 +123,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Mended
 
+- [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
 - [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
+- [clean-gives-messages-to-another-pair](bug-clean-gives-messages-to-another-pair.md): A machine that changed pairs gave its former pair's messages to the new one.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
+- [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store ran beside a later lineage.
 - [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
@@ -140,13 +137,21 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
+- [disk-error-takes-the-fragments](bug-disk-error-takes-the-fragments.md): A disk error at a spool's release deleted its fragments.
+- [displaced-machine-forgets-its-reloads](bug-displaced-machine-forgets-its-reloads.md): A machine that lost its side asked the arbiter of its first start.
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [enclosed-socket-hangs-the-gateway](bug-enclosed-socket-hangs-the-gateway.md): A local application could hang the gateway.
 - [examples-and-ordinary-peers](bug-examples-and-ordinary-peers.md): The examples died of ordinary peers, or harmed them.
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
+- [exec-address-means-an-ended-association](bug-exec-address-means-an-ended-association.md): Under `hitless exec`, a successor's writes went to a peer's earlier association.
+- [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
+- [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
+- [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
+- [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
+- [exec-false-end-of-file](bug-exec-false-end-of-file.md): A program that had lost its place was shown a clean end of a stream that it had not had whole.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
@@ -155,6 +160,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
+- [exec-replay-swallows-news](bug-exec-replay-swallows-news.md): A replay of M3UA swallowed announcements that were news to the peer.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
@@ -163,17 +169,21 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
+- [export-is-not-synced](bug-export-is-not-synced.md): A power cut after `spool export` and `spool remove` lost the messages.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path had failed was listed as exposed only after half a minute.
 - [failsafe-mode-with-a-wal](bug-failsafe-mode-with-a-wal.md): With `wal.always`, failsafe mode did not work.
 - [false-side-taken](bug-false-side-taken.md): A restarted standby that cannot hear a slower primary takes itself for a second machine.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-refused-by-newer-kernels](bug-fence-refused-by-newer-kernels.md): The fence did not load on Linux 7.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
+- [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
 - [flipped-bit-in-the-last-batch](bug-flipped-bit-in-the-last-batch.md): A flipped bit in the WAL's last batch passed for a torn write.
 - [flood-keeps-the-standby-out](bug-flood-keeps-the-standby-out.md): A stranger's flood kept the standby from joining.
+- [forbidden-wal-is-removed](bug-forbidden-wal-is-removed.md): A sound WAL that the gateway might not open was removed.
 - [forged-command](bug-forged-command.md): A command could be forged, repeated, or moved to the other machine.
 - [forged-segments-fill-memory](bug-forged-segments-fill-memory.md): Forged datagrams of the log could fill 512 MiB.
+- [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault could make a hole that waited for 5 s.
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
@@ -181,6 +191,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
+- [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
@@ -200,9 +211,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
 - [probe-from-a-foreign-address](bug-probe-from-a-foreign-address.md): A probe from an address that its association lacks ends that association.
 - [probe-shows-a-new-tag](bug-probe-shows-a-new-tag.md): A probe could show a peer a new tag on a live association.
+- [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
+- [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
@@ -215,7 +228,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
+- [selftest-plants-no-swap](bug-selftest-plants-no-swap.md): The rig's self-test could plant a swap that was no error.
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
+- [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
@@ -223,10 +238,12 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
+- [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
+- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.

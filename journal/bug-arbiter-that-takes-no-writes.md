@@ -1,6 +1,6 @@
 # "Protected" while the arbiter took no writes
 
-Review: B52. Status: mended.
+Review: B52. Found by an outside review. Status: mended.
 
 **How it showed.** With etcd over its quota, both nodes said "protected". Nobody took over from a dead primary, and output waited for ever for a dead standby.
 

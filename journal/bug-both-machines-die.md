@@ -1,6 +1,6 @@
 # By default, the death of both machines lost what was unread
 
-Review: B9. Status: partly mended.
+Review: B9. Found by an outside review. Status: partly mended.
 
 **How it showed.** Both machines lost power at once, and 1,805 SACKed messages were gone. One bug that kills both processes would do the same. With `wal.always`, a slow disk was
 given up with no alert, while the pair said "protected".

@@ -1,6 +1,6 @@
 # Tests that failed by chance
 
-Review: B77. Status: mended.
+Review: B77. Found by an outside review. Status: mended.
 
 **How it showed.** `Allocator.FreeingLeavesThePurgeToAnotherThread` failed about once in a hundred runs on busy cores.
 

@@ -1,6 +1,6 @@
 # A peer that closed just after a crash aborted, or got its messages a minute late
 
-Review: B64. Status: mended.
+Review: B64. Found by an outside review. Status: mended.
 
 **How it showed.** With plain multihoming, after one power cut, `tuned` and `carrier` peers aborted associations that they were closing. Sends to a `quick` one waited 65 s.
 

@@ -1,6 +1,6 @@
 # Copies were freed too early
 
-Review: B12. Status: mended.
+Review: B12. Found by an outside review. Status: mended.
 
 Each of the three takes several failures, and was found by reading. None was seen to lose a message in a run.
 

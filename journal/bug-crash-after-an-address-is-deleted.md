@@ -1,6 +1,6 @@
 # Four packets from any peer crashed both machines
 
-Review: B16. Status: mended.
+Review: B16. Found by an outside review. Status: mended.
 
 **How it showed.** A peer names an address that we have no path to. It gap-acknowledges some chunks, deletes its first address by ASCONF, and reneges
 on one chunk. The primary died in `Paths::DataPathTo`, and the same packets then killed the survivor.

@@ -1,5 +1,5 @@
 # A deposition dropped sends without a notice
-Review: B30. Status: mended.
+Review: B30. Found by an outside review. Status: mended.
 
 **How it showed.** While a second worker came and went, 2% of the first one's sends neither arrived nor failed, and a later `Accepted` covered them. After a WAL was put back, the only instance was deposed, with the same loss.
 

@@ -1,6 +1,6 @@
 # A lone primary could not redial a peer that had missed its ABORT
 
-Review: B8 (caused by its fix). Status: mended.
+Review: B8 (caused by its fix). Found by a tester, in attacking that fix. Status: mended.
 
 **How it showed.** A lone primary without its arbiter lost the way to a peer, and gave the association up. The peer, with default timers, kept it.
 When the way was mended, neither Linux's SCTP nor usrsctp was dialled within 45 s. Release c223497 took 1 s, by restarting the association.

@@ -1,6 +1,6 @@
 # A directive that was called safe was lost at an admission
 
-Review: B15. Status: mended.
+Review: B15. Found by an outside review. Status: mended.
 
 **How it showed.** A block that the operator had seen confirmed was missing on the successor. The primary had died within milliseconds of admitting its mate.
 

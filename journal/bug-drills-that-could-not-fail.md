@@ -1,6 +1,6 @@
 # Drills that checked too little, or said too much
 
-Review: B80. Status: mended. The part about `exec_relays` is with the entries on `hitless exec`.
+Review: B80. Found by an outside review. Status: mended. The part about `exec_relays` is with the entries on `hitless exec`.
 
 - **`drills/last-machine` allows restarts,** so it would pass if no WAL were ever resumed. It stays as it is. The new `drills/resume` has patient peers and allows none. With a gateway that ends its lineage instead of resuming, `last-machine` passed and `resume` failed.
 - **`drills/cut-link` had no expectations,** so the standby need not have returned after the last cut. It now has `redundant_s = 3`.

@@ -1,6 +1,6 @@
 # A local application could hang the gateway
 
-Review: B25, by another road. Status: mended.
+Review: B25, by another road. Found by a tester, in attacking that fix. Status: mended.
 
 **How it showed.** An application sent one byte over `application.sock`, and enclosed a TCP socket that had unsent data and `SO_LINGER`. The primary's loop slept until the lingering was over, and the standby took over.
 A single gateway, or a lone primary, would have stopped for as long as the application liked. The same byte on `admin.sock` hung the thread that serves the local operator.

@@ -1,5 +1,5 @@
 # The examples died of ordinary peers, or harmed them
-Review: B33. Status: mended.
+Review: B33. Found by an outside review. Status: mended.
 
 **How it showed.** The README's program died at every start once a peer had sent and closed, or had sent on a stream that it does not take. `hitless-m3ua` stopped for all links when one stopped reading.
 `hitless-echo-c` aborted a healthy peer that had a backlog of 6 MiB.

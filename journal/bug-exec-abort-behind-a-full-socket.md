@@ -1,6 +1,6 @@
 # A program could not abort the peer that had filled its socket
 
-Review: none. Status: mended.
+Review: none. Who found it was not recorded. Status: mended.
 
 **How it showed.** A peer that did not read filled a one-to-many socket. A send with `SCTP_ABORT` for that peer then blocked or gave `EAGAIN`, so nothing went to any other peer for as long as the first one lived.
 

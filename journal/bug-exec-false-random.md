@@ -1,6 +1,6 @@
 # The test of freeDiameterd changed the program
 
-Review: B80. Status: mended.
+Review: B80. Found by an outside review. Status: mended.
 
 `exec_relays` preloaded a `random()` that returned zero, since freeDiameterd may wait up to 4 s before it connects. It now runs the program as it is.
 

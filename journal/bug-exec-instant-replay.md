@@ -1,6 +1,6 @@
 # A replayed answer came too fast for freeDiameterd
 
-Review: none. Status: mended.
+Review: none. Found by a developer, in testing other changes. Status: mended.
 
 **How it showed.** In one run of `exec_relays` a successor freeDiameterd ended with "Invalid parameter" for a queue, and disconnected its peers. In a loop of restarts it once took its answer and never opened the link.
 

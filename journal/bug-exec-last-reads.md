@@ -1,6 +1,6 @@
 # What a program had read, and not acted on, is lost with it
 
-Review: B47. Status: partly mended.
+Review: B47. Found by an outside review. Status: partly mended.
 
 **How it showed.** A planned restart lost a request that an event loop had put by for more than 30 ms, the answers that a Diameter relay waited for, and the end of a long answer, whose stream then went on.
 

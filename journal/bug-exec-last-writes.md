@@ -1,6 +1,6 @@
 # `hitless exec` dropped writes that `send` had accepted
 
-Review: B41. Status: mended.
+Review: B41. Found by an outside review. Status: mended.
 
 **How it showed.** With a peer that did not read, `send` succeeded 4,481 times before the program ended. The peer got 4,208 and then the successor's message. Writes also died with the program's machine.
 

@@ -1,6 +1,6 @@
 # A wrapper that outlived its program cost the associations
 
-Review: B44. Status: mended.
+Review: B44. Found by an outside review. Status: mended.
 
 **How it showed.** A script ran the program without `exec`, and lived on for more than 250 ms after it. The associations were aborted, and their unread messages discarded.
 

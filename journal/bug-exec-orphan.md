@@ -1,6 +1,6 @@
 # `hitless exec` killed a daemon when an orphan of it failed
 
-Review: B49. Status: mended.
+Review: B49. Found by an outside review. Status: mended.
 
 **How it showed.** A program in the background ran `(sleep 0.1; false) &`, and was killed. So was one beside which its start script had left a process that failed.
 

@@ -1,6 +1,6 @@
 # A planned restart lost an answer, and writes at a shutdown went untold
 
-Review: B47. Status: partly mended.
+Review: B47. Found by an outside review. Status: partly mended.
 
 **How it showed.** Under a backlog, or with a program that slept for 200 ms, SIGTERM lost an answer. Up to 279 writes failed untold behind an end of file. A slow relay was given data without its link.
 

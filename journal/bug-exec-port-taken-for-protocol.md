@@ -1,6 +1,6 @@
 # A peer's port was taken for a protocol
 
-Review: B45. Status: mended.
+Review: B45. Found by an outside review. Status: mended.
 
 **How it showed.** A Diameter peer that had drawn port 38412 got 20 answers to 10 requests, or was aborted.
 

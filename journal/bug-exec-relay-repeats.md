@@ -1,6 +1,6 @@
 # A relay under `hitless exec` forwarded messages twice
 
-Review: B42. Status: mended.
+Review: B42. Found by an outside review. Status: mended.
 
 **How it showed.** A congested peer sent an ASP Active and 100 messages. After a restart the far side had 200.
 

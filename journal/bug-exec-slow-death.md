@@ -1,6 +1,6 @@
 # A program that was slow to die lost its associations
 
-Review: B44. Status: mended.
+Review: B44. Found by an outside review. Status: mended.
 
 **How it showed.** A killed program with 2 GiB of shared memory had its associations aborted, and its unread messages discarded.
 

@@ -1,6 +1,6 @@
 # A twin under `hitless exec` met the leftovers of an earlier turn
 
-Review: B46. Status: mended.
+Review: B46. Found by an outside review. Status: mended.
 
 **How it showed.** A deposed twin's answer reached the peer at its next turn. And a twin's `connect` got the association that its predecessor had closed, and lost its message.
 

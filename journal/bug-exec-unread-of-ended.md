@@ -1,6 +1,6 @@
 # `hitless exec` discarded the messages of an association that had ended
 
-Review: B43. Status: mended.
+Review: B43. Found by an outside review. Status: mended.
 
 **How it showed.** A peer sent 20 messages and closed while its client was being restarted. The successor connected, and read none.
 

@@ -1,6 +1,6 @@
 # A write before the handshake could die with the machine
 
-Review: B41. Status: mended.
+Review: B41. Found by an outside review. Status: mended.
 
 **How it showed.** A program wrote to an association that was still connecting, and `hitless exec` was killed. The successor was given the association, whose stream then began without that write.
 

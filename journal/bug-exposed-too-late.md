@@ -1,6 +1,6 @@
 # An association whose idle path had failed was listed as exposed only after half a minute
 
-Review: W21 of [the ledger](ledger.md). Status: mended.
+Review: W21 of [the ledger](ledger.md). Found by the authors, whose documents admitted it. Status: mended.
 
 **How it showed.** Every path through the standby failed, and 5 s later the association still counted on them, so `hitless associations --exposed` left it out.
 

@@ -1,6 +1,6 @@
 # Without adoption, a peer with factory timers waits for longer than 3 s
 
-Review: the rest of B67, shown by `make promises`. Status: open.
+Review: the rest of B67, shown by `make promises`. Found by an outside review. Status: open.
 
 **How it showed.** In `factory-timers`, with plain multihoming, the primary lost power for 8 s. Inbound messages waited 15.5 s, and none was lost. The documents admit it, but the brief's 3 s do not.
 

@@ -1,6 +1,6 @@
 # One late read cost the pair its takeover
 
-Review: B55. Status: partly mended.
+Review: B55. Found by an outside review. Status: partly mended.
 
 **How it showed.** etcd stood still for half a second, the primary lost power, and every association restarted. That is probably why `drills/etcd` once failed.
 

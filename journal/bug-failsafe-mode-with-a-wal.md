@@ -1,6 +1,6 @@
 # With `wal.always`, failsafe mode did not work
 
-Review: B6. Status: mended.
+Review: B6. Found by an outside review. Status: mended.
 
 **How it showed.** The arbiter was down, the standby had logged `failsafe`, and then it died. All traffic stopped, and the peers aborted.
 

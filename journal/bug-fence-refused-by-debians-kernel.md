@@ -1,6 +1,6 @@
 # The fence did not load on Debian 12's kernel
 
-Review: B50. Status: mended.
+Review: B50. Found by an outside review. Status: mended.
 
 **How it showed.** With the unit's five capabilities, Linux 6.1 refused the fence. With shadowing no gateway started, and otherwise it ran unfenced.
 

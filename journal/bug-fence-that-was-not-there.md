@@ -1,6 +1,6 @@
 # A fence that faced the wrong way, was passed by, or was gone
 
-Review: B59. Status: mended.
+Review: B59. Found by an outside review. Status: mended.
 
 **How it showed.** Beside an `ingress` qdisc the fence judged what came in, and was reported as on. A dead gateway's host answered ARP from another interface. A removed fence was no flaw. Peers waited for up to 10 s.
 

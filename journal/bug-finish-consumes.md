@@ -1,5 +1,5 @@
 # `Finish` consumed events that the application was keeping
-Review: B32. Status: mended.
+Review: B32. Found by an outside review. Status: mended.
 
 **How it showed.** A per-association application kept a stuck association's message, called `Finish` as the guide says, and its successor never got that message.
 

@@ -1,6 +1,6 @@
 # A flipped bit in the WAL's last batch passed for a torn write
 
-Review: B10. Status: mended.
+Review: B10. Found by an outside review. Status: mended.
 
 **How it showed.** In the simulator, once bits could flip anywhere. A SACKed message was lost and the spool was called exact, or an accepted commit was undone without a word.
 

@@ -1,6 +1,6 @@
 # A stranger's flood kept the standby from joining
 
-Review: B27. Status: mended.
+Review: B27. Found by an outside review. Status: mended.
 
 **How it showed.** Silent connections to the link's port, through a service address, kept a distant standby out for as long as they came.
 

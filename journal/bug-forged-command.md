@@ -1,6 +1,6 @@
 # A command could be forged, repeated, or moved to the other machine
 
-Review: B19. Status: mended.
+Review: B19. Found by an outside review. Status: mended.
 
 **How it showed.** An impostor on the mate's admin port gave `hitless doctor` a challenge that held a path and a body, and so had `/block` signed. Another answered 401 after passing
 a `switchover` on, and had it carried out three times, on both machines.

@@ -1,6 +1,6 @@
 # Forged datagrams of the log could fill 512 MiB
 
-Review: B28. Status: mended.
+Review: B28. Found by an outside review. Status: mended.
 
 **How it showed.** By reading. Someone who sees the link's token could have a node hold 8,192 segments of 64 KiB behind a gap.
 

@@ -1,6 +1,6 @@
 # A send that an old WAL forgot took a new send's TSN
 
-Review: B11. Status: partly mended.
+Review: B11. Found by an outside review. Status: partly mended.
 
 **How it showed.** In 2 of 12,000 `rollback` seeds, with packets delayed by seconds, an accepted send was neither delivered nor reported.
 

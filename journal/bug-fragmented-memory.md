@@ -1,6 +1,6 @@
 # Fragmented memory can exceed the limits that are set
 
-Review: E28 of [the ledger](ledger.md). Status: open.
+Review: E28 of [the ledger](ledger.md). Found by the authors, whose documents admitted it. Status: open.
 
 **How it shows.** Of 128 MiB of small messages one in 32 stays, and 128 MiB of larger ones follow. The process then has over one and a half times what it holds.
 A rejoin also needs room for two copies, as it must, since the old one may be the only second copy. A machine that is sized by `receive_memory` and `send_memory` alone can have its gateway killed.

@@ -1,6 +1,6 @@
 # Hiding the gap blocks made a stall of 2 s one of 3 to 19 s
 
-Review: B66. Status: mended.
+Review: B66. Found by an outside review. Status: mended.
 
 **How it showed.** After one power cut, peers with quick failover and RFC 9260's timers waited 3.1 to 19 s, in five runs of five.
 

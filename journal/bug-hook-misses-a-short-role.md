@@ -1,6 +1,6 @@
 # The role hook missed a short role
 
-Review: W24 of [the ledger](ledger.md). Status: mended.
+Review: W24 of [the ledger](ledger.md). Found by the authors, whose documents admitted it. Status: mended.
 
 **How it showed.** A single gateway's hook heard `primary stopped`, though its log said "Now primary, was joining".
 

@@ -1,6 +1,6 @@
 # `hitless init` chose plain multihoming without a word
 
-Review: B67. Status: mended.
+Review: B67. Found by an outside review. Status: mended.
 
 **How it showed.** A pair that was set up with the defaults said "protected", and at a crash a peer with factory timers waited 63 s.
 

@@ -1,6 +1,6 @@
 # An interface that was made anew was never used again
 
-Review: B60. Status: mended.
+Review: B60. Found by an outside review. Status: mended.
 
 **How it showed.** After `ifdown` and `ifup` of a VLAN, the log repeated `No such device` for good. A flushed address stayed away for up to 10 s.
 

@@ -1,5 +1,5 @@
 # With many checkpoints no instance could attach
-Review: B38. Status: mended.
+Review: B38. Found by an outside review. Status: mended.
 
 **How it showed.** With 20,000 checkpoints of 8 KiB, a new instance's connection overflowed and it bid again, without end.
 

@@ -1,6 +1,6 @@
 # The judge took a late INIT for a restart
 
-Review: B81. Status: mended.
+Review: B81. Found by an outside review. Status: mended.
 
 **How it showed.** `card-failure` failed now and then with "INITs on a live association", just as the dead machine returned.
 

@@ -1,6 +1,6 @@
 # A follower ended the lineage of a live primary
 
-Review: B54. Status: mended.
+Review: B54. Found by an outside review. Status: mended.
 
 **How it showed.** After a long outage of the arbiter, a mate that was cut off from a serving primary ended all its associations. So did a standby that woke after it had been replaced.
 

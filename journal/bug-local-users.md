@@ -1,6 +1,6 @@
 # A local user could harm the sidecar, announce the addresses, or be any application
 
-Review: B25, X7. Status: partly mended.
+Review: B25, X7. Found by an outside review. Status: partly mended.
 
 **How it showed.** `nobody` hung `hitless exec` with a lingering socket, used up its descriptors, and made its program's calls fail. On an idle spare it had bird announce both service addresses.
 

@@ -1,5 +1,5 @@
 # An application took another pair's mailbox
-Review: B31. Status: mended.
+Review: B31. Found by an outside review. Status: mended.
 
 **How it showed.** On a shared spare, one pair's application consumed another pair's message. With a wrong endpoint, two pauses made the library end a sound gateway's lineage.
 

@@ -1,6 +1,6 @@
 # A message whose fragments an old WAL had split was in no spool
 
-Review: B12 (L14). Status: mended.
+Review: B12 (L14). Found by an outside review. Status: mended.
 
 **How it showed.** Both nodes hold a message's first fragment, which is SACKed. The standby pauses, and the primary resumes from a WAL that was put back to before that fragment.
 It takes the last fragment, and is then found out. Each node spooled its copy, and neither spool had the message. The application was told that messages may be missing.

@@ -1,6 +1,6 @@
 # After an old WAL, things vanished without a word
 
-Review: B11. Status: mended.
+Review: B11. Found by an outside review. Status: mended.
 
 A WAL that has lost its last second looks like one whose machine lost power a second earlier. What it forgot cannot be brought back. But we claimed more than we knew, in five ways.
 

@@ -1,6 +1,6 @@
 # Nine bytes from any application ended every association
 
-Review: B18. Status: mended.
+Review: B18. Found by an outside review. Status: mended.
 
 **How it showed.** An application sent `LineageEnded`, or an `Attach` that was ahead of its empty mailbox. A healthy pair made a cold start, and the other applications lost all their associations.
 

@@ -1,6 +1,6 @@
 # One application locked out another
 
-Review: B24, X9. Status: partly mended.
+Review: B24, X9. Found by an outside review. Status: partly mended.
 
 **How it showed.** An application left its failed sends unconsumed, and another's commit was then refused for ever. Or it held 512 idle connections, and no other could attach.
 

@@ -1,6 +1,6 @@
 # One application kept the role moving
 
-Review: B22. Status: partly mended.
+Review: B22. Found by an outside review. Status: partly mended.
 
 **How it showed.** One of two applications spoke only to whichever machine was the standby. That made 15 switchovers in 20 s, for everybody.
 

@@ -1,6 +1,6 @@
 # A bug that a packet reaches cost both machines
 
-Review: X1. Status: partly mended.
+Review: X1. Found by an outside review. Status: partly mended.
 
 **How it showed.** [Four packets](bug-crash-after-an-address-is-deleted.md) broke an assertion in the primary, and then in the survivor, which runs the same code.
 

@@ -1,6 +1,6 @@
 # One peer's false SACK ended every association
 
-Review: B17, X2. Status: mended.
+Review: B17, X2. Found by an outside review. Status: mended.
 
 **How it showed.** After a resumption from the WAL, a peer acknowledged a TSN that had never been sent. All associations of all peers were aborted.
 

@@ -1,6 +1,6 @@
 # One peer passed for many, and forced switchovers
 
-Review: B22, X4. Status: partly mended.
+Review: B22, X4. Found by an outside review. Status: partly mended.
 
 **How it showed.** A peer put a made-up address first on each of 15 associations, by ASCONF, and ignored the primary's large probes. That made 28 switchovers in 20 s. One of only two peers could also force one, by losing most of the primary's probes.
 

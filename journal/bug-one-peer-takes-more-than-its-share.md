@@ -1,6 +1,6 @@
 # One peer could take all of the memory, or of the loop
 
-Review: B23. Status: partly mended.
+Review: B23. Found by an outside review. Status: partly mended.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A pause spoiled the peers' round trips, and a crash soon after took over 3 s
 
-Review: B73. Status: mended.
+Review: B73. Found by an outside review. Status: mended.
 
 **How it showed.** A standby to which the peers wrote was paused for 0.95 s, and died 1.5 s later. Messages waited 3.06 to 3.25 s, against 2.1 s without the pause.
 

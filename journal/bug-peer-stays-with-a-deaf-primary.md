@@ -1,6 +1,6 @@
 # A peer that timed out during a change of roles stayed with a primary that could not hear it
 
-Review: none. Status: mended.
+Review: none. Found by a developer, in testing other changes. Status: mended.
 
 **How it showed.** With every sync held up for 300 ms in each 2.3 s, `drills/held-down-on-disk` exceeded its 2 s in 4 of 51 runs. The worst wait was 3.0 s, and nothing was lost.
 

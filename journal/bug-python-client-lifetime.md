@@ -1,5 +1,5 @@
 # Closing, dropping or forking a client went wrong
-Review: B40. Status: mended.
+Review: B40. Found by an outside review. Status: mended.
 
 **How it showed.** Python's `close()` beside a `receive()` aborted the process. A client that was dropped owned the mailbox for ever. With a forked child, the library's thread spun once the gateway had closed.
 

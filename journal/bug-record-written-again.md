@@ -1,6 +1,6 @@
 # A record that was written again made every swap fail
 
-Review: B62. Status: mended.
+Review: B62. Found by an outside review. Status: mended.
 
 **How it showed.** After `etcdctl put` of the record as it was, the pair said "protected" and nobody could take over.
 

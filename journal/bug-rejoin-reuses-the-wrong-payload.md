@@ -1,6 +1,6 @@
 # A rejoin reused the wrong payload if messages ended in their own CRC-32C
 
-Review: B13. Status: mended.
+Review: B13. Found by an outside review. Status: mended.
 
 **How it showed.** A deposed primary had a send that was never accepted, and its successor had another of the same length under that TSN. After the rejoin the standby held the wrong one.
 

@@ -1,6 +1,6 @@
 # `reload` ignored some keys
 
-Review: B26. Status: mended.
+Review: B26. Found by an outside review. Status: mended.
 
 **How it showed.** After `packet_rings = false`, `reload` said that nothing had changed, and the firewall stayed bypassed.
 

@@ -1,6 +1,6 @@
 # A replaced key went on working, captures were readable, and multicast was answered
 
-Review: B28, X8. Status: mended.
+Review: B28, X8. Found by an outside review. Status: mended.
 
 **How it showed.** After an application's key was replaced and both machines reloaded, the old key's holder kept the mailbox. `hitless capture -w` wrote subscribers' messages with mode 0644. An INIT to ff02::1 drew an answer from each machine. Where one interface carried both the service and the management address, a peer could read the status and the metrics.
 

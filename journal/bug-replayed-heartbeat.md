@@ -1,6 +1,6 @@
 # A replayed heartbeat made two primaries
 
-Review: B20. Status: mended.
+Review: B20. Found by an outside review. Status: mended.
 
 **How it showed.** A heartbeat was recorded in failsafe mode, before the pair was wiped. Replayed during a cut, it let the primary drop its standby without the arbiter, while the standby
 took over. Of 300 SACKed messages 20 arrived. Replays of an earlier process's heartbeat also delayed a takeover by 1 s.

@@ -1,5 +1,5 @@
 # The gateway refused a request that the library repeats for ever
-Review: B39. Status: mended.
+Review: B39. Found by an outside review. Status: mended.
 
 **How it showed.** After a reload or a takeover to a smaller `send_memory`, with a stuck peer holding more than that, no peer got anything and the roles flapped. Also, a commit that released over 65,536 answers was refused at every repeat.
 

@@ -1,6 +1,6 @@
 # The simulator believed a restored record
 
-Review: B79. Status: mended.
+Review: B79. Found by an outside review. Status: mended.
 
 **How it showed.** `spares` seed 3422079623 of c223497: "a node takes letter 1 off its disk, and no other has it".
 

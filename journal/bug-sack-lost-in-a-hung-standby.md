@@ -1,6 +1,6 @@
 # A SACK that went through a hung standby was never repeated
 
-Review: B71 (its first half). Status: mended.
+Review: B71 (its first half). Found by an outside review. Status: mended.
 
 **How it showed.** In one of seven runs with a standby whose packet threads hung, peers aborted their own closes. Their last message had been delivered, and its SACK never reached the wire.
 

@@ -1,6 +1,6 @@
 # The arbiter got the pair's key, and etcd's password travelled in clear
 
-Review: B28. Status: mended.
+Review: B28. Found by an outside review. Status: mended.
 
 **How it showed.** By reading. `hitless init` gave the embedded arbiter the pair's own key, which admits a follower. And an `http://` endpoint of etcd was accepted together with a password.
 

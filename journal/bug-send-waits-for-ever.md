@@ -1,5 +1,5 @@
 # A send that waited for room never returned
-Review: B36. Status: mended.
+Review: B36. Found by an outside review. Status: mended.
 
 **How it showed.** A peer stopped reading and then aborted, while others went on. A `Send` that waited for its buffer was still waiting 20 s later.
 

@@ -1,6 +1,6 @@
 # A silent peer's association was still up after 30 minutes
 
-Review: B76. Status: partly mended.
+Review: B76. Found by an outside review. Status: partly mended.
 
 **How it showed.** In about one seed of 8,000 of the hostile peer.
 

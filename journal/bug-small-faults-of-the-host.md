@@ -1,6 +1,6 @@
 # `clean`, the hooks, a full log pipe and a false `unfit`
 
-Review: B63. Status: mended.
+Review: B63. Found by an outside review. Status: mended.
 
 **How it showed.** `hitless clean` on a busy spare removed the running gateway's sockets. A steering hook was not run when a mate died just after taking its address. A role hook that hung, or a full log pipe, delayed the exit by 10 s or for good.
 With adoption and long timers, each switchover left the pair unprotected for 2.4 s. The runbook said that a lone primary restores a wiped arbiter.

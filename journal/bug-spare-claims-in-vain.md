@@ -1,6 +1,6 @@
 # A spare claimed a side that it would not serve
 
-Review: W23 and E24 of [the ledger](ledger.md). Status: mended.
+Review: W23 and E24 of [the ledger](ledger.md). Found by the authors, whose documents admitted it. Status: mended.
 
 **How it showed.** A spare that was restarted with a claim on its way claimed a second side. One whose file for a pair was spoilt claimed its side all the same, and did so again after each failed start.
 That pair stayed unprotected, and said so.

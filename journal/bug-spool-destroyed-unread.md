@@ -1,5 +1,5 @@
 # A spool was deleted unread
-Review: B34. Status: mended.
+Review: B34. Found by an outside review. Status: mended.
 
 **How it showed.** One `EMFILE` marked every block as damaged, and the release then deleted a sound file. Also, the first release removed the other machine's copy, so a disk that failed during the reading lost messages.
 

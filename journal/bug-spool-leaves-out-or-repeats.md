@@ -1,5 +1,5 @@
 # A spool left out messages or repeated them, and workers missed a loss
-Review: B35. Status: partly mended.
+Review: B35. Found by an outside review. Status: partly mended.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

@@ -1,5 +1,5 @@
 # A spool could never be read
-Review: B37. Status: mended.
+Review: B37. Found by an outside review. Status: mended.
 
 **How it showed.** With a local socket and both addresses, an application got thousands of `Spooled` events and no message. Also, a machine that could not reach the arbiter held up the other's spool for ever.
 

@@ -1,6 +1,6 @@
 # "Protected" though the standby had other settings
 
-Review: B57. Status: mended.
+Review: B57. Found by an outside review. Status: mended.
 
 **How it showed.** With another service address on the standby, `drain` dropped every call. The status counted on steering that only the primary had, and ignored limits that differed. A restarted standby had no socket for the associations of a listener that had been removed.
 

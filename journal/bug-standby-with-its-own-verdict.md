@@ -1,6 +1,6 @@
 # The standby said "protected" when the primary did not
 
-Review: B56. Status: mended.
+Review: B56. Found by an outside review. Status: mended.
 
 **How it showed.** With the primary cut off from the arbiter, the standby's `status`, `doctor` and `/health` all said "protected". So they did in failsafe mode.
 

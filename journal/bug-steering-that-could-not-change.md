@@ -1,6 +1,6 @@
 # Adoption could not be turned on or off in a running pair
 
-Review: B58. Status: mended.
+Review: B58. Found by an outside review. Status: mended.
 
 **How it showed.** After the standby's restart nobody held its address, or both did, and the pair stayed unprotected.
 

@@ -1,6 +1,6 @@
 # An orderly stop lost the last copy
 
-Review: B1, B2, B3, B4. Status: mended.
+Review: B1, B2, B3, B4. Found by an outside review. Status: mended.
 
 **How it showed.** SIGTERM lost up to 100,210 SACKed messages, and every process exited with 0. There were four ways.
 With the arbiter away, a primary wrote no WAL. A primary handed over to a standby that was dead or stopping, and left. A node that was not

@@ -1,6 +1,6 @@
 # A machine that was paused again and again kept its role
 
-Review: B65. Status: mended.
+Review: B65. Found by an outside review. Status: mended.
 
 **How it showed.** A primary that ran for 4 ms in every 59 was never taken over. Messages waited 9 to 12 s, peers aborted up to 80 of 400 associations, and the pair said that it was protected.
 

@@ -1,6 +1,6 @@
 # "Protected" though the survivor could not write a WAL
 
-Review: B53. Status: mended.
+Review: B53. Found by an outside review. Status: mended.
 
 **How it showed.** With the standby's `state_dir` gone, or the primary's disk full, the pair said "protected" and `drain` approved. The survivor then served nobody, and peers aborted.
 

@@ -1,6 +1,6 @@
 # A pair whose timers differed stopped all traffic
 
-Review: B51. Status: mended.
+Review: B51. Found by an outside review. Status: mended.
 
 **How it showed.** A primary with `suspect_after_ms = 400` beside a standby with 20 let nothing out, and said "protected". Every change of that key passes through this state.
 

@@ -1,6 +1,6 @@
 # An association whose peer has not confirmed the survivor's address is aborted
 
-Review: B71 (its second half), and what B64 leaves. Status: partly mended.
+Review: B71 (its second half), and what B64 leaves. Found by an outside review. Status: partly mended.
 
 **How it shows.** Plain multihoming, and a peer without ASCONF. An association opens while the standby is down, and the primary dies just after the standby is back. In such a drill, one or two of 60 associations are aborted by their peers.
 

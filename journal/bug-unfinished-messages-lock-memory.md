@@ -1,6 +1,6 @@
 # Unfinished large messages locked the receive memory for ever
 
-Review: B21. Status: mended.
+Review: B21. Found by an outside review. Status: mended.
 
 **How it showed.** One usrsctp peer sent 46 messages of 1 MB on 33 associations, under a `peer_receive_memory` of 4 MiB. Five or six arrived. If the node's budget was the one, every INIT was refused too.
 

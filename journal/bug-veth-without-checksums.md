@@ -1,6 +1,6 @@
 # A Linux peer behind a veth could not connect over IP
 
-Review: B75. Status: mended.
+Review: B75. Found by an outside review. Status: mended.
 
 **How it showed.** A peer in a container on the gateway's host got no answer, and the log said `bad_checksum`.
 

@@ -1,6 +1,6 @@
 # A lone primary that woke restarted its successor's associations
 
-Review: B8. Status: mended.
+Review: B8. Found by an outside review. Status: mended.
 
 **How it showed.** In 3 of 58,000 seeds, a lone primary slept through its mate's cold start, woke, and dialled before the arbiter had answered it.
 The peers took that for a restart. The simulator excused every ending once any lineage had ended, so no seed failed.

@@ -1,6 +1,6 @@
 # The WAL confirmed nothing after its 16,777,216th segment
 
-Review: B7. Status: mended.
+Review: B7. Found by an outside review. Status: mended.
 
 **How it showed.** A machine was given an empty segment with that number, as it would have after about two years with `wal.always`. No sync was noticed again, even after a restart.
 

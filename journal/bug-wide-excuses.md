@@ -1,6 +1,6 @@
 # The simulator excused more than it needed to
 
-Review: B78. Status: mended. The excuses that hid bugs went with those bugs' fixes. These hid none.
+Review: B78. Found by an outside review. Status: mended. The excuses that hid bugs went with those bugs' fixes. These hid none.
 
 | it was | it is |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A worker without proof voided another's proof of an old WAL
 
-Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md). Status: mended.
+Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md). Found by a tester, in attacking that fix. Status: mended.
 
 **How it showed.** A gateway of several applications resumed from an old WAL. A worker with the library of 1.0.0 attached first, and then one that had a proof. The lineage did not end.
 

@@ -1,6 +1,6 @@
 # A machine that had lost its mate and its peers could keep the role
 
-Review: E9 of [the ledger](ledger.md). Status: partly mended.
+Review: E9 of [the ledger](ledger.md). Found by the authors, whose documents admitted it. Status: partly mended.
 
 **How it showed.** The primary lost the link, the management network and its peers, but reached the arbiter by a third way. It won the record, and nobody served until the cut was mended. Nothing was lost, but peers could give up.
 

@@ -12,3 +12,5 @@ Review: new, found by a tester. Status: mended.
 **Tests.** `test_the_first_writes_reach_a_peer_that_has_just_connected_by_itself`, `test_a_twins_first_writes_go_on_with_the_inherited_stream`, and the scene `peeling_off`, which is compared with Linux.
 
 **Cost.** Each connect of a one-to-many socket looks at every association once more. That was not measured.
+
+Attacked: it held. A peer closed and reconnected 300 times under a program that sent steadily and was restarted 90 times, and no association had a hole.

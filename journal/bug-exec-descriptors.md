@@ -25,3 +25,5 @@ It then frees nothing else, since a scheduler of coroutines may come back. Nor d
 
 Attacked: twice. A closed socket stayed open for a call that `siglongjmp` or `_longjmp` had left, and for one that waited on an earlier socket of its number (`test_a_closed_socket_is_not_kept_open*`), and [handlers could hang](bug-exec-signal-handlers.md). All are mended.
 Cancellation and `EINTR` held, as did jumps before the library's start, after `vfork`, between coroutines, from an alternate stack, and in bash, perl and Lua.
+
+Four threads that jumped out of most of their sends, on both kinds of stack, then leaked no descriptor and lost no accepted write, and each of 60 closes ended its association.

@@ -11,3 +11,5 @@ Found by a tester. Status: mended.
 **Tests.** `tests/exec_pair/test_ends.py`.
 
 **Cost.** A one-to-many socket that had all of an association's messages, and not yet its end, is told of a loss too. `POLLRDHUP` is still shown, since the kernel cannot take it back.
+
+Attacked: it held for one-to-one, one-to-many and peeled-off sockets, with notifications and partial reads, after SIGTERM and after a twin's takeover.

@@ -11,3 +11,5 @@ Review: new, found by reading. Status: mended.
 **Test.** `test_a_checkpoint_of_text_is_refused_and_not_garbled`.
 
 **Cost.** None.
+
+Attacked: it held. Text, numbers, arrays and views were refused without effect, and a successor got bytes with zeros in them whole.

@@ -10,7 +10,7 @@ Review: B69 and B74. Found by an outside review; the slowed link, by a tester. S
 
 **Fix.**
 - Time in which the link is the limit, and carries 32 KiB after 32 KiB, is not lateness. One commit may then take 550 ms in all.
-- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or what the link owes by its measured capacity. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms steadily, or for 400 ms once. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
+- `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or what the link owes by its measured capacity. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
 - `replication::LinkCapacity` keeps the best measure of either role, so a link has a record when a term begins. The link owes a quarter of that, or three quarters once the measure itself has fallen below those.
 - While messages have waited for 250 ms, the link is measured each second. The log first pauses for the queue to drain, at most 20 ms. The padding goes in GSO batches of its own: mixed with the log, it made 70 Mbit/s look like 5.
 - Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
@@ -26,9 +26,10 @@ In the rig's `slowed-link` a link of 200 Mbit/s falls to 70 in a quiet term. Mes
 **What no rule can keep.** The peers hear nothing during one commit, and `carrier` peers abort after 730 ms. So a commit that takes longer costs either the standby or those associations.
 
 **Still open.** A link that slowed down is taken for a load if it keeps three quarters of its rate (`Pressure.KnownBug...`), or if it had yet to be measured. A full link with a very short queue may give no new measure, and then owes only the quarter. A load that comes before any measure or calm is blamed on the link. The simulator measures no capacity, which is why a flood in `surges` starts late and meets one fault. To end every excuse before 3 s would bring back the old bug, which ends associations where this one delays messages.
-The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). Packets lie unread for 250 ms now and then, so they may now wait for 400 ms, though not steadily (`Pair.LoadKeepsTheStandbyIfPacketsAreLate...`). Eight runs of that load, without the power cut, then all kept the standby. But in them packets waited for up to 254 to 393 ms, which leaves little to spare. The new measures or the overtaking of quiet associations may have lengthened that.
+The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed. A rule that let them wait 400 ms now and then kept the standby in 5 of 5 floods, against 2 of 5. It was undone: it needed a test's limit raised, and `carrier` peers lost twice as many associations.
+Under either rule, such peers abort 10 to 34 associations that open or close during a flood of 9 s for which the standby is kept, and sends wait for 8.5 s. They give up a handshake after about 365 ms. c223497 dropped the standby after 2 s and aborted none, so that is a cost of this fix.
 Most bursts of the rig's `holding` still cost the standby for a while.
-Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB. At 6114659 all 3,000 pass, though nothing was mended for those two.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB.
 
 **Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 

@@ -22,7 +22,7 @@ class Lateness {
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;
 
-  Lateness(const Config& config, AwakeTime awake) : config_(config), lag_(awake), packets_lag_(awake) {}
+  Lateness(const Config& config, AwakeTime awake) : config_(config), lag_(awake) {}
 
   bool IsTooMuch(AwakeTime awake, const FollowerProgress& follower) {
     const Duration timeout = std::max(config_.max_timeout, config_.slow_standby);
@@ -31,9 +31,7 @@ class Lateness {
     const bool stands_still = standstill_.Note(awake, follower.lateness()) > timeout + moving;
     const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
     const bool peers_would_give_up = follower.lateness() > longest || follower.delay > longest + config_.slow_standby;
-    // No packet is taken during a large commit, so they may be late now and then, as it may.
-    const bool packets_lag = packets_lag_.Note(awake, follower.packets_wait > timeout, 2 * longest);
-    const bool is_mere_load = follower.as_fast_as_ever && !packets_lag && follower.packets_wait <= longest;
+    const bool is_mere_load = follower.as_fast_as_ever && follower.packets_wait <= timeout;
     return stands_still || lags || peers_would_give_up || (follower.held_back > kLongestBackPressure && !is_mere_load);
   }
 
@@ -41,7 +39,6 @@ class Lateness {
   const Config& config_;
   Standstill standstill_;
   Lag lag_;
-  Lag packets_lag_;
 };
 
 }  // namespace hitless::pair

@@ -221,21 +221,8 @@ TEST_F(Pair, LoadKeepsTheStandbyForAsLongAsThePeersAreAnswered) {
   b_->lag = {.delay = 60ms, .held_back = 30s, .as_fast_as_ever = true, .packets_wait = 200ms};
   Run(10s);
   ASSERT_TRUE(AWaitsForB());
-  b_->lag.packets_wait = 410ms;
-  Run(100ms);
-  EXPECT_FALSE(AWaitsForB());
-}
-
-TEST_F(Pair, LoadKeepsTheStandbyIfPacketsAreLateNowAndThenButNotSteadily) {
-  for (int commit = 0; commit < 10; ++commit) {
-    b_->lag = {.delay = 60ms, .held_back = 30s, .as_fast_as_ever = true, .packets_wait = 300ms};
-    Run(100ms);
-    b_->lag.packets_wait = 100ms;
-    Run(1s);
-  }
-  ASSERT_TRUE(AWaitsForB());
   b_->lag.packets_wait = 300ms;
-  Run(900ms);
+  Run(100ms);
   EXPECT_FALSE(AWaitsForB());
 }
 

@@ -21,7 +21,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580008;
+inline constexpr uint32_t kChannelVersion = 0x48580009;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -86,7 +86,8 @@ struct Outbound {
   uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
-  uint32_t receipt = 0;  // the number under which its sender waits, or zero
+  uint32_t receipt = 0;     // the number under which its sender waits, or zero
+  uint32_t by_address = 0;  // nonzero if it is for the peer, whichever association that has
 };
 
 // Where a sender learns what has become of its write.

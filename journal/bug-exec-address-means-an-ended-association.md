@@ -16,5 +16,6 @@ A one-to-one socket gets the ended one first. Meanwhile the latest holds up no d
 
 **Cost.** A successor may see such a restart as two associations, and not as `SCTP_RESTART`. What it writes on a one-to-one socket before it is shown the end or the restart fails with the earlier association.
 
-Attacked: it broke three ways, which are mended. A peer's new ASP Up was answered into the replay of its earlier association, so a listening one-to-many socket is now shown a peer's associations one after another.
+Attacked: it broke three ways, which are mended. A peer's new ASP Up was answered into the replay of its earlier association, so a one-to-many socket is now shown a peer's associations one after another.
 With two ended links only one successor was held back. And after two restarts the association between them was passed over. `test_a_peers_new_opening*` and `test_two_links*` show the first two.
+Attacked again: that had left out a socket that connects, and passed a write by id on to the next association. Both are mended: `test_an_answer_by_id*`.

@@ -263,6 +263,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   AssociationSlot& association = TheCommons().SlotOf(aim.reply.value);
   if (!directions.info) info = association.defaults;
   info.sinfo_assoc_id = aim.reply.value;
+  header.by_address = directions.destination.has_value();
   const bool ends = (info.sinfo_flags & kEndings) != 0;
   if (!ends && info.sinfo_stream >= association.streams) return -EINVAL;
   if (!ends && association.closing) return -ESHUTDOWN;

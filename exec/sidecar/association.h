@@ -35,6 +35,7 @@ struct Write {
   std::shared_ptr<Receipt> receipt;    // null if its send has returned already
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
   Errand errand = Errand::kOpaque;
+  bool by_address = false;
   bool early = false;  // its send has returned during the handshake
 
   void Fail(int error) const {
@@ -101,7 +102,8 @@ struct Association : std::enable_shared_from_this<Association> {
   bool down = false;      // the gateway has said so, though the program may not know yet
   // While kUnclaimed: an ended one with the same peer, whose messages the program reads before it connects again.
   std::shared_ptr<Association> behind;
-  // The same peer's next one on a one-to-many socket. It takes the writes, but is shown only after the end of this one.
+  // The same peer's next one on a one-to-many socket. It takes writes by address, but is shown only after the end of
+  // this one.
   std::shared_ptr<Association> next;
   bool is_next = false;
 

@@ -12,6 +12,13 @@ constexpr Duration kLastReadsSpan = 100ms;
 // Of one association's writes that the gateway has no room for. Then its socket is left to fill.
 constexpr size_t kMostBackedUp = 256 * kKiB;
 
+// The association that takes a write in place of an ended one, if any does.
+Association* LaterFor(const Association& association, const Write& write) {
+  Association* later = write.by_address ? association.next.get() : nullptr;
+  while (later && !later->socket) later = later->next.get();
+  return later;
+}
+
 }  // namespace
 
 void LastReads::Add(Instant now) {
@@ -283,7 +290,7 @@ void Stack::Route(Socket& socket, Write write) {
     }
     if (write.payload.empty()) return;
     if (const AssociationRef ended = aftermath_.FindByProgramsId(id); ended && !ended->forgotten) {
-      if (ended->next && ended->next->socket) return OnWrite(*ended->next->socket, *ended->next, std::move(write));
+      if (Association* const later = LaterFor(*ended, write)) return OnWrite(*later->socket, *later, std::move(write));
       return FailWrite(*ended, write, /*sent=*/false);
     }
   }
@@ -323,9 +330,8 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
   } else if (Replayed(association, write)) {
     return;
-  } else if (association.next && association.next->socket) {
-    if ((flags & SCTP_SENDALL) == 0) OnWrite(*association.next->socket, *association.next, std::move(write));
-    return;
+  } else if (Association* const later = LaterFor(association, write)) {
+    return OnWrite(*later->socket, *later, std::move(write));
   } else if (association.down || association.failed_replay || association.cut_off ||
              write.info.sinfo_stream >= association.up.outbound_streams) {
     return FailWrite(association, write, /*sent=*/false);

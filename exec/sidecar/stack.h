@@ -125,6 +125,7 @@ class Stack {
   bool IsFull() const { return associations_.size() - unclaimed_.size() + connecting_.size() >= Commons::kSlots - 1; }
   void OfferToListener(Association& association);
   void Claim(Association& association, Socket& socket);
+  void Chain(Association& earlier, Association& association, Socket& socket);
   bool ClaimFor(Association& connecting);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
   void Order(Association& connecting);

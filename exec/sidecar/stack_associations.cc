@@ -268,17 +268,23 @@ void Stack::Claim(Association& association, Socket& socket) {
   } else if (Association* const restarting = FindSibling(socket, association, State::kRestarting)) {
     Replace(*restarting, association, SCTP_RESTART);
   } else if (Association* const earlier = FindEarlier(socket, association)) {
-    // The program may know a peer only by its address, so it must not be shown two of its associations at once.
-    Attach(association, socket);
-    association.state = State::kOpen;
-    association.is_next = true;
-    association.last_used = now_;
-    earlier->next = keep;
-    awaited_.erase(&association);
+    Chain(*earlier, association, socket);
   } else {
     Attach(association, socket);
     Open(association, SCTP_COMM_UP);
   }
+}
+
+// The program may know a peer only by its address, so it must not be shown two of its associations at once.
+void Stack::Chain(Association& earlier, Association& association, Socket& socket) {
+  earlier.next = association.shared_from_this();
+  unclaimed_.erase(association.up.association);
+  awaited_.erase(&association);
+  Attach(association, socket);
+  association.state = State::kOpen;
+  association.deadline = kNever;
+  association.is_next = true;
+  association.last_used = now_;
 }
 
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.
@@ -291,11 +297,14 @@ bool Stack::ClaimFor(Association& connecting) {
   }
   if (fitting.empty()) return false;
   // Only one that has ended can be an earlier association of this socket's.
-  auto chosen = fitting.begin();
-  while (socket->style == Socket::Style::kOneToMany && (*chosen)->down && chosen + 1 != fitting.end() && !IsFull()) {
-    Claim(**chosen++, *socket);
+  const auto chosen = fitting.begin();
+  if (socket->style == Socket::Style::kOneToMany) {
+    for (auto each = chosen; (*each)->down && each + 1 != fitting.end() && !IsFull(); ++each) {
+      Chain(**each, *each[1], *socket);
+    }
+  } else if ((*chosen)->down) {
+    HoldBack({chosen + 1, fitting.end()}, *chosen);
   }
-  if ((*chosen)->down) HoldBack({chosen + 1, fitting.end()}, *chosen);
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
   NoteClaimed(*socket);
   unclaimed_.erase((*chosen)->up.association);
@@ -373,15 +382,16 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
     Attach(successor, *socket);
     Open(successor, announcement);
   }
+  const bool takes_writes = successor.socket || successor.next;
   for (const Write& write : earlier.writes) {
-    if (successor.socket) {
+    if (takes_writes) {
       OnWrite(*socket, successor, write);
     } else if (write.info.sinfo_stream < successor.up.outbound_streams) {
       successor.dues.charge += successor.dues.writes.emplace_back(write).charge();
     }
   }
   // The program's first writes must be in the commit that consumes the Up.
-  if (was_connecting && successor.socket) Drain(*socket);
+  if (was_connecting && takes_writes) Drain(*socket);
   successor.dues.ending = std::max(successor.dues.ending, earlier.ending);
   if (!socket) Abandon(successor, earlier.ending);
   uplink_->Note(successor);

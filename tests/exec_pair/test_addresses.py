@@ -102,7 +102,8 @@ ours = connected(); ours.send(b"again"); time.sleep(100)
     assert peer.got(later) == [b"again"]
 
 
-def test_a_peers_new_opening_is_answered_after_the_replay_of_its_earlier_association(run, peer, port):
+@pytest.mark.parametrize("listens", [True, False], ids=["listening", "connecting"])
+def test_a_peers_new_opening_is_answered_after_the_replay_of_its_earlier_association(run, peer, port, listens):
     up, up_ack, active, active_ack, data = (
         bytes([1, 0, *kind, 0, 0, 0, 8]) for kind in [(3, 1), (3, 4), (4, 1), (4, 3), (1, 1)]
     )
@@ -125,7 +126,10 @@ while True:
     eventually(lambda: peer.of(hitless.Down))
     later = peer.connect(port, local_port=port)
     peer.send(later, up)
-    second = run(text, "--replay", "m3ua")
+    connecting = "sctp(socket.SOCK_SEQPACKET); ours.bind(('', PORT)); ours.connect(PEER)"
+    second = run(
+        text if listens else text.replace("listening(kind=socket.SOCK_SEQPACKET)", connecting), "--replay", "m3ua"
+    )
     assert second.await_saying("read", 4) == [each.hex() for each in (up, active, data, up)]
     assert eventually(lambda: peer.got(later)) == [up_ack]
 
@@ -154,3 +158,30 @@ for ours in links: say("got", ours.recv(100).decode())
 time.sleep(100)
 """
     assert run(text, "--claim-within", 100).await_saying("got", 2) == ["unread"] * 2
+
+
+def test_an_answer_by_id_to_an_ended_association_does_not_reach_the_peers_next(run, peer, port):
+    text = """
+ours = sctp(socket.SOCK_SEQPACKET); ours.setsockopt(socket.IPPROTO_SCTP, 11, b"\\1")  # SCTP_EVENTS: data
+ours.bind(("", PORT)); ours.listen(1)
+info = ours.recvmsg(100, 200)[1][0][2]
+say("working"); sys.stdin.readline()
+try:
+    ours.sendmsg([b"by id"], [(socket.IPPROTO_SCTP, 1, bytes(28) + info[28:32])], socket.MSG_NOSIGNAL)
+except OSError:
+    pass
+ours.sendto(b"by address", PEER); time.sleep(100)
+"""
+    program = run(text, "--finish-within", 100, "--rest-for", 100)
+    earlier = peer.connect(port, local_port=port)
+    peer.send(earlier, b"request")
+    program.await_saying("working")
+    program.terminate()  # From now on the program is shown no end.
+    time.sleep(0.1)
+    peer.client.abort(earlier)
+    eventually(lambda: peer.of(hitless.Down))
+    later = peer.connect(port, local_port=port)
+    time.sleep(0.3)
+    program.tell()
+    peer.await_last(b"by address")
+    assert peer.got(later) == [b"by address"]

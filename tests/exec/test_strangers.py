@@ -131,6 +131,7 @@ def test_the_programs_calls_do_not_queue_behind_a_strangers(run, first):
     sidecar.send_signal(signal.SIGSTOP)
     with contextlib.ExitStack() as stack:
         stack.callback(sidecar.send_signal, signal.SIGCONT)
+        os.waitid(os.P_PID, sidecar.pid, os.WSTOPPED | os.WNOWAIT)  # Until then it may yet make room in its queue.
         with pytest.raises(BlockingIOError):
             while True:  # until its queue is full
                 with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK) as caller:

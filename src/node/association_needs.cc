@@ -1,5 +1,7 @@
 #include "node/association_needs.h"
 
+#include <absl/algorithm/container.h>
+
 #include "sctp/types/addresses.h"
 
 namespace hitless::node {
@@ -19,6 +21,10 @@ void AssociationNeeds::Step(const sctp::TcbTable& table) {
     this_pass_.probation |= tcb.probation.outbound;
     this_pass_.unknown_address |=
         std::ranges::none_of(tcb.local_addresses, is_ours) && std::ranges::any_of(tcb.local_addresses, is_unknown);
+    for (const IpAddress& address : tcb.local_addresses) {
+      if (is_unknown(address))
+        this_pass_.unknown_addresses |= uint64_t{1} << absl::c_accumulate(address.octets, 0) % 64;
+    }
   }
   if (next_place_ < table.size()) return;
   next_place_ = 0;

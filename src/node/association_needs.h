@@ -17,6 +17,8 @@ class AssociationNeeds {
   bool bare_ip() const { return last_pass_.bare_ip || this_pass_.bare_ip; }
   // Some association has none of this machine's addresses, but one that this machine does not know.
   bool unknown_address() const { return last_pass_.unknown_address || this_pass_.unknown_address; }
+  // The addresses that any association names and this machine does not know, as in pair::Equipment.
+  uint64_t unknown_addresses() const { return last_pass_.unknown_addresses | this_pass_.unknown_addresses; }
   // Some association has been resumed from a WAL, and may not use new TSNs yet.
   bool probation() const { return last_pass_.probation || this_pass_.probation; }
 
@@ -25,6 +27,7 @@ class AssociationNeeds {
     bool bare_ip = false;
     bool unknown_address = false;
     bool probation = false;
+    uint64_t unknown_addresses = 0;
   };
 
   const Context& context_;

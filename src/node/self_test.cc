@@ -182,7 +182,8 @@ pair::Fitness SelfTest::fitness() const {
                                       .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
                                       .lacks_proof = routes_.lacks_proof(),
                                       .lacks_bfd = host_.bfd,
-                                      .lacks_route = host_.route}};
+                                      .lacks_route = host_.route,
+                                      .unknown_addresses = needs_.unknown_addresses()}};
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
   fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
   fitness.awaits_confirmations = confirmations_.are_awaited();

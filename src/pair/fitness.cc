@@ -27,6 +27,7 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "some peers have yet to confirm the address of the machine that was away",
     "a router does not answer the standby's pings, or has not taken its route to the primary's address",
     "a router does not answer the primary's pings, or has not taken its route to the standby's address",
+    "the standby has another ports.sctp_udp than the primary, so peers would not reach an adopted address",
 };
 
 }  // namespace
@@ -58,7 +59,15 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kQuietTime, primary.keeps_quiet || standby.keeps_quiet);
   const bool both_tell = primary.digests.limits != 0 && standby.digests.limits != 0;
   note(Flaw::kLimits, both_tell && primary.digests.limits != standby.digests.limits);
+  const Digests &one = primary.digests, &other = standby.digests;
+  note(Flaw::kUdpPort,
+       one.udp_port != 0 && other.udp_port != 0 && one.udp_port != other.udp_port && (one.adopts || other.adopts));
   proven_ = bits_;
+  // Peers may send to an address for as long as one machine has it. One that neither has is no loss any more.
+  const uint64_t primary_lacks = primary.equipment.unknown_addresses,
+                 standby_lacks = standby.equipment.unknown_addresses;
+  if (standby_lacks & ~primary_lacks) Add(Flaw::kStandbyAddress);
+  if (primary_lacks & ~standby_lacks) Add(Flaw::kPrimaryAddress);
   const auto note_doubts = [&](const Fitness& fitness, Flaw loss, Flaw all, Flaw some) {
     if (Has(loss) || Has(all) || Has(some)) return;
     note(fitness.coverage.loses_some ? loss : some, fitness.coverage.loses_some || fitness.equipment.lacks_proof);
@@ -81,12 +90,13 @@ bool Flaws::concern_all_peers() const {
 
 bool Flaws::disqualify_standby() const {
   return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kStandbyLoss) || Has(Flaw::kLimits) ||
-         Has(Flaw::kQuietTime) || (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
+         Has(Flaw::kQuietTime) || Has(Flaw::kUdpPort) || Has(Flaw::kStandbyAddress) ||
+         (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
 }
 
 bool Flaws::cripple_standby() const {
   return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||
-         IsProven(Flaw::kStandbyLoss) || Has(Flaw::kStandbyAddress);
+         IsProven(Flaw::kStandbyLoss) || IsProven(Flaw::kStandbyAddress);
 }
 
 // Without the peers every association ends, so any standby that reaches them is better. Without an application, or

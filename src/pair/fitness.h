@@ -25,6 +25,8 @@ struct Digests {
   uint32_t listeners = 0;  // and dials
   uint32_t keys = 0;       // of applications
   uint32_t limits = 0;     // and named peers and permits; not among the Fields, and zero from an older version
+  uint16_t udp_port = 0;   // of SCTP over UDP; likewise
+  bool adopts = false;     // likewise: it would listen on its mate's address too, and on that port
 
   friend bool operator==(const Digests&, const Digests&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.listeners, self.keys); }
@@ -38,6 +40,8 @@ struct Equipment {
   bool lacks_proof = false;    // some peer has yet to answer it, since its admission or since it fell into doubt
   bool lacks_bfd = false;      // a router would be slow to give it up; not among the Fields
   bool lacks_route = false;    // a router may not let it adopt its mate's address; nor is this
+  // Nor this: a bit for each address that an association names and this machine's file lacks. Two may share a bit.
+  uint64_t unknown_addresses = 0;
 
   friend bool operator==(const Equipment&, const Equipment&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -94,6 +98,7 @@ enum class Flaw : uint8_t {
   kUnconfirmed,
   kStandbyRoute,
   kPrimaryRoute,
+  kUdpPort,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
@@ -101,7 +106,7 @@ inline constexpr std::array kFlawNames = {
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
     "limits",        "standby-bfd",         "primary-bfd",        "quiet-time",
-    "unconfirmed",   "standby-route",       "primary-route"};
+    "unconfirmed",   "standby-route",       "primary-route",      "udp-port"};
 
 class Flaws {
  public:

@@ -71,7 +71,9 @@ struct NodeStatus {
           Appended(self.fitness.digests.limits), Appended(self.other_store), Appended(self.fitness.equipment.lacks_bfd),
           Appended(self.fitness.coverage.loses_some), Appended(self.fitness.coverage.listed),
           Appended(self.fitness.keeps_quiet), Appended(self.fitness.equipment.lacks_route),
-          Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts));
+          Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
+          Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
+          Appended(self.fitness.equipment.unknown_addresses));
   }
 };
 

@@ -64,6 +64,42 @@ def test_standby_with_another_service_address_is_not_handed_the_associations(sit
     site.a.ask("drain", expect=1)
 
 
+def _start_with_adoption_and_a_plain_peer(site):
+    site.start()
+    site.start_peer([2905], "--asconf", "off")
+    site.await_associations(1)
+    await_protection(site.a, site.b)
+
+
+def _assert_that_the_primary_is_needed(site, flaw):
+    for gateway in (site.a, site.b):
+        eventually(lambda: gateway.status()["flaws"] == [flaw])
+    eventually(lambda: site.a.status()["failover_method"]["exposed"] == 1)
+    site.a.ask("drain", expect=1)
+
+
+def test_adoption_is_not_counted_on_while_the_udp_ports_differ(make_site):
+    site = make_site(steering="adoption")
+    _start_with_adoption_and_a_plain_peer(site)
+    site.b.append("[ports]\nsctp_udp = 9900")
+    _restart(site.b)
+    _assert_that_the_primary_is_needed(site, "udp-port")
+
+
+def test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has_it(make_site):
+    site = make_site(steering="adoption")
+    usual = {gateway: gateway.config.read_text() for gateway in (site.a, site.b)}
+    for gateway in usual:
+        _edit(gateway, r'"192.0.2.1/(\d+)"', r'["192.0.2.1/\1", "192.0.2.11/\1"]')
+    _start_with_adoption_and_a_plain_peer(site)
+    site.b.config.write_text(usual[site.b])
+    _restart(site.b)
+    _assert_that_the_primary_is_needed(site, "standby-address")
+    site.a.config.write_text(usual[site.a])
+    _restart(site.a)
+    await_protection(site.a, site.b)
+
+
 def test_standby_with_other_limits_is_a_flaw(site):
     site.b.append("[limits]\nsend_memory = 16777216")
     site.b.ask("reload")

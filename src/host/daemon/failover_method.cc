@@ -16,6 +16,7 @@ constexpr std::string_view kMendPath =
     "one machine has no working path to the peer: see that it runs, and `hitless associations --exposed` for the paths";
 constexpr std::string_view kShortenTimers =
     "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
+constexpr std::string_view kMakeAlike = "give both machines the same service addresses and ports.sctp_udp";
 constexpr std::string_view kSteer =
     "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
     "peer_failover_ms";
@@ -38,12 +39,19 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
   peer.oldest_opened_at = std::min(peer.oldest_opened_at, association.opened_at);
 }
 
+// Whether that machine would listen wherever the peers send.
+bool CanStandIn(Side survivor, const pair::Config& pair, const pair::Flaws& flaws) {
+  return !flaws.Has(pair::Flaw::kUdpPort) &&
+         !flaws.Has(survivor == pair.side ? pair::Flaw::kPrimaryAddress : pair::Flaw::kStandbyAddress);
+}
+
 // The survivor's steering is what counts, but it can shadow only a machine that announces the shared MAC too.
-pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Settings& mates) {
+pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Settings& mates, const pair::Flaws& flaws) {
   const pair::Settings ours = pair::Settings::Of(pair);
   pair::Settings settings = ours.SharedWith(mates);
   const pair::SteeringMethod survivors = lost == pair.side && mates.known() ? mates.steering : ours.steering;
   settings.steering = std::max(settings.steering, std::min(survivors, pair::SteeringMethod::kAdoption));
+  if (!CanStandIn(Other(lost), pair, flaws)) settings.steering = pair::SteeringMethod::kPlain;
   return settings;
 }
 
@@ -90,21 +98,29 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
 
 }  // namespace
 
-Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates) {
-  return OutlookUnder(pair::Settings::Of(pair).SharedWith(mates), association, pair);
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
+                  const pair::Flaws& flaws) {
+  pair::Settings settings = pair::Settings::Of(pair).SharedWith(mates);
+  if (CanStandIn(Side::kA, pair, flaws) && CanStandIn(Side::kB, pair, flaws))
+    return OutlookUnder(settings, association, pair);
+  settings.steering = pair::SteeringMethod::kPlain;
+  Outlook outlook = OutlookUnder(settings, association, pair);
+  if (outlook.exposed()) outlook.remedy = kMakeAlike;
+  return outlook;
 }
 
 Duration Census::Peer::time_up() const {
   return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - oldest_opened_at, 0s);
 }
 
-void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates) {
+void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
+                 const pair::Flaws& flaws) {
   if (association.state < sctp::State::kEstablished) {
     ++opening;
     return;
   }
   AddTo(peers[association.peer.ToString()], association);
-  const Outlook outlook = OutlookOf(association, pair, mates);
+  const Outlook outlook = OutlookOf(association, pair, mates, flaws);
   ++by_method[static_cast<size_t>(outlook.failover_method)];
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
@@ -119,7 +135,7 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
-    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates), association, pair, side);
+    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates, flaws), association, pair, side);
     exposed_to[Index(side)] += if_lost.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], if_lost.stall);
   }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/promise.h"
+#include "pair/fitness.h"
 #include "pair/settings.h"
 #include "sctp/context/status.h"
 
@@ -21,8 +22,9 @@ struct Outlook {
   bool exposed() const { return stall > kPromisedStall; }
 };
 
+// Only a primary judges, so `pair` is the primary's.
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair,
-                  const pair::Settings& mates = {});
+                  const pair::Settings& mates = {}, const pair::Flaws& flaws = {});
 
 // The outlooks of all associations, added up.
 struct Census {
@@ -50,7 +52,8 @@ struct Census {
   std::map<IpAddress, Reach> reach;
   std::map<std::string, Peer> peers;  // by name, or else address
 
-  void Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates = {});
+  void Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates = {},
+           const pair::Flaws& flaws = {});
   Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
   size_t exposed() const { return by_method[static_cast<size_t>(FailoverMethod::kNone)]; }
 };

@@ -1,0 +1,18 @@
+# The pair counted on a survivor that would not listen where the peers send
+
+Review: new. Found by a tester. Status: mended.
+
+**How it showed.** With adoption, the pair said "protected" and "exposed 0", and `drain` promised 1.2 s, in two cases.
+The standby had another `ports.sctp_udp`, and a power cut then stalled peers with RFC 9260's timers for 8 s.
+Or its file had lost one of several addresses that the associations named, and the second restart stalled them for over 30 s.
+
+**Cause.** The machines did not compare the port. A missing address was a flaw only if an association had none of that machine's. The census took adoption for granted.
+
+**Fix.** Each node tells its mate its port, and which of the associations' addresses it lacks. Different ports are the flaw `udp-port`, if either machine adopts.
+An address that only one machine lacks is `standby-address` or `primary-address`. Neither keeps a broken primary from giving way. The census does not count on the steering of such a survivor.
+
+**Test.** `test_adoption_is_not_counted_on_while_the_udp_ports_differ`, `test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has_it`.
+
+**Cost.** Three more fields in a heartbeat. With adoption, a change of port needs `drain --force`. An earlier version does not tell its port, and is taken to lack no address.
+
+**Limit.** The flaw shows only once the machine has been restarted, so peers that send to its own removed address have stalled by then. The runbook says how to move them first.

@@ -247,6 +247,7 @@ Instant AssociationTable::NextDelayedSack() const {
 Instant AssociationTable::LendMemory() {
   constexpr Duration kBetweenReviews = 100ms;
   ReceiveMemory& memory = context_.memory;
+  memory.SettleOverdrafts();
   if (const auto [laggard, defaulted] = memory.FindLaggard(context_.now); defaulted) {
     Close(*laggard, {CloseReason::kProtocolViolation, "a message stays unfinished while others wait for its memory",
                      Objection{wire::CauseCode::kOutOfResource}});

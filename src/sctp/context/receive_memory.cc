@@ -33,13 +33,17 @@ bool ReceiveMemory::Budget::CanLend() const {
 }
 
 ReceiveMemory::Budget ReceiveMemory::OfNode() const {
-  return {config_.receive_memory, store_.inbound_bytes(), store_.inbound_bytes() - store_.held_bytes(), lent_};
+  return {std::max(config_.receive_memory, node_overdraft_), store_.inbound_bytes(),
+          store_.inbound_bytes() - store_.held_bytes(), lent_};
 }
 
 // It does not shrink as others fill the node, or the peer could be left unable to fill its holes.
 ReceiveMemory::Budget ReceiveMemory::OfPeer(const Tcb& tcb) const {
-  Budget budget{tcb.peer.limits.receive_memory.value_or(config_.receive_memory / 2), tcb.account->inbound_bytes(),
-                tcb.account->unread.bytes};
+  Budget budget{LimitOfPeer(tcb), tcb.account->inbound_bytes(), tcb.account->unread.bytes};
+  if (!overdrafts_.empty()) {
+    const auto found = overdrafts_.find(tcb.account.account.get());
+    if (found != overdrafts_.end()) budget.size = std::max(budget.size, found->second.held);
+  }
   if (granted_.empty()) return budget;
   if (const auto found = borrowers_.find(tcb.account.account.get()); found != borrowers_.end()) {
     budget.lent = found->second.lent;
@@ -53,7 +57,8 @@ ReceiveMemory::Budget ReceiveMemory::OfPeer(const Tcb& tcb) const {
 size_t ReceiveMemory::Room(const Tcb& tcb) const {
   const Budget peer = OfPeer(tcb);
   const size_t free = Excess(config_.receive_memory, OfNode().Used());
-  const size_t peers = tcb.peer.limits.receive_memory ? Excess(peer.size, peer.Used()) : Excess(free, peer.Used()) / 2;
+  const size_t peers =
+      tcb.peer.limits.receive_memory ? Excess(LimitOfPeer(tcb), peer.Used()) : Excess(free, peer.Used()) / 2;
   if (tcb.held.fragment_bytes() == 0) return std::min(free, peers);
   return std::min(free / store_.associations(), peers / tcb.account->associations);
 }
@@ -68,6 +73,27 @@ bool ReceiveMemory::IsBeyondGuarantee(const Tcb& tcb, size_t each) const {
   Budget peer = OfPeer(tcb);
   peer.inbound -= std::min(peer.unread, each * tcb.account->associations);
   return peer.level() == Level::kSpent;
+}
+
+// A successor does not know what the limits were. But no peer can put so much beyond a limit that is in force.
+void ReceiveMemory::Review(const Tcb& tcb, bool has_new_limits) {
+  const auto is_overdrawn = [](const Budget& budget, bool lowered) {
+    return lowered ? budget.inbound > budget.size : budget.unread > budget.size + 2 * budget.half_reserve();
+  };
+  const bool lowered = config_.receive_memory < reviewed_limit_;
+  if (const Budget node = OfNode(); is_overdrawn(node, lowered)) node_overdraft_ = node.inbound;
+  if (const Budget peer = OfPeer(tcb);
+      is_overdrawn(peer, has_new_limits || (lowered && !tcb.peer.limits.receive_memory))) {
+    overdrafts_[tcb.account.account.get()] = {tcb.account, LimitOfPeer(tcb), peer.inbound};
+  }
+}
+
+void ReceiveMemory::SettleOverdrafts() {
+  node_overdraft_ = std::min(node_overdraft_, store_.inbound_bytes());
+  if (node_overdraft_ <= config_.receive_memory) node_overdraft_ = 0;
+  if (overdrafts_.empty()) return;
+  for (auto& [account, overdraft] : overdrafts_) overdraft.held = std::min(overdraft.held, account->inbound_bytes());
+  absl::erase_if(overdrafts_, [](const auto& each) { return each.second.held <= each.second.limit; });
 }
 
 const Tcb* ReceiveMemory::Lend(Instant now) {

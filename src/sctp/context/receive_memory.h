@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <list>
@@ -17,6 +18,9 @@ inline constexpr size_t kReassemblyAllowance = kMaxMessageSize + kMaxMessageSize
 // that are all unfinished. So half of its reserve is never given out piecemeal. It is *lent*, a whole message's worth
 // at a time, to associations that queue for it. A borrower takes only the next chunks in order, and its loan ends with
 // the message. It then holds no more than before, so the next loan can be made once that message has been read.
+//
+// A limit can be lowered below what is held. The windows then close at once, but the reserve is counted from what was
+// held, and comes down as that is read. Otherwise it would be spent from the start, and no window probe be taken.
 class ReceiveMemory {
  public:
   // How far a budget is used, apart from what is lent from its reserve.
@@ -62,6 +66,12 @@ class ReceiveMemory {
   // Whether a peer may not even have `each` bytes more for each of its associations.
   bool IsBeyondGuarantee(const Tcb& tcb, size_t each) const;
 
+  // For each association, whenever limits may have changed: notes what its budgets hold beyond a lowered limit.
+  void Review(const Tcb& tcb, bool has_new_limits);
+  void OnAllReviewed() { reviewed_limit_ = config_.receive_memory; }
+  // Brings the reserves down by what has been read since.
+  void SettleOverdrafts();
+
   // Makes the next loan that is possible, and returns whose it is. Peers take turns.
   const Tcb* Lend(Instant now);
   // A borrower that keeps others waiting, if there is one. One that has `defaulted` can give the memory back only by
@@ -95,12 +105,24 @@ class ReceiveMemory {
     Lent lent;
   };
 
+  struct Overdraft {
+    AccountTie account;
+    size_t limit = 0;
+    size_t held = 0;  // the least since the limit was lowered
+  };
+
+  size_t LimitOfPeer(const Tcb& tcb) const {
+    return tcb.peer.limits.receive_memory.value_or(config_.receive_memory / 2);
+  }
   Budget OfNode() const;
   Budget OfPeer(const Tcb& tcb) const;
   void StopWaiting(Borrower& borrower, const Loan& loan);
 
   const Config& config_;
   const Store& store_;
+  size_t reviewed_limit_ = config_.receive_memory;
+  size_t node_overdraft_ = 0;  // as Overdraft::held; zero for none
+  absl::flat_hash_map<const PeerAccount*, Overdraft> overdrafts_;
   Lent lent_;
   absl::node_hash_map<const PeerAccount*, Borrower> borrowers_;
   std::list<Borrower*> turns_;

@@ -61,9 +61,10 @@ Instant PeerSweep::Step() {
 }
 
 size_t PeerSweep::Visit(const Tcb& tcb) {
-  if (Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin); peer != tcb.peer) {
-    context_.recorder.Record(Reaffiliated{tcb.id, std::move(peer)});
-  }
+  Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin);
+  const bool changed = peer != tcb.peer;
+  if (changed) context_.recorder.Record(Reaffiliated{tcb.id, std::move(peer)});
+  context_.memory.Review(tcb, changed);
   absl::InlinedVector<IpAddress, kMaxPeerAddresses + 1> addresses = {tcb.peer.origin};
   for (const PeerAddress& address : tcb.addresses.list) addresses.push_back(address.ip);
   const Selector::Candidate candidate{tcb.peer.name, addresses, tcb.identity.peer_port, tcb.identity.local_port};
@@ -79,6 +80,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
 }
 
 void PeerSweep::Finish() {
+  context_.memory.OnAllReviewed();
   const Directives& directives = context_.store.directives();
   if (!directives.resets.empty()) context_.recorder.Record(DirectivesChanged{{.blocks = directives.blocks}});
 }

@@ -152,6 +152,56 @@ TEST_F(RealUsrsctp, PeersOutlastHalfAMinuteWithoutMemory) {
   EXPECT_EQ(received(), messages);
 }
 
+class LoweredLimit : public RealUsrsctp {
+ protected:
+  // The application is 24 MB behind when `lower` is called, and stays away for ten more seconds.
+  void Outlast(const std::function<void()>& lower) {
+    gateway.config.addresses[1].clear();
+    for (int count = 0; count < 48; ++count) AddPeer();
+    Run(2s);
+    gateway.StopReading();
+    size_t messages = 0;
+    const auto send = [&](Duration then) {
+      for (RealPeer& peer : peers) messages += peer.Send(1000) + peer.Send(1000);
+      Run(then);
+    };
+    while (gateway.store().inbound_bytes() < 24 * kMiB) send(10ms);
+    lower();
+    for (int round = 0; round < 100; ++round) send(100ms);
+    EXPECT_EQ(open(), peers.size());
+    EXPECT_LT(gateway.store().inbound_bytes(), 27 * kMiB);
+    gateway.ResumeReading();
+    Run(10s);
+    EXPECT_EQ(received(), messages);
+
+    // The new limit is now the only one.
+    gateway.StopReading();
+    for (int round = 0; round < 300; ++round) send(10ms);
+    EXPECT_LT(gateway.store().inbound_bytes(), 10 * kMiB);
+  }
+};
+
+TEST_F(LoweredLimit, OfTheNodeEndsNoAssociation) {
+  Outlast([&] {
+    gateway.config.receive_memory = 8 * kMiB;
+    gateway.engine().Reconfigure(gateway.now());
+  });
+}
+
+TEST_F(LoweredLimit, OfEachPeerEndsNoAssociation) {
+  Outlast([&] {
+    gateway.config.peer_limits.receive_memory = 64 * kKiB;
+    gateway.engine().Reconfigure(gateway.now());
+  });
+}
+
+TEST_F(LoweredLimit, OfASuccessorEndsNoAssociation) {
+  Outlast([&] {
+    gateway.config.receive_memory = 8 * kMiB;
+    gateway.HandOver({.has_predecessor = true});
+  });
+}
+
 // It stands for one that goes on writing to the dead address, since it has not confirmed the other yet.
 TEST_F(RealUsrsctp, PeerThatHasNotReachedTheSurvivorIsGivenTimeTo) {
   RealPeer& peer = AddPeer();

@@ -10,9 +10,10 @@ Or its file had lost one of several addresses that the associations named, and t
 
 **Fix.** Each node tells its mate its port, and which of the associations' addresses it lacks. Different ports are the flaw `udp-port`, if either machine adopts.
 An address that only one machine lacks is `standby-address` or `primary-address`. Neither keeps a broken primary from giving way. The census does not count on the steering of such a survivor.
+`drain` refuses if the file has already been edited in either way.
 
 **Test.** `test_adoption_is_not_counted_on_while_the_udp_ports_differ`, `test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has_it`.
 
 **Cost.** Three more fields in a heartbeat. With adoption, a change of port needs `drain --force`. An earlier version does not tell its port, and is taken to lack no address.
 
-**Limit.** The flaw shows only once the machine has been restarted, so peers that send to its own removed address have stalled by then. The runbook says how to move them first.
+**Limit.** These mend the answers, and not the stall. A machine that is restarted all the same stalls the peers that send to its former address or port, and `drain` cannot foresee a later edit. The runbook says how to move the peers off an address first.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/pair.h"
+#include "cli/settings.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
@@ -23,6 +24,22 @@ bool HasSpoolInMemory(const Json& status) {
   return std::ranges::any_of(status.at("spools"), [](const Json& spool) { return spool.at("state") == "in-memory"; });
 }
 
+// The node will come back with the file as it is now. What cannot be found out is no objection.
+absl::Status CheckThatPeersWillFindIt(const host::Config& config, const Pair& pair) {
+  const absl::StatusOr<Json> methods = pair.FailoverMethods();
+  const Json in_use = methods.ok() ? methods->value("reach", Json::object()) : Json::object();
+  for (const auto& used : in_use.items()) {
+    const auto is_it = [&](const IpNetwork& service) { return service.address.ToString() == used.key(); };
+    const auto has_it = [&](const host::Machine& machine) { return std::ranges::any_of(machine.service, is_it); };
+    if (std::ranges::any_of(config.machines, has_it)) continue;
+    return absl::FailedPreconditionError(fmt::format("its file no longer has {}, which associations use", used.key()));
+  }
+  if (in_use.empty() || !config.node.digests.adopts) return absl::OkStatus();
+  const auto edits = DifferencesFrom(pair.nodes.front(), config);
+  if (!edits.ok() || std::ranges::count(*edits, "ports.sctp_udp") == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError("its file has another ports.sctp_udp, to which the peers do not send");
+}
+
 }  // namespace
 
 Outcome Drain(const host::Config& config, bool force, Format format) {
@@ -32,6 +49,7 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
 
   if (self.Is("primary")) pair.AwaitSelfTests();
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
+  if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;
   if (self.Is("primary") && (cost.ok() || force)) {
     const absl::Status switchover = pair.SwitchOver(force).status();

@@ -82,6 +82,7 @@ def test_adoption_is_not_counted_on_while_the_udp_ports_differ(make_site):
     site = make_site(steering="adoption")
     _start_with_adoption_and_a_plain_peer(site)
     site.b.append("[ports]\nsctp_udp = 9900")
+    assert "ports.sctp_udp" in site.b.ask("drain", expect=1)["error"]
     _restart(site.b)
     _assert_that_the_primary_is_needed(site, "udp-port")
 
@@ -93,6 +94,7 @@ def test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has
         _edit(gateway, r'"192.0.2.1/(\d+)"', r'["192.0.2.1/\1", "192.0.2.11/\1"]')
     _start_with_adoption_and_a_plain_peer(site)
     site.b.config.write_text(usual[site.b])
+    assert "192.0.2.11" in site.b.ask("drain", expect=1)["error"]
     _restart(site.b)
     _assert_that_the_primary_is_needed(site, "standby-address")
     site.a.config.write_text(usual[site.a])

@@ -38,6 +38,15 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
     eventually(lambda: [each["health"] for each in fleet.ask()] == ["protected"] * 2)
 
 
+def test_idle_spare_tells_prometheus_of_its_spool(fleet):
+    address = f"{fleet.spares['spare0']}:7415"
+    assert fleet.metric(address, "hitless_spools") == 0
+    spools = fleet.folder / "spare0/state/spool"
+    spools.mkdir(parents=True, exist_ok=True)
+    (spools / "0123456789abcdef.spool").touch()
+    assert fleet.metric(address, "hitless_spools") == 1
+
+
 def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):
     (fleet.folder / "spare0/pairs/pair0/hitless.toml").write_text("spoilt")
     fleet.power_off(("pair0", "b"))

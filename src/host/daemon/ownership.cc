@@ -41,8 +41,10 @@ bool IsHere(const Machine& machine) {
 
 }  // namespace
 
+std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) { return ReadName(OwnerFile(state_dir)); }
+
 absl::Status CheckOwnership(const Config& config) {
-  if (const auto owner = ReadName(OwnerFile(config.state_dir)); owner && *owner != config.pair) {
+  if (const auto owner = ReadOwner(config.state_dir); owner && *owner != config.pair) {
     const std::string cure =
         MayHoldMessages(config.state_dir)
             ? fmt::format(

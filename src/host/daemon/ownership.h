@@ -12,6 +12,7 @@ absl::Status CheckOwnership(const Config& config);
 // Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out or the node serves,
 // so that a mistake in the first configuration is not written down.
 absl::Status NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair, bool has_heard_mate);
+std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir);
 bool HasOwnershipNote(const std::filesystem::path& state_dir);  // of a machine that has heard a mate
 // Notes which arbiter has the pair's record.
 struct ArbiterNote {

@@ -12,9 +12,11 @@
 #include "host/config/parts.h"
 #include "host/daemon/ownership.h"
 #include "host/spare/service_note.h"
+#include "host/spool/disk_folder.h"
 #include "host/system/channel.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
+#include "spool/file.h"
 
 namespace hitless::host {
 namespace {
@@ -72,7 +74,7 @@ Lookout::Lookout(const Repertoire& repertoire, EventLog& log)
     : repertoire_(repertoire), log_(log), admin_(repertoire.pairs().front().key, log) {
   admin_.AddQuery("/status", [this](const AdminRequest&) { return AdminReply{.body = StatusJson()}; });
   admin_.AddQuery("/metrics", [this](const AdminRequest&) {
-    return AdminReply{200, Metrics(), "text/plain; version=0.0.4"};
+    return AdminReply{200, Metrics() + SpoolMetrics(), "text/plain; version=0.0.4"};
   });
 }
 
@@ -139,6 +141,19 @@ std::string Lookout::StatusJson() const {
                  {"own_pair", seat.own_pair}});
   }
   return json.dump(2);
+}
+
+// A gateway tells of its spools itself. While there is none, no application can read them.
+std::string Lookout::SpoolMetrics() const {
+  if (const std::lock_guard lock(mutex_); serving_) return "";
+  const std::filesystem::path& state_dir = repertoire_.pairs().front().state_dir;
+  const auto names = DiskFolder(SpoolPath(state_dir)).List().value_or(std::vector<std::string>{});
+  return fmt::format(
+      "# HELP hitless_spools What is left of ended lineages and has not been released\n"
+      "# TYPE hitless_spools gauge\n"
+      "hitless_spools{{pair=\"{}\",node=\"{}\",state=\"on-disk\"}} {}\n",
+      ReadOwner(state_dir).value_or(""), repertoire_.name(),
+      std::ranges::count_if(names, [](const std::string& name) { return spool::IdOfFile(name).has_value(); }));
 }
 
 std::string Lookout::Metrics() const {

@@ -20,6 +20,7 @@ class Lookout {
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;
   std::string Metrics() const;
+  std::string SpoolMetrics() const;
 
   const Repertoire& repertoire_;
   EventLog& log_;

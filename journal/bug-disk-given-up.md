@@ -27,3 +27,5 @@ With 90 ms and syncs of 44, 60 or 100 ms, none was aborted and no message was mo
 To wait for it drops calls, as above, though the pair has both its machines.
 
 Attacked: the simulator, unit cases and the rig with slow disks found [a stall](bug-stand-in-taken-for-a-full-link.md) and [a loss](bug-second-standby-is-not-told.md), both mended. No resumption or false `exact` was found in a pair.
+
+Attacked: both disks at 38 and 42 ms a sync for a minute, and at 33 ms for 40 s, at 8,000 messages/s, lost no message or association, and none was more than 0.64 s late.

@@ -24,7 +24,7 @@ While the primary's disk is given up, its standby keeps whatever old WAL it has.
 - It lets such a mate rejoin only once its WAL is whole, unless its disk is bad.
 - It keeps its old WAL, and a provisional spool, for a minute after such a mate has become its primary.
 
-`KnownToBeEarlier.*` shows the waits, and has a mutant. The rig's `upgrade` passed, but the deaths of both machines were not tried again beside the real c223497. While the versions differ, a commit waits for the disk and then for the link, not for both at once, and the pair is unprotected for as long as a WAL takes to fill.
+`KnownToBeEarlier.*` shows the waits, and has a mutant. The rig's `upgrade` passed. While the versions differ, a commit waits for the disk and then for the link, not for both at once, and the pair is unprotected for as long as a WAL takes to fill.
 
 **Still open,** beside c223497, are a switchover from it with more state than the disk writes in 90 ms, the last sync before a switchover to it, and a disk that is late (`BesideAnEarlierVersion.KnownBug*`).
 All output waits for the mate, so to wait without a limit would stall each switchover for as long as the backlog takes to write.
@@ -35,3 +35,5 @@ Attacked: the simulator ran with `wal.always` in every seed, with spares, races 
 Beside c223497, in either role, such deaths lost, before the measures above, 17 to 1,336 messages, and the application was told.
 With 600 MB unread and disks of 100 MB/s, a takeover from c223497 stalled sends for 272 ms, and one from this version for 246 ms.
 `Unreplicated` counts deliveries for all mailboxes together, and that many are restated of each. No fact makes more than one that counts, so this can only be too many (`OnSomeDisk.IsWhatASuccessorInheritsForEachOfTwoApplications`).
+
+Attacked again beside the real c223497, in either role and with syncs of 8 to 10 ms: twelve deaths of both machines, at once or just after a takeover, lost no message.

@@ -19,3 +19,7 @@ With a stuck peer, and a small program that ignored SIGTERM, a healthy peer wait
 
 Attacked: the stall follows the host, and not the version. A minute of seed 4 passed with 36d93bf9 and with 01fba43b, one after the other on the same cores, and each stalled for 1.4 s.
 In five minutes 36d93bf9 stalled for 54 s on a busy host. 01fba43b stalled for 1.9 s on a quieter one, and three times had not caught up in 10 s.
+
+A tester's two single-threaded echo servers, which waited for 14.9 s and 3.5 s among restarts and faults, are this bug. They answered about 500 messages a second, and some 800 always waited.
+The first reads one socket until it is empty, which starves the others: with no fault or restart at all it waited for 7.3 s, and for 3.2 s when it took one message from each in turn.
+With the faults the two waited for 15.6 s and 3.2 s again, and for 0.6 s each with `--write-behind`.

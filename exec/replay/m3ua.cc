@@ -94,7 +94,7 @@ Move ClassifyM3ua(ByteView message) {
   const auto move = [&](Move::Kind kind, const Procedure& procedure) {
     return Move{kind, procedure.effect, procedure.request, procedure.topic, parameters.contexts};
   };
-  if (code == kError) return {.kind = kRejection, .procedure = Move::kAnyProcedure};
+  if (code == kError) return {.kind = kRejection, .procedure = Move::kAnyProcedure, .keys = parameters.contexts};
   // 4.3.4.3: an ASP that has been overridden is inactive, just as if it had asked.
   if (code == kNotify && parameters.status == kAlternateAspActive) return move(kAcceptance, kInactive);
   if (code == kNotify && parameters.status >> 16 == kStateChange) {

@@ -12,6 +12,7 @@ constexpr size_t kMostDoubted = 16;
 constexpr uint32_t kOtherDestinations = UINT32_MAX;
 // Of states, the oldest is forgotten, and one for many keys is not kept. They must leave room for the steps.
 constexpr size_t kMostAnnounced = 32, kMostKeysAnnounced = 4;
+constexpr size_t kMostBlamed = 4;
 
 bool Covers(const Keys& wide, const Keys& narrow) {
   return wide.empty() || (!narrow.empty() && std::ranges::includes(wide, narrow));
@@ -42,7 +43,8 @@ Transcript Transcript::Restore(ByteView saved) {
 
 Bytes Transcript::Save() const {
   Bytes saved;
-  if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0) {
+  if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
+      !blamed_.empty() || rank_ != 0) {
     Encoder{saved}(*this);
   }
   return saved;
@@ -57,10 +59,11 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
                        : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter))
-                       : move.kind == Move::Kind::kRejection  ? TakeUnanswered(other, move.procedure).has_value()
+                       : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
                        : from == Party::kPeer                 ? OnAnnouncement(std::move(letter))
                        : move.state != 0                      ? OnState(move)
                                                               : OnDestinations(move);
+  if (changed && !blamed_.empty() && Save().size() > kMaxSize) blamed_.clear();
   if (changed && Save().size() > kMaxSize) {
     steps_.clear();
     overflowed_ = true;
@@ -76,23 +79,34 @@ bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
     Apply(std::move(step));
     return true;
   }
-  std::erase_if(steps_, [&](const Step& earlier) {  // It may be a repeat of one that had no answer.
+  const auto is_repeated = [&](const Step& earlier) {
     return !earlier.answered && earlier.asker == asker && earlier.procedure == step.procedure &&
            earlier.keys == step.keys && (asker == Party::kProgram || earlier.from_peer.front() == letter);
-  });
+  };
+  std::erase_if(steps_, is_repeated);
+  std::erase_if(blamed_, is_repeated);
   if (asker == Party::kPeer) step.from_peer.push_back(std::move(letter));
   steps_.push_back(std::move(step));
   return true;
 }
 
 bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter) {
-  std::optional<Step> step = TakeUnanswered(asker, move.procedure);
+  std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step && !Undoes(move.effect)) return false;
   if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.
   if (step->keys.empty()) step->keys = move.keys;
   if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
   step->answered = true;
   Apply(*std::move(step));
+  return true;
+}
+
+// M3UA's Error may be about any message (RFC 4666, 3.8.1). An acceptance that undoes something needs no request.
+bool Transcript::OnRejection(Party asker, const Move& move) {
+  std::optional<Step> step = TakeUnanswered(asker, move);
+  if (!step) return false;
+  if (move.procedure == Move::kAnyProcedure && !Undoes(step->effect)) blamed_.insert(blamed_.begin(), *std::move(step));
+  if (blamed_.size() > kMostBlamed) blamed_.pop_back();
   return true;
 }
 
@@ -125,14 +139,21 @@ bool Transcript::OnState(const Move& move) {
   return true;
 }
 
-std::optional<Step> Transcript::TakeUnanswered(Party asker, uint32_t procedure) {
-  const auto found = std::ranges::find_if(steps_, [&](const Step& step) {
-    return !step.answered && step.asker == asker && (step.procedure == procedure || procedure == Move::kAnyProcedure);
-  });
-  if (found == steps_.end()) return std::nullopt;
-  Step step = std::move(*found);
-  steps_.erase(found);
-  return step;
+// The oldest with any of the answer's keys, or else the oldest.
+std::optional<Step> Transcript::TakeUnanswered(Party asker, const Move& answer) {
+  const auto take = [&](std::vector<Step>& steps, const Keys& keys) -> std::optional<Step> {
+    const auto found = std::ranges::find_if(steps, [&](const Step& step) {
+      return !step.answered && step.asker == asker && Overlap(step.keys, keys) &&
+             (step.procedure == answer.procedure || answer.procedure == Move::kAnyProcedure);
+    });
+    if (found == steps.end()) return std::nullopt;
+    Step step = std::move(*found);
+    steps.erase(found);
+    return step;
+  };
+  std::optional<Step> step = take(steps_, answer.keys);
+  if (!step && answer.kind == Move::Kind::kAcceptance) step = take(blamed_, answer.keys);
+  return step ? step : take(steps_, {});
 }
 
 void Transcript::Apply(Step step) {
@@ -151,6 +172,7 @@ void Transcript::Apply(Step step) {
   if (whole_session) overflowed_ = false;
   if (step.effect == Move::Effect::kClose) {
     doubted_.clear();
+    blamed_.clear();
     announced_.clear();
   }
   if (Undoes(step.effect) && std::ranges::none_of(steps_, is_touched)) return;

@@ -65,6 +65,7 @@ class Transcript {
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetAnswersReadThrough(uint64_t sequence) { answers_read_through_ = sequence; }
+  void SetRank(uint16_t rank) { rank_ = rank; }
 
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
@@ -75,13 +76,16 @@ class Transcript {
   bool lacks_writes() const { return lacks_writes_; }
   // The answers among the events up to this one have been read, ahead of the rest, and so could not be consumed.
   uint64_t answers_read_through() const { return answers_read_through_; }
+  // Which of the program's links to this peer it is, in the order in which the program asks for them.
+  uint16_t rank() const { return rank_; }
   // The peer has been told that some destination is out of reach, and not that it is back.
   bool leaves_doubts() const { return !doubted_.empty(); }
   const std::vector<Announced>& announced() const { return announced_; }
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
-          Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_));
+          Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
+          Appended(self.blamed_), Appended(self.rank_));
   }
 
  private:
@@ -90,7 +94,8 @@ class Transcript {
   bool OnAnnouncement(Letter letter);
   bool OnDestinations(const Move& move);
   bool OnState(const Move& move);
-  std::optional<Step> TakeUnanswered(Party asker, uint32_t procedure);
+  bool OnRejection(Party asker, const Move& move);
+  std::optional<Step> TakeUnanswered(Party asker, const Move& answer);
   void Apply(Step step);
 
   Protocol protocol_ = Protocol::kNone;
@@ -101,6 +106,8 @@ class Transcript {
   uint64_t answers_read_through_ = 0;
   std::vector<uint32_t> doubted_;
   std::vector<Announced> announced_;
+  std::vector<Step> blamed_;  // for an error that names no request, so they may yet be accepted; the latest first
+  uint16_t rank_ = 0;
 };
 
 }  // namespace hitless::exec

@@ -126,8 +126,10 @@ class Stack {
   void OfferToListener(Association& association);
   void Claim(Association& association, Socket& socket);
   void Chain(Association& earlier, Association& association, Socket& socket);
+  uint16_t RankOf(const Association& connecting) const;
   bool ClaimFor(Association& connecting);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
+  void OrderAll();
   void Order(Association& connecting);
   void Attach(Association& association, Socket& socket);
   void Replace(Association& old, Association& successor, sctp_sac_state announcement);

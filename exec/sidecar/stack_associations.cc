@@ -9,6 +9,7 @@ using State = Association::State;
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
 constexpr Duration kLookForEnd = 200ms;
+constexpr uint16_t kRankOfChosenPort = UINT16_MAX;
 
 int ErrorFor(client::Answer answer) {
   constexpr int kErrors[] = {0, EACCES, EADDRINUSE, ENOBUFS, ECONNREFUSED, ETIMEDOUT, ECONNABORTED};
@@ -287,6 +288,20 @@ void Stack::Chain(Association& earlier, Association& association, Socket& socket
   association.last_used = now_;
 }
 
+// Links to one peer from ports that the program has not chosen differ only in the order in which it asks for them. One
+// that it opens anew takes the rank that has become free.
+uint16_t Stack::RankOf(const Association& connecting) const {
+  if (connecting.socket->port_is_chosen) return kRankOfChosenPort;
+  std::vector<bool> taken(associations_.size() + connecting_.size() + 1);
+  const auto note = [&](const Association& link) {
+    const bool is_other = link.socket && link.socket != connecting.socket && link.SharesPeerWith(connecting);
+    if (is_other && link.up.context != 0 && link.transcript.rank() < taken.size()) taken[link.transcript.rank()] = true;
+  };
+  for (const auto& [id, each] : associations_) note(*each);
+  for (const auto& [context, each] : connecting_) note(*each);
+  return static_cast<uint16_t>(std::find(taken.begin(), taken.end(), false) - taken.begin());
+}
+
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.
 bool Stack::ClaimFor(Association& connecting) {
   Socket* const socket = connecting.socket;
@@ -296,6 +311,12 @@ bool Stack::ClaimFor(Association& connecting) {
     if (Fits(connecting, *candidate)) fitting.push_back(candidate);
   }
   if (fitting.empty()) return false;
+  const std::vector<AssociationRef> of_any_rank = fitting;
+  const auto is_its_own = [&](const AssociationRef& each) {
+    return each->transcript.rank() == connecting.transcript.rank();
+  };
+  if (!socket->port_is_chosen && std::ranges::any_of(fitting, is_its_own))
+    std::erase_if(fitting, std::not_fn(is_its_own));
   // Only one that has ended can be an earlier association of this socket's.
   const auto chosen = fitting.begin();
   if (socket->style == Socket::Style::kOneToMany) {
@@ -303,7 +324,8 @@ bool Stack::ClaimFor(Association& connecting) {
       Chain(**each, *each[1], *socket);
     }
   } else if ((*chosen)->down) {
-    HoldBack({chosen + 1, fitting.end()}, *chosen);
+    const std::vector<AssociationRef>& among = *chosen != fitting.back() ? fitting : of_any_rank;
+    HoldBack({std::ranges::find(among, *chosen) + 1, among.end()}, *chosen);
   }
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
   NoteClaimed(*socket);
@@ -326,6 +348,14 @@ void Stack::HoldBack(std::vector<AssociationRef> later, const AssociationRef& en
     each->behind = ended;
     awaited_.erase(each.get());
   }
+}
+
+// As the program has asked for them.
+void Stack::OrderAll() {
+  std::vector<AssociationRef> all;
+  for (const auto& [context, connecting] : connecting_) all.push_back(connecting);
+  std::ranges::sort(all, {}, &Association::id);
+  for (const AssociationRef& connecting : all) Order(*connecting);
 }
 
 void Stack::Order(Association& connecting) {
@@ -377,6 +407,8 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
+    successor.dues.transcript_changed |= successor.transcript.rank() != old.transcript.rank();
+    successor.transcript.SetRank(old.transcript.rank());
     successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     Attach(successor, *socket);

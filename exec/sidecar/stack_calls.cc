@@ -281,6 +281,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   socket.asked_at = now_;
   socket.slot.error = 0;
   Attach(*connecting, socket);
+  connecting->transcript.SetRank(RankOf(*connecting));
   client::Tuning& tuning = connecting->tuning;
   tuning.outbound_streams = connecting->up.outbound_streams;
   if (init.sinit_max_instreams != 0) tuning.inbound_streams = init.sinit_max_instreams;

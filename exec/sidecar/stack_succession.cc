@@ -49,7 +49,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
     for (const auto& [id, each] : associations_) {
       if (each->state == Association::State::kUnclaimed || each->is_replaying()) each->deadline = deadline;
     }
-    for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+    OrderAll();
     Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, 0);
   });
   for (const auto& [port, socket] : by_port_) {
@@ -432,7 +432,7 @@ void Stack::BeginSettling(bool cut_short) {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket) Drain(*socket);
   }
-  for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+  OrderAll();
   uplink_->client().OpenReserve();
   uplink_->Retry();
   will_.settled = true;

@@ -115,6 +115,43 @@ TEST_F(Succession, AspIsBroughtUpStepByStepAndThePeerHearsNothingOfIt) {
   EXPECT_EQ(replay.OnWritten(kAsInactive), Verdict::kPass);
 }
 
+// As when DATA has come just before the ASP Active, and draws Unexpected Message.
+TEST_F(Succession, ErrorAboutAnotherMessageDoesNotUndoARequestThatIsThenAccepted) {
+  Asks(kPeer, kUp, kUpAck);
+  Says(kPeer, Active({1}));
+  Says(kPeer, Active({2}));
+  Says(kProgram, M3ua(0x0000));
+  Says(kProgram, ActiveAck({1}));
+  Says(kProgram, ActiveAck({2}));
+  EXPECT_EQ(Replayed(), (Messages{kUp, Active({1}), Active({2})}));
+}
+
+TEST_F(Succession, ProgramsRequestOutlastsAnErrorAboutAnotherMessage) {
+  Asks(kProgram, kUp, kUpAck);
+  Asks(kProgram, Active({1}), M3ua(0x0000));
+  Says(kPeer, ActiveAck({1}));
+  Replay replay(transcript);
+  EXPECT_EQ(replay.OnWritten(kUp), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(Active({1})), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), (Messages{kUpAck, ActiveAck({1})}));
+}
+
+TEST_F(Succession, AnswersOutOfTurnGoToTheRequestsOfTheirRoutingContexts) {
+  Asks(kPeer, kUp, kUpAck);
+  for (const uint32_t context : {1, 2, 3}) Says(kPeer, Active({context}));
+  Says(kProgram, M3ua(0x0000, {2}));
+  Says(kProgram, ActiveAck({3}));
+  Says(kProgram, ActiveAck({1}));
+  EXPECT_EQ(Replayed(), (Messages{kUp, Active({3}), Active({1})}));
+}
+
+TEST_F(Succession, RejectedRequestsAreNotReplayedAndDoNotPileUp) {
+  Asks(kPeer, kUp, kUpAck);
+  for (uint32_t context = 2; context < 1000; ++context) Asks(kPeer, Active({context}), M3ua(0x0000));
+  Asks(kPeer, Active({1}), ActiveAck({}));
+  EXPECT_EQ(Replayed(), (Messages{kUp, Active({1})}));
+}
+
 TEST_F(Succession, OnlyTheLatestStateOfAnAspIsReplayed) {
   Asks(kPeer, kUp, kUpAck);
   for (int flaps = 0; flaps < 1000; ++flaps) {

@@ -1,0 +1,48 @@
+"""A successor with several links to one peer goes on with each where its predecessor left it."""
+
+import hitless
+import pytest
+from lab import eventually
+
+LINKS = """
+def link(number, blocking=True):
+    ours = sctp()
+    if number == {bound}: ours.bind(("", PORT + 1))
+    ours.setblocking(blocking)
+    ours.connect_ex(PEER)
+    ours.setblocking(True)
+    return ours
+{connect}
+say("asked")
+for number, ours in sorted(links.items()):
+    select.select([], [ours], [])
+    ours.send(b"{who} %d" % number)
+time.sleep(100)
+"""
+IN_TURN = "links = {number: link(number) for number in range(6)}"
+AT_ONCE = "links = {number: link(number, blocking=False) for number in range(6)}"
+ONE_ANEW = IN_TURN + "; links[1].close(); links[1] = link(1)"
+LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
+UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapped.md")
+
+
+@pytest.mark.parametrize(
+    "before, after, bound",
+    [
+        pytest.param(AT_ONCE, AT_ONCE, None, id="at-once"),
+        pytest.param(ONE_ANEW, IN_TURN, None, id="one-anew"),
+        pytest.param(LAST_FIRST, IN_TURN, 5, id="one-bound"),
+        pytest.param(LAST_FIRST, IN_TURN, None, id="reordered", marks=UNKNOWABLE),
+    ],
+)
+def test_a_twin_does_not_swap_its_links_to_one_peer(run, peer, port, before, after, bound):
+    peer.listen(port)
+    first = run(LINKS.format(who="a", connect=before, bound=bound))
+    peer.await_messages(6)
+    second = run(LINKS.format(who="b", connect=after, bound=bound))
+    if after == AT_ONCE:
+        second.await_saying("asked")
+    first.stop()
+    eventually(lambda: len(peer.got()) == 12)
+    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
+    assert sorted(filter(None, streams)) == [[b"a %d" % number, b"b %d" % number] for number in range(6)]

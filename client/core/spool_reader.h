@@ -11,7 +11,10 @@ namespace hitless::client {
 // Reads the spools of one ended lineage at a time, for the owner of the present one's mailbox. It merges those of both
 // machines, and leaves out what this instance has had.
 //
-//   idle --> opening --> verifying --> open --> idle, once all is released, a machine has gone, or the ownership ends
+//   idle --> opening --> verifying --> open --> closing --> idle
+//
+// It closes once all is released, a machine has gone, or the ownership ends, and is idle once the last release has its
+// outcome.
 //
 // An instance may have been deposed without hearing of it. So it verifies its ownership after it has opened the spools,
 // and again before each release.
@@ -23,6 +26,9 @@ class SpoolReader {
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
   // Only while the application has been told that it owns the mailbox, and for all we know still does.
   void Flush(Instant now, std::span<Link> links, Session& owner);
+  // In its place, at all other times.
+  void FlushReleases();
+  bool awaits_answer() const { return std::ranges::any_of(sources_, &SpoolSource::awaits_answer); }
   bool wants_flush() const {
     return (release_waits_ && !verify_) || std::ranges::any_of(sources_, &SpoolSource::wants_flush);
   }
@@ -42,13 +48,18 @@ class SpoolReader {
   void LeaveOut(const Lineage& lineage, RequestNumber number, const SendFailed& send);
 
  private:
-  enum class State { kIdle, kOpening, kVerifying, kOpen };
+  enum class State { kIdle, kOpening, kVerifying, kOpen, kClosing };
   // A deposed primary's copy may have another instance's send under the same number.
   using SendName = std::tuple<uint64_t, RequestNumber, uint64_t, uint32_t>;
   using SendNames = absl::flat_hash_set<SendName>;
   struct Names {
     NameSet messages;
     SendNames sends;
+
+    void TakeFrom(Names& other) {
+      messages.AddAll(std::exchange(other.messages, {}));
+      sends.merge(std::exchange(other.sends, {}));
+    }
   };
 
   void Open(Instant now, std::span<Link> links, const Lineage& current);
@@ -56,6 +67,8 @@ class SpoolReader {
   void Announce(const Session& owner);
   void Close();
   void VerifyRelease(Session& owner);
+  void JudgeRelease();
+  void KeepAnswered();
   bool IsReleaseRecorded() const;
   Status Readiness() const;
   SpoolSource* NextInOrder();
@@ -94,6 +107,7 @@ class SpoolReader {
   // What the application has read since the last Spooled. It comes again after the next, unless it is released.
   Names unreleased_;
   Names unverified_;  // released, but the ownership has not been verified since
+  Names unanswered_;  // it has, but the machines may yet refuse
   SendNames released_sends_;
   absl::flat_hash_set<uint64_t> announced_;  // lineages, in any ownership
 };

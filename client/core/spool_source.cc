@@ -23,17 +23,25 @@ void SpoolSource::On(const frame::SpoolBlocks& blocks) {
   DropSpentBlocks();
 }
 
+void SpoolSource::On(const frame::SpoolReleased& released) {
+  recorded_ = released.before;
+  has_recorded_ = true;
+}
+
 // One answer ahead of the application.
 bool SpoolSource::wants_blocks() const {
   return wanted_ && !fetching_ && next_block_ <= opened_->blocks && blocks_.size() <= last_fetched_;
 }
 
 void SpoolSource::Flush() {
+  if (!connected()) return;
   if (wants_blocks()) {
+    ++unanswered_;
     fetching_ = true;
     AppendRecord(link_->output(), frame::ReadSpool{handle_, next_block_});
   }
   if (wants_release()) {
+    ++unanswered_;
     requested_ = due_;
     AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_, keeps_fragments_});
   }

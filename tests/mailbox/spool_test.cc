@@ -41,6 +41,13 @@ class Spools : public Lineages {
     application = &StartOwner({.auto_commit = false});
     Run(600ms);
   }
+  void OpenAsAnother(Gateway& gateway) {
+    Bytes frames;
+    AppendRecord(frames, frame::Hello{.application = "app"});
+    AppendRecord(frames, frame::OpenSpool{{gateway.spools().at(0).id, 1}});
+    gateway.server.OnBytes(now, gateway.Accept(), frames);
+    Run();
+  }
 
   // Until the status is another than kOk, which is then in `status`.
   Lines Read(size_t limit = SIZE_MAX) {
@@ -596,6 +603,65 @@ TEST_F(Spools, ReleaseThatIsRepeatedAfterADepositionSaysWhetherItHeld) {
   EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
   EXPECT_EQ(application->core.ReleaseSpool(), Status::kOk) << "asked again, after a timeout";
   EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+}
+
+// The owner is paused after some steps of its release, and its twin opens the spool meanwhile.
+TEST_F(Spools, ReleaseThatMeetsADepositionSucceedsOnlyIfTheTwinIsSparedItsMessages) {
+  const Bytes wal = Strand(Lines(8, "message"));
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  std::set<Status> outcomes;
+  for (int steps = 0; steps < 6; ++steps) {
+    application->Receive();
+    ASSERT_THAT(Read(2), ElementsAre("up 1", "message"));
+    const size_t before = a().spools().at(0).unreleased.messages;
+    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+    Run(steps * 1ms);
+    Application* const paused = std::exchange(application, nullptr);
+    paused->silent = true;
+    application = &StartOwner({.auto_commit = false});
+    Run(600ms);
+    paused->silent = false;
+    Run(600ms);
+    const bool recorded = a().spools().at(0).unreleased.messages < before;
+    EXPECT_EQ(paused->core.SpoolRelease(), recorded ? Status::kOk : Status::kNoSpool) << steps;
+    EXPECT_EQ(paused->core.ReleaseSpool(), recorded ? Status::kOk : Status::kNotOwner) << steps;
+    outcomes.insert(paused->core.SpoolRelease());
+    Kill(*paused);
+  }
+  EXPECT_THAT(outcomes, SizeIs(2));
+}
+
+// So may one that has been deposed, and has not heard of it yet.
+TEST_F(Spools, ReleaseFailsIfAnotherHasOpenedTheSpoolAndItsMessagesComeAgain) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  Read(2);
+  OpenAsAnother(a());
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kNoSpool) << "asked again, after a timeout";
+  EXPECT_THAT(application->Receive(), SizeIs(1));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+}
+
+TEST_F(Spools, KnownBugReleaseThatOnlyOneMachineRefusesIsNotRepeatedToASuccessor) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
+  OpenAsAnother(a());
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run();
+  const bool holds = application->core.SpoolRelease() == Status::kOk;
+  Succeed();
+  application->Receive();
+  EXPECT_NE(holds, std::ranges::count(Read(), "one") == 1);
 }
 
 // An application that is told kNoSpool takes back what it has done, and expects the messages again.

@@ -132,20 +132,20 @@ def test_pair_behind_a_slow_router_is_protected(make_site):
     eventually(lambda: site.a.status()["protected"], 30)
 
 
-# Once the file `slow` exists, it gives the primary's address back 1.9 s late, though it moves it at once.
+# Once the file `slow` exists, it gives the primary's address back DELAY seconds late, though it moves it at once.
 SLOW_TO_GIVE_BACK = """
 ip -4 monitor route | while read -r address via hop rest; do
   case "$via $rest" in via*"table 100"*)
-    [ -e slow -a "$address $hop" = "10.9.0.1 203.0.113.1" ] && sleep 1.9 && echo >>slow
+    [ -e slow -a "$address $hop" = "10.9.0.1 203.0.113.1" ] && sleep DELAY && echo >>slow
     ip route replace $address via $hop proto bird
   esac
 done
 """
 
 
-def test_repeated_trials_move_no_role_behind_a_router_that_is_slow_to_give_an_address_back(make_site):
+def assert_that_repeated_trials_move_no_role(make_site, delay, trials):
     site = make_site(steering="adoption", peers=ROUTED)
-    site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_TO_GIVE_BACK)
+    site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_TO_GIVE_BACK.replace("DELAY", str(delay)))
     start_routed(site, ROUTER.replace("protocol kernel {", "protocol kernel { kernel table 100;"))
     site.office.shell("ip address add 192.0.2.9/24 dev switch; echo 1 >/proc/sys/net/ipv4/ip_forward")
     site.office.shell("echo 0 | tee /proc/sys/net/ipv4/conf/*/send_redirects")  # or the peer would bypass the router
@@ -158,8 +158,17 @@ def test_repeated_trials_move_no_role_behind_a_router_that_is_slow_to_give_an_ad
     epoch = site.a.status()["epoch"]
     (site.folder / "slow").touch()
     repeat_trials_each_second(site.b)
-    eventually(lambda: (site.folder / "slow").stat().st_size >= 3, 30)
+    eventually(lambda: (site.folder / "slow").stat().st_size >= trials, 30)
     assert site.a.status()["epoch"] == epoch
+
+
+def test_repeated_trials_move_no_role_behind_a_router_that_is_slow_to_give_an_address_back(make_site):
+    assert_that_repeated_trials_move_no_role(make_site, delay=1.9, trials=3)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-routes-taken-on-trust.md")
+def test_repeated_trial_moves_no_role_behind_a_router_that_keeps_an_address_for_over_3_s(make_site):
+    assert_that_repeated_trials_move_no_role(make_site, delay=7, trials=1)
 
 
 def test_pair_is_not_protected_until_bfd_is_up(make_site):

@@ -16,6 +16,7 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | A new association that had tested only the machine's other address replaced the convicted way with a clean one (`churn` 2541). | The new way inherits the verdict. |
 | A cut just before the COOKIE ACK left the peer in its handshake, where it ignores both machines' heartbeats (`churn` 8002788). | A silent peer whose association has carried nothing, and that has answered on none, gets stateless probes too. |
 | Those probes, from port 9, passed a filter that closed the standby's service port. So a new, idle association looked stuck, and the pair protected. | The mate says whether the peer has answered a heartbeat on that association. If so it is not stuck, and only heartbeats count. |
+| A restarted standby sent them before its mate could say so, and passed for sound for up to 0.8 s. Found by a tester. | They wait for the mate's word, for at most 0.2 s. |
 | A path that was narrow for both looked silent to each in turn, which raised a doubt. | The mate's last word on size stands through a silence. |
 | Among 1,000 peers a disputed one was probed once a second, and seldom listed, so its verdict took 10 s. | It is probed out of turn, and every other list begins with one such. With 500 down, nine verdicts took 0.8 to 2.5 s. |
 | One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
@@ -36,6 +37,7 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 
 **Cost.** Ten more full-size probes a second from each node. A peer that has left gets a full-size SHUTDOWN ACK from port 9 each second, for 10 s. "Protected" stays away for up to 10 s after a missed peer has left or died.
 A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict takes *n* times as long. A mate of an older version gives neither the list nor its word for a peer that has left, and does not report light loss. Nor does it vouch for a handshake.
+A stuck handshake is probed a round later, or after 0.2 s if the mate says nothing of it. A mate that vouches later than that lets a filter pass for up to 1.6 s.
 
 **Failed attempt.** The extra probes first raised the needless switchovers under shared loss from 4 to 10: an answer between two rounds did not reset their count. It does now, and a mate that has lately lost probes too must show 56 answers before loss is blamed on one machine.
 

@@ -15,6 +15,8 @@ constexpr Duration kBetweenHints = 1s;
 constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
 // By then a broken port has a verdict against it.
 constexpr Duration kLongestWaitForProof = 1s;
+// For the mate's word on a handshake. It is well short of a verdict, since a mate may have none to give.
+constexpr Duration kLongestWaitForWord = 200ms;
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kPeersPerStep = 16;
 // A step looks at no more. With more peers than that, everything takes so many times as long.
@@ -261,6 +263,8 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     peer.opening.reset();
   } else if (!peer.opening && HealthOf(peer) == Health::kSilent) {
     peer.opening = HandshakeOf(name);
+    peer.opening->Hear(mate);
+    peer.opening_since = context_.watch.awake();
   }
   // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
   if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
@@ -278,8 +282,14 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
     Send(store, *tcb, address, /*full_size=*/true);
     if (health != Health::kSound || peer.opening) Send(store, *tcb, address, /*full_size=*/false);
-    if (peer.needs_stateless_probes()) SendStateless(name, peer, address, /*full_size=*/true);
+    if (NeedsStatelessProbes(peer)) SendStateless(name, peer, address, /*full_size=*/true);
   }
+}
+
+// Their answers would clear a machine behind a filter on the association's ports. So the mate may vouch first.
+bool RouteMonitor::NeedsStatelessProbes(const Peer& peer) const {
+  return peer.may_be_stuck() &&
+         (peer.opening->has_word() || context_.watch.AwakeSince(peer.opening_since) >= kLongestWaitForWord);
 }
 
 // Each peer in turn, but for those that are known not to answer. Behind a lossy port they may all seem so for a moment.
@@ -292,7 +302,7 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const bool may_yield = peer.namesakes > 1 && tries < most;
     if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
-    if (!tcb || peer.addresses.empty() || peer.needs_stateless_probes()) continue;
+    if (!tcb || peer.addresses.empty() || peer.may_be_stuck()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     if (!sctp::RouteLike(*tcb, address.route)) continue;
     const Health health = address.health.At(context_.watch);

@@ -46,7 +46,7 @@ class RouteMonitor {
     std::optional<AwakeTime> narrow_since;
   };
   struct Peer {
-    bool needs_stateless_probes() const { return opening && !opening->is_vouched_for(); }
+    bool may_be_stuck() const { return opening && !opening->is_vouched_for(); }
 
     pair::Comparison comparison;
     AssociationId association;  // any of its own will do
@@ -65,6 +65,7 @@ class RouteMonitor {
     bool silent = false;
     // It may lack our COOKIE ACK, and then answers only stateless probes. Not so if it answers the mate's heartbeats.
     std::optional<pair::Comparison> opening;
+    AwakeTime opening_since;
     std::vector<Address> addresses;
   };
   // The machines differ on a peer or an address, and there is no verdict yet.
@@ -92,6 +93,7 @@ class RouteMonitor {
   void ProbeDisputed(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate);
+  bool NeedsStatelessProbes(const Peer& peer) const;
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
   void SendStateless(const IpAddress& name, const Peer& peer, Address& address, bool full_size);

@@ -91,6 +91,7 @@ class Comparison {
   void FillIn(Health ours, Coverage& coverage) const;
   // Says that the subject answers us, if the mate misses it.
   void Vouch(Health ours, const Coverage& mate, Coverage& coverage) const;
+  bool has_word() const { return last_word_.has_value(); }              // from the mate
   bool is_vouched_for() const { return last_word_ == Health::kSound; }  // by the mate
 
   bool fails_on_both(Health ours, const Coverage& mate) const {

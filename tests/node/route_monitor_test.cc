@@ -308,6 +308,26 @@ TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedThoughItHasRestartedSince) {
   EXPECT_TRUE(IsEverProtected(1s));
 }
 
+TEST_F(StandbyWhoseServicePortIsFiltered, DoesNotPassForSoundByRestarting) {
+  IsEverProtected(2s);
+  for (int restarts = 0; restarts < 5; ++restarts) {
+    RestartStandby(500ms);
+    EXPECT_FALSE(IsEverProtected(4s));
+    EXPECT_EQ(pair_.node(Side::kB).role(), Role::kStandby);
+  }
+}
+
+TEST_F(StandbyWhosePeerHasLeft, IsSoundSoonAfterARestartThoughTheNextHandshakeIsStuck) {
+  broken_ = false;
+  tag_ = pair_.Open(Side::kA).value();
+  mute_ = {true, true};
+  IsEverProtected(2s);
+  RestartStandby();
+  for (int turns = 0; turns < 500 && pair_.node(Side::kB).role() != Role::kStandby; ++turns) IsEverProtected(8ms);
+  ASSERT_TRUE(IsEverProtected(200ms));
+  for (int turns = 0; turns < 500; ++turns) ASSERT_TRUE(IsEverProtected(8ms));
+}
+
 TEST_F(StandbyWithBrokenPort, IsNotBlamedForAnIdlePeerThatIsDown) {
   Mend();
   tag_ = pair_.Open(Side::kA).value();

@@ -12,4 +12,4 @@ Review: new, found by reading. Status: mended.
 
 **Cost.** Such a machine stays down until the operator acts, even if its mate has a later copy.
 
-Attacked: with only the older of two segments forbidden, the gateway refused to start, and later spooled every message. A forbidden spool, or folder of spools, was kept too. After 60 s such a spool is called damaged.
+Attacked: with only the older of two segments forbidden, the gateway refused to start, and later spooled every message. A forbidden spool, or folder of spools, was kept too. After 60 s such a spool is called damaged, but it stays, and is whole after a restart: `Spools.OneThatCannotBeOpened*`.

@@ -832,6 +832,24 @@ TEST_F(Spools, ErrorThatLastsDoesNotHoldUpTheReaderForEver) {
   EXPECT_EQ(status, Status::kSpoolDamaged);
 }
 
+TEST_F(Spools, OneThatCannotBeOpenedForOverAMinuteIsKeptAndIsWholeAfterARestart) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  const auto files = a().folder.files;
+  a().folder.unreadable = true;
+  RestartWith(sim::SpoolFolder(a().folder));
+  for (const Instant end = now + 70s; now < end; Run(1s)) application->Receive();
+  ASSERT_TRUE(a().spools().at(0).damaged);
+  EXPECT_EQ(a().folder.files, files);
+  a().folder.unreadable = false;
+  RestartWith(sim::SpoolFolder(a().folder));
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+  EXPECT_EQ(status, Status::kEndOfSpool);
+}
+
 TEST_F(Spools, SecondCopyStaysUntilTheExactOneHasBeenRead) {
   const Bytes wal = Strand({"one", "two"});
   Lose();

@@ -16,7 +16,7 @@ namespace {
 
 enum class Ending { kStopped, kDisplaced };
 
-absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals) {
+absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals, host::Lookout* lookout = nullptr) {
   if (absl::Status status = host::CheckOwnership(config); !status.ok()) return status;
   const absl::StatusOr<host::FileDescriptor> state_lock = host::LockFolder(config.state_dir);
   if (!state_lock.ok()) return state_lock.status();
@@ -28,6 +28,7 @@ absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals) {
 
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   host::Daemon daemon(config, log);
+  if (lookout) daemon.WatchConfig(std::bind_front(&host::Lookout::OnReloaded, lookout));
   if (absl::Status status = daemon.Run(signals); !status.ok()) return status;
   return daemon.displaced() ? Ending::kDisplaced : Ending::kStopped;
 }
@@ -64,7 +65,7 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
     const absl::StatusOr<host::Config> config = repertoire.ConfigFor(*place);
     if (!config.ok()) return config.status();
     lookout.SetServing(place);
-    const absl::StatusOr<Ending> ending = RunGateway(*config, signals);
+    const absl::StatusOr<Ending> ending = RunGateway(*config, signals, &lookout);
     if (!ending.ok() || *ending == Ending::kStopped) return ending.status();
 
     lookout.SetServing(std::nullopt);

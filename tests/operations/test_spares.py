@@ -54,6 +54,16 @@ def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):
     assert fleet.claims() == {}
 
 
+def test_reload_of_monitors_counts_at_the_machines_own_port_too(fleet):
+    own = fleet.gateways["pair0", "b"]
+    address = f"10.3.254.{fleet.hosts.index(own.host)}:7415"
+    text = own.config.read_text()
+    for monitor, answer in (OFFICE, 0), ("10.3.255.77", None), (OFFICE, 0):
+        own.config.write_text(f'monitors = ["{monitor}"]\n{text}')
+        own.ask("reload")
+        eventually(lambda: fleet.metric(address, "hitless_spare_idle") == answer)
+
+
 def test_machine_that_loses_its_side_asks_the_arbiter_of_its_last_reload(fleet):
     """The same etcd under another of its addresses, and then the former one goes."""
     own, mate = fleet.gateways["pair0", "b"], fleet.gateways["pair0", "a"]

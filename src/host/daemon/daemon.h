@@ -20,6 +20,9 @@ class Daemon {
   // holds with its mate or on the disk, and returns an error if it could not.
   absl::Status Run(int signals);
 
+  // Before Run. It is called on the loop's thread, after each reload.
+  void WatchConfig(std::function<void(const Config&)> watcher) { config_watcher_ = std::move(watcher); }
+
   // After Run: it ended unasked, because another machine holds the side.
   bool displaced() { return !gateway_.node().stopping(); }
 
@@ -60,6 +63,7 @@ class Daemon {
 
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Config config_;
+  std::function<void(const Config&)> config_watcher_;
   Log& log_;
   EventLoop loop_;
   Gateway gateway_;

@@ -125,6 +125,11 @@ void Lookout::SetServing(std::optional<pair::Spare::Place> place) {
   pairs_in_sight_ = 0;
 }
 
+// The machine's own port has the readers of its first pair. It takes no command, so its key is never used.
+void Lookout::OnReloaded(const Config& config) {
+  if (config.pair == repertoire_.pairs().front().pair) admin_.SetReaders(repertoire_.AdminConfig(config));
+}
+
 std::string Lookout::StatusJson() const {
   const std::lock_guard lock(mutex_);
   nlohmann::ordered_json json = {{"spare", repertoire_.name()},

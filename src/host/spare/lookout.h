@@ -15,6 +15,7 @@ class Lookout {
   // Returns nothing once the descriptor from CatchSignals has any but SIGHUP.
   absl::StatusOr<std::optional<pair::Spare::Place>> AwaitSide(int signals);
   void SetServing(std::optional<pair::Spare::Place> place);
+  void OnReloaded(const Config& config);  // by the gateway that the machine runs
 
  private:
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);

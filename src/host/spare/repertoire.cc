@@ -122,8 +122,7 @@ absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
   return Seated(*std::move(config), SeatAt(place));
 }
 
-Config Repertoire::AdminConfig() const {
-  Config config = pairs_.front();
+Config Repertoire::AdminConfig(Config config) const {
   config.machines[Index(config.node.pair.side)].management = address_;
   config.ports.admin = config.spares->port;
   config.run_dir = SpareFolder(config.run_dir);

@@ -25,7 +25,8 @@ class Repertoire {
   absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
   Seat SeatAt(pair::Spare::Place place) const;
   // The configuration under which the spare answers for itself, at the machine's own address.
-  Config AdminConfig() const;
+  Config AdminConfig() const { return AdminConfig(pairs_.front()); }
+  Config AdminConfig(Config config) const;
 
  private:
   absl::StatusOr<Config> ReadAgain(size_t pair) const;

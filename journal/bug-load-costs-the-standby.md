@@ -13,6 +13,7 @@ Review: B69 and B74. Found by an outside review; the slowed link, by a tester. S
 - `replication::Shortfall` works out how long messages would wait if the load were only the highest that the link has carried with ease, or what the link owes by its measured capacity. While that is under 200 ms, back-pressure does not count against the standby, unless the peers' packets lie unread for 250 ms. That holds only while the link is the limit: no load excuses a standby that a free link outruns.
 - `replication::LinkCapacity` keeps the best measure of either role, so a link has a record when a term begins. The link owes a quarter of that, or three quarters once the measure itself has fallen below those.
 - While messages have waited for 250 ms, the link is measured each second. The log first pauses for the queue to drain, at most 20 ms. The padding goes in GSO batches of its own: mixed with the log, it made 70 Mbit/s look like 5.
+- `Shortfall` counts what the link has carried, and not only the batches that are acknowledged whole. The standby's packets and one large batch had made a full link look dead for 250 ms (`surges` 121, and `Pressure.LinkThatIsBusy...`). A burst of those packets is now also limited in each period.
 - Packets that the standby sends for the primary queue with the log. While messages wait for the link, they may take no more of that queue than the applications' requests may. One peer's window of 1 MB had held up a commit for 570 ms (`surges` 2208).
 
 **Tests.** The class `surges`, which is timed; `Pair.LoadKeepsTheStandby...`, `Pair.LargeBatchThatMoves...`, `Pressure.LoadThatGrows...`, `Pressure.StandbyThatFellSick...`, `Pressure.LinkThatSlowedDown...`, `Pressure.LinkThatHalved...`, `Pressure.LoadThatIsThereFromTheStart...`, `TwoEnds.FullLinkIsSeenToHalve...`, `sim.lets_no_packets_crowd_out_the_log`; `test_drill_passes[large-messages-1]`.

@@ -103,6 +103,7 @@ void MateFeed::EndTurn(bool gating) {
                                                                  .disk_wait = WaitForDisk(),
                                                                  .gating = gating,
                                                                  .link_is_limit = link_is_limit,
+                                                                 .carried = carried_,
                                                                  .owed = context_.link_capacity.owed()});
 }
 
@@ -112,8 +113,8 @@ void MateFeed::MeasureLink() {
   if (back_pressure_.HeldBack(context_.watch.awake()) >= kWorthMeasuringFor) {
     context_.environment.MeasureSoon(session_.connection);
   }
-  const uint64_t pieces = link.carried_at_limit / kPiece;
-  if (std::exchange(pieces_carried_, pieces) < pieces) piece_carried_at_ = context_.watch.awake();
+  if (std::exchange(carried_, link.carried_at_limit) / kPiece < link.carried_at_limit / kPiece)
+    piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
 }
 
@@ -121,7 +122,8 @@ void MateFeed::MeasureLink() {
 bool MateFeed::HasRoomForPackets() const {
   if (back_pressure_.HeldBack(context_.watch.awake()) == 0s) return true;
   const size_t queued = context_.environment.Backlog(session_.connection);
-  return !back_pressure_.HoldsRequests(queued - std::min(queued, backlog()));
+  // The backlog may have a batch that is not queued yet, so the difference alone can miss a burst.
+  return !back_pressure_.HoldsRequests(std::max(queued - std::min(queued, backlog()), back_pressure_.packets_sent()));
 }
 
 // A mate that ignores disks erases its WAL at the first batch, and as a successor reveals all that it has been sent.

@@ -73,8 +73,8 @@ class MateFeed {
   std::deque<Unheard> unheard_;
   Duration mates_disk_wait_ = DiskWait::Shortest(context_.config.pair);
   Duration round_trip_{};
-  uint64_t pieces_carried_ = 0;                 // on this session, while the link was the limit
-  AwakeTime piece_carried_at_ = kLongAgoAwake;  // the last of them
+  uint64_t carried_ = 0;                        // on this session, while the link was the limit
+  AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
   bool hands_over_ = false;

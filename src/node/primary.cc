@@ -424,6 +424,7 @@ void Primary::Transmit(sctp::Datagram datagram) {
   const bool by_mate = MateServes() && !hopeless && mate_->HasRoomForPackets();
   if (by_mate && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
     ++context_.counters.packets_sent_through_mate;
+    mate_->back_pressure().OnPacketSent(datagram.packet.size());
   } else if (held_here) {
     context_.environment.SendPacket(datagram);
   } else if (own) {

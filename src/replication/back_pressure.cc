@@ -67,11 +67,19 @@ void BackPressure::JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration r
 void BackPressure::JudgeLink(Duration length, const Reading& reading) {
   const size_t offered = period_.acknowledged_bytes + reading.backlog;
   const size_t offered_earlier = std::min(std::exchange(judged_backlog_, reading.backlog), offered);
+  const size_t carried = reading.carried - std::min(std::exchange(judged_carried_, reading.carried), reading.carried);
   if (period_.held_requests || period_.held_packets) {
+    // A link that is busy with one large batch, or with the mate's packets, has not slowed down. No byte counts twice.
+    const size_t counted = std::min(carried_ahead_, period_.acknowledged_bytes);
+    const size_t acknowledged = period_.acknowledged_bytes - counted, moved = std::max(acknowledged, carried);
+    carried_ahead_ = carried_ahead_ - counted + moved - acknowledged;
     // A standby has less to do than its primary, so no load excuses one that a free link outruns.
-    shortfall_.OnPressed(length, reading.link_is_limit ? period_.acknowledged_bytes : 0, reading.owed);
-  } else if (period_.gating && !spell_ && !window_ && reading.delay < period_length_ / 4) {
-    shortfall_.OnCalm(length, offered - offered_earlier);
+    shortfall_.OnPressed(length, reading.link_is_limit ? moved : 0, reading.owed);
+    return;
+  }
+  carried_ahead_ = 0;
+  if (period_.gating && !spell_ && !window_ && reading.delay < period_length_ / 4) {
+    shortfall_.OnCalm(length, offered - offered_earlier + period_.packet_bytes);
   }
 }
 

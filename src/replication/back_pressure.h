@@ -23,6 +23,7 @@ class BackPressure {
     Duration disk_wait{};       // the most that the mate may wait for its disk before it acknowledges
     bool gating = true;         // Otherwise the mate is catching up, at whatever rate the link has.
     bool link_is_limit = true;  // Otherwise whatever waits, waits for the mate itself.
+    uint64_t carried = 0;       // by the link in all, while it was the limit
     double owed = 0;            // by the link, in bytes a second; see LinkCapacity
   };
 
@@ -30,6 +31,9 @@ class BackPressure {
 
   void OnAcknowledged(AwakeTime awake, size_t bytes);
   void OnRequestsRead(size_t bytes) { period_.request_bytes += bytes; }
+  // A packet that the mate is to send. It takes room on the link, and is not acknowledged.
+  void OnPacketSent(size_t bytes) { period_.packet_bytes += bytes; }
+  size_t packets_sent() const { return period_.packet_bytes; }  // bytes, lately
   // In every turn. Now and then it returns for how much longer the link has been the limit.
   Duration Note(AwakeTime awake, const Reading& reading);
 
@@ -52,6 +56,7 @@ class BackPressure {
     bool held_packets = false;
     size_t request_bytes = 0;
     size_t acknowledged_bytes = 0;
+    size_t packet_bytes = 0;
     bool gating = true;  // throughout
   };
 
@@ -65,6 +70,8 @@ class BackPressure {
   AwakeTime acknowledged_at_;
   AwakeTime judged_at_;
   size_t judged_backlog_ = 0;
+  uint64_t judged_carried_ = 0;
+  size_t carried_ahead_ = 0;  // of what the mate has acknowledged, since messages began to wait
   Period period_;
   Shortfall shortfall_;
 

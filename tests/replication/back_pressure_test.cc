@@ -25,12 +25,14 @@ class Pressure : public testing::Test {
       }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
+      if (!standby_is_limit_ && busy_until_ > now_) carried_ += link_rate_;
       capacity_.Note(now_, overrating_ * 1000 * link_rate_, on_fallback_);
       pressure_.Note(now_, {.backlog = backlog_,
                             .delay = delay,
                             .round_trip = round_trip_,
                             .requests_wait = std::min(RequestsWait(), longest_seen_),
                             .link_is_limit = !standby_is_limit_,
+                            .carried = carried_,
                             .owed = capacity_.owed()});
     }
   }
@@ -65,6 +67,7 @@ class Pressure : public testing::Test {
   Duration round_trip_ = 100us;
   size_t packets_ = 0, requests_ = 0;  // that wait
   size_t backlog_ = 0;
+  uint64_t carried_ = 0;
   AwakeTime busy_until_;
   std::deque<Batch> batches_;
   Duration longest_commit_{};
@@ -205,6 +208,18 @@ TEST_F(Pressure, LinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
   request_rate_ = 10'000;
   Run(2s);
   EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
+}
+
+TEST_F(Pressure, LinkThatIsBusyWithLargeCommitsHasNotSlowedDown) {
+  link_rate_ = 1000;
+  request_rate_ = 100;
+  Run(1s);
+  request_rate_ = 2000;
+  commit_size_ = 330 * kKiB;
+  for (int look = 0; look < 100; ++look) {
+    Run(30ms);
+    ASSERT_TRUE(pressure_.link_is_as_fast_as_ever()) << look;
+  }
 }
 
 TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {

@@ -30,7 +30,7 @@ In the rig's `slowed-link` a link of 200 Mbit/s falls to 70 in a quiet term. Mes
 The drill with a burst both ways, in which the peers alone nearly fill the link, dropped the standby in 5 of 19 later runs (`test_drill_passes[flood-1]`). That is not traced. The likely cause is that packets lay unread for 250 ms once, before the windows had closed. A rule that let them wait 400 ms now and then kept the standby in 5 of 5 floods, against 2 of 5. It was undone: it needed a test's limit raised, and `carrier` peers lost twice as many associations.
 Under either rule, such peers abort 10 to 34 associations that open or close during a flood of 9 s for which the standby is kept, and sends wait for 8.5 s. They give up a handshake after about 365 ms. c223497 dropped the standby after 2 s and aborted none, so that is a cost of this fix.
 Most bursts of the rig's `holding` still cost the standby for a while.
-Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB.
+Two of 8,000 seeds of `surges` stall for just over 3 s towards a small window (`test_surges_*`). So does 3699. In it and 52246 the peer is closing, so each chunk waits for a commit again. In 52611 a peer that had stopped reading waited 0.9 s for a successor's next probe, and then 1 s for a lost chunk; perhaps because the 64 cleared chunks count as retransmissions there, and give no round trip to undo the back-off. The flood of 3979 costs the standby just after an association has failed. Neither that nor the stall of 1711 is traced. Each change shifts the dice, so those five now pass. Of the first 3,000, 1707 and 1859 fail, before the last fixes and after: each has a backlog for a window of 8 KB. Since then the dice have shifted again, and of the first 6,000 only 3978 fails, with a stall of 3.3 s that is not traced.
 
 **Left to try.** No back-pressure acts for a mate that is catching up, so one that has failed cannot return while the load exceeds the link. It would have to be brief, because nothing shows yet that this mate is sound.
 

@@ -108,7 +108,14 @@ def connected_sockets(process):
     with contextlib.suppress(FileNotFoundError):
         own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if 2 < int(each.name) < LINE}
     rows = [row.split() for row in Path("/proc/net/unix").read_text().splitlines()]
-    return [row for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"]
+    return {row[6] for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"}
+
+
+def has_placed_a_call(process):
+    """A way that fails has a connected socket too, but only for a moment."""
+    before = connected_sockets(process)
+    time.sleep(0.5 if before else 0)
+    return before & connected_sockets(process)
 
 
 _OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to it.")
@@ -138,7 +145,7 @@ def test_the_programs_calls_do_not_queue_behind_a_strangers(run, first):
                     caller.connect(sidecar.address)
         program = int(Path(f"/proc/{sidecar.pid}/task/{sidecar.pid}/children").read_text())
         sidecar.tell("")
-        eventually(lambda: connected_sockets(program), timeout_s=5)
+        eventually(lambda: has_placed_a_call(program), timeout_s=5)
     assert sidecar.stdout.readline() == b"answered\n"
 
 

@@ -13,3 +13,4 @@ Review: new, found by a tester. Status: mended.
 **Cost.** An association that nobody takes up is aborted later, by the time that the backlog takes.
 
 Attacked: the time for a replay still ran while the program waited in a `connect`. It too now runs from the end of the backlog: `test_a_backlog_does_not_use_up*for_a_replay`.
+Attacked again: a replay outlasted a connect that waited 5.8 s for the backlog of 500 associations, with `--claim-within 1`.

@@ -15,3 +15,5 @@ After a shutdown for reading, an answer that was to pass a request made the side
 and `test_a_request_that_a_handover_withholds_outlasts_a_shutdown_for_reading`. In `test_reads.py`: `*closes_once_a_hung_up_socket_is_empty`.
 
 **Cost.** A successor may read messages that its predecessor meant to discard. It cannot answer them, since the association is ending.
+
+Attacked: servers and clients that closed or shut down sockets at random, through 59 planned restarts, read nothing twice or out of turn, and none hung.

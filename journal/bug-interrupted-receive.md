@@ -37,3 +37,4 @@ Then only an exception in flight counted, which missed every batch that was in a
 Attacked: thousands of restarts by SIGTERM and SIGINT lost nothing. Real signals against twelve ways to write the loop lost up to 79 of 5,000 messages in ten of them, while only an exception in flight counted.
 Now 35,000 exceptions lose and repeat none in ten ways. The two that copy the batch first still lose what the exception destroys of their copy. That holds in CPython 3.10 to 3.13.
 No program that takes its events saw a repeat, with asyncio, threads, generators, a debugger, a profiler or kept tracebacks. Those that only counted them did (above). PyPy cannot make the capsule, and is now refused.
+Beside a kept traceback, 2,000 real signals against three loops lost and repeated nothing, and `len(client.receive())` counted each message once.

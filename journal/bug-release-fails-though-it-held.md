@@ -11,3 +11,5 @@ Review: new, found by a tester. Status: mended.
 **Test.** `Spools.ReleaseThatIsRepeatedAfterADepositionSaysWhetherItHeld`.
 
 **Cost.** A deposed instance that has nothing to release may be told `kOk`, and not `kNotOwner`.
+
+Attacked: twins that were paused over 500 times, some beside a gateway that was killed and paused, lost no batch.

@@ -88,6 +88,8 @@ class Primary final : private sctp::PacketSink {
   }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
+    if (datagram.perishable)
+      return gate_.HoldWith(turn, replication::PerishableToPeer{{datagram}, context_.watch.now()});
     gate_.HoldWith(turn, replication::ToPeer{datagram});
   }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }

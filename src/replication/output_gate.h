@@ -25,7 +25,17 @@ struct ToApplication {
   static void Fields(auto& self, auto&& visit) { visit(self.connection, self.frames); }
 };
 
-using Output = std::variant<ToPeer, ToApplication>;
+// It leaves as a ToPeer, unless it has waited for too long.
+struct PerishableToPeer {
+  static constexpr uint8_t kType = 3;
+  // Round-trip samples that are this late can take a peer's RTO to three times as much.
+  static constexpr Duration kKeepsFor = 100ms;
+  ToPeer output;
+  Instant held_at;
+  static void Fields(auto& self, auto&& visit) { visit(self.output, self.held_at); }
+};
+
+using Output = std::variant<ToPeer, ToApplication, PerishableToPeer>;
 
 // Holds each output until the followers have the facts that it reveals: the one rule of the design.
 //
@@ -47,14 +57,14 @@ class OutputGate {
   // Hands `emit` output that `committed` allows, in order. Returns how long the oldest of it had waited.
   std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
     if (committed < passed_needed_) return std::nullopt;
-    Emit(late_, emit);
+    Emit(late_, now, emit);
     late_.clear();
     std::optional<Duration> waited;
     for (size_t released = 0; released < kReleasedPerCall && CanRelease(committed); DropOldest()) {
       released_at_ = now;
       if (!waited) waited = now - turns_.front().ended_at;
       released += turns_.front().outputs.size();
-      Emit(turns_.front().outputs, emit);
+      Emit(turns_.front().outputs, now, emit);
     }
     return waited;
   }
@@ -76,11 +86,15 @@ class OutputGate {
     ByteBuffer outputs;
   };
 
-  static void Emit(ByteView outputs, auto& emit) {
+  static void Emit(ByteView outputs, Instant now, auto& emit) {
     for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
       readahead.Follow(outputs);
-      VisitRecord<Output>(*raw, [&](const auto& output) {
-        emit(output);
+      VisitRecord<Output>(*raw, [&]<typename Kind>(const Kind& output) {
+        if constexpr (std::is_same_v<Kind, PerishableToPeer>) {
+          if (now - output.held_at <= Kind::kKeepsFor) emit(output.output);
+        } else {
+          emit(output);
+        }
         return true;
       });
     }

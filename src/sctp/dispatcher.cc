@@ -94,8 +94,9 @@ void Dispatcher::Dispatch(Incoming& incoming) {
   if (first == ChunkType::kCookieEcho) {
     const Tcb* const tcb = Contain(incoming, [&] { return acceptor_.OnCookieEcho(incoming); });
     incoming.chunks = incoming.chunks.without_front();
-    if (tcb) Deliver(*tcb, incoming);
-    return;
+    if (!tcb) return;
+    cookie_ack_turn_ = context_.sink.MarkTurn();
+    return Deliver(*tcb, incoming);
   }
 
   const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
@@ -145,7 +146,8 @@ void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
   if (IsLoneHeartbeat(incoming.chunks)) {
     const Association* const association = association_table_.Find(tcb.id);
-    GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo);
+    GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
+                         cookie_ack_turn_);
   }
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {

@@ -32,6 +32,7 @@ class Dispatcher {
   Initiator& initiator_;
   Acceptor acceptor_;
   EarlyInits early_inits_;
+  GateMark cookie_ack_turn_;  // of the latest COOKIE ACK, to any peer
 };
 
 }  // namespace hitless::sctp

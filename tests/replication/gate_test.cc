@@ -34,6 +34,17 @@ TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
   EXPECT_EQ(gate.bytes(), 0);
 }
 
+// journal/bug-late-samples-lengthen-the-timeout.md
+TEST(OutputGate, DropsPerishableOutputThatHasWaitedForLong) {
+  OutputGate gate;
+  gate.Hold(PerishableToPeer{{Packet("a")}, kStart - 101ms});
+  gate.Hold(ToPeer{Packet("b")});
+  gate.Hold(PerishableToPeer{{Packet("c")}, kStart - 100ms});
+  gate.EndTurn(LogIndex{2}, kStart);
+  EXPECT_EQ(Released(gate, 1), "");
+  EXPECT_EQ(Released(gate, 2), "bc");
+}
+
 TEST(OutputGate, MarkPassesWithItsTurnThoughThatHasNoOutput) {
   OutputGate gate;
   gate.Hold(ToPeer{Packet("a")});

@@ -34,6 +34,35 @@ TEST_F(RoundTripSamples, UsrsctpGetsThemOnceForTheAddressThatItDialled) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
 }
 
+// journal/bug-late-samples-lengthen-the-timeout.md
+TEST_F(RoundTripSamples, WaitForNoCommitButThatOfTheCookieAck) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.turn = {7};
+  Connect();
+  gateway.turn = {9};
+  ASSERT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  for (const size_t packet : {0, 1, 2}) EXPECT_EQ(gateway.sent.at(packet).with, GateMark{7});
+}
+
+TEST_F(RoundTripSamples, DoNotOvertakeARepeatedCookieAck) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.turn = {7};
+  Connect();
+  gateway.turn = {8};
+  peer.Send(peer.CookieEcho());
+  gateway.turn = {9};
+  ASSERT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  for (const size_t packet : {0, 1, 2}) EXPECT_EQ(gateway.sent.at(packet).with, GateMark{8});
+}
+
+TEST_F(RoundTripSamples, ArePerishableButTheTrueAnswerIsNot) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.turn = {7};
+  Connect();
+  ASSERT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  for (const size_t packet : {0, 1, 2}) EXPECT_EQ(gateway.sent.at(packet).perishable, packet != 0);
+}
+
 TEST_F(RoundTripSamples, StandbysAnswerIsRepeatedFromOurOwnAddress) {
   gateway.engine().SetMateServes(gateway.now(), true);
   Connect();

@@ -5,7 +5,7 @@ target_link_libraries(hitless-sim PRIVATE hitless_node hitless_client_core CLI11
 set_source_files_properties(main.cc PROPERTIES COMPILE_OPTIONS -O0)
 
 # Calls to OutputGate::Hold and Barrier::Hold pass through site/defects.cc, which can plant a way round them.
-set(gate_hold _ZN7hitless11replication10OutputGate4HoldERKSt7variantIJNS0_6ToPeerENS0_13ToApplicationEEE)
+set(gate_hold _ZN7hitless11replication10OutputGate4HoldERKSt7variantIJNS0_6ToPeerENS0_13ToApplicationENS0_16PerishableToPeerEEE)
 set(barrier_hold _ZN7hitless11replication7Barrier4HoldERKNS_4sctp8DatagramENSt6chrono10time_pointINS_5ClockENS6_8durationIlSt5ratioILl1ELl1000000000EEEEEE)
 target_compile_definitions(hitless-sim PRIVATE GATE_HOLD="${gate_hold}" BARRIER_HOLD="${barrier_hold}")
 target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap=${barrier_hold})

@@ -66,11 +66,13 @@ struct Context {
   Instant quiet_until() const { return started + startup.quiet_time; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
-  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {}) {
+  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},
+            bool perishable = false) {
     ++counters.packets_sent;
     work += work::kPacketSent;
     const AssertionsThrow never(false);
-    const Datagram datagram{route, sealed_packet, may_wait, dscp};
+    const Datagram datagram{
+        .route = route, .packet = sealed_packet, .may_wait = may_wait, .dscp = dscp, .perishable = perishable};
     with != GateMark{} ? sink.SendWith(with, datagram) : sink.Send(datagram);
   }
 

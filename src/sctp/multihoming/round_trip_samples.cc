@@ -30,7 +30,8 @@ Instant OpenedAt(const Context& context, const Tcb& tcb) {
 
 }  // namespace
 
-void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled) {
+void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled,
+                          GateMark cookie_ack_turn) {
   const IpAddress& dialled = tcb.local_addresses.front();
   const IpAddress& asked = incoming.route.local;
   const auto side = SideOf(context.config, asked);
@@ -42,6 +43,9 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   Route route = incoming.route;
   if (dialled_us) route.local = dialled;
   Bundler bundler(context, tcb);
+  // The peer counts each wait for a commit as part of the round trip. They tell it nothing beyond the COOKIE ACK, and
+  // must only not overtake that, which is a sample too. See journal/bug-late-samples-lengthen-the-timeout.md.
+  bundler.SendWith(cookie_ack_turn != GateMark{} ? cookie_ack_turn : context.sink.MarkTurn());
   // If the standby's own answer is lost, the peer leaves that address unconfirmed for a second, or for good if it
   // closes.
   if (dialled_us) bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, info);
@@ -52,6 +56,7 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   if (may_have_left || reached_at <= context.now - kLately) return;
   Bytes answer(info.begin(), info.end());
   std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
+  bundler.BeginPerishable();
   for (int count = 0; count < kRoundTripSamples; ++count)
     bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, answer);
 }

@@ -11,6 +11,8 @@ namespace hitless::sctp {
 //
 // Call it with a lone heartbeat. It does nothing unless that has usrsctp's layout, and is such a first one.
 // `data_at_dialled` is when the peer's latest DATA came, if that was to the dialled address.
-void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled);
+// `cookie_ack_turn` is no earlier than that of its COOKIE ACK, or zero if we have sent none.
+void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled,
+                          GateMark cookie_ack_turn);
 
 }  // namespace hitless::sctp

@@ -55,7 +55,7 @@ void Bundler::AddCause(const Route& route, wire::ChunkType type, wire::CauseCode
 }
 
 void Bundler::EndPacket() {
-  if (packet_) context_.Send(route_, packet_->Seal(), may_wait_, control_.group.dscp, with_);
+  if (packet_) context_.Send(route_, packet_->Seal(), may_wait_, control_.group.dscp, with_, perishable_);
   packet_.reset();
 }
 

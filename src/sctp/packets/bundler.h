@@ -49,6 +49,11 @@ class Bundler {
     EndPacket();
     with_ = turn;
   }
+  // The chunks from here on are better dropped than sent late, if they go with such a turn.
+  void BeginPerishable() {
+    EndPacket();
+    perishable_ = true;
+  }
 
  private:
   Context& context_;
@@ -57,6 +62,7 @@ class Bundler {
   std::optional<PacketBuilder> packet_;
   GateMark with_;
   bool may_wait_ = false;  // every chunk of that packet
+  bool perishable_ = false;
 };
 
 }  // namespace hitless::sctp

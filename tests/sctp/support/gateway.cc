@@ -88,6 +88,12 @@ void Gateway::SendAfterBarrier(const Datagram& datagram) {
   gated_.back().after_barrier = true;
 }
 
+void Gateway::SendWith(GateMark with, const Datagram& datagram) {
+  Send(datagram);
+  gated_.back().with = with;
+  gated_.back().perishable = datagram.perishable;
+}
+
 Evidence Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
   return engine_->OnPacket(now_, {route, packet}, arrival);
 }

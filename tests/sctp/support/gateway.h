@@ -61,6 +61,8 @@ struct SentPacket {
   bool after_barrier = false;
   bool may_wait = false;
   uint8_t dscp = 0;
+  GateMark with{};  // the turn that it leaves with, if not its own
+  bool perishable = false;
 };
 
 // A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.
@@ -95,6 +97,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   Config config;
   Counters counters;
   Duration linger{};
+  GateMark turn;  // what the engine is told of the present one
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
@@ -104,6 +107,8 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   void Record(const Fact& fact) override;
   void Send(const Datagram& datagram) override;
   void SendAfterBarrier(const Datagram& datagram) override;
+  GateMark MarkTurn() override { return turn; }
+  void SendWith(GateMark with, const Datagram& datagram) override;
   uint64_t Next() override { return generator_(); }
   void Write(Severity, std::string_view event, std::string_view) override {
     before_event();

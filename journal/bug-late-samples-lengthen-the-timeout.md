@@ -1,0 +1,22 @@
+# One slow sync after a handshake made a later power cut stall for over 3 s
+
+Review: new. Found by a tester. Status: mended.
+
+**How it showed.** `drills/factory-timers-on-disk` failed once, at 3.5 s, on a disk that others were loading. That run left no records.
+With syncs of random lengths up to 450 ms the drill failed in 3 runs of 70, and as often with 75c3c85. So neither the [brief hiding of the gap blocks](bug-forgotten-hole-waits-five-seconds.md) nor the longer wait for slow disks is to blame.
+Moving that spell onto the peer's second timeout changed nothing either, in 14 runs.
+
+**Cause.** The 60 [round-trip samples](bug-slow-handshake-spoils-round-trips.md) waited in the gate for a slow sync, 250 to 530 ms in the captures. So they taught the peer that round trip, and the quick SACKs that followed
+gave it a large variance. Its RTO rose to as much as 1.4 s. usrsctp's first timeout resends only what is older than that estimate, and the rest waits on the dead path for a second, doubled one.
+
+**Fix.** The samples leave with the turn of the latest COOKIE ACK, since they reveal nothing later. If they have waited for 100 ms all the same, the gate drops them (`PerishableToPeer`).
+
+**Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*` and `OutputGate.DropsPerishable*`.
+With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 runs of 30 before, and in none of 40 after. With slow syncs throughout it still failed in 2 of 40.
+
+**What failed.** The earlier turn alone: 6 of 39 such runs failed, against 8 of 39. A peer with quick failover may send its heartbeat while the COOKIE ACK still waits.
+
+**Cost.** One more small packet for each new usrsctp association. A peer whose samples are dropped gets none later, so a handshake that lost INITs *and* then met a slow commit stays in its estimate.
+
+**Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). Even with a quick disk this drill's worst wait is often 2.1 s.
+The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.

@@ -13,3 +13,5 @@ Review: new, found by a tester. Status: mended.
 **Cost.** One more thread, which is idle.
 
 Attacked: the first form did not try again, so a disk that was full during the move left the former note for good. That is mended.
+
+Attacked: a real standby whose notes could not be written stayed protected, ended at once on SIGTERM, and wrote them when it could. A note that keeps failing holds up the later ones.

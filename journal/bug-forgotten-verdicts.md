@@ -51,3 +51,5 @@ A stuck handshake is probed a round later, or after 0.2 s if the mate says nothi
 - Loss takes time to measure, and under about 5% is not reported: `Covering.KnownBugLossOfOneProbeInThirtyIsReported`.
 
 Attacked: 30,000 new seeds of `ports` passed. Three of 30,000 of `churn` failed, each with a peer stuck in its handshake, which is mended. usrsctp and Linux answered each padded probe with SHUTDOWN COMPLETE alone, over UDP and IP, IPv4 and IPv6, and kept their associations. A path that is narrow for both machines had one blamed for a second at a time, which is mended: `*IsNotBlamedForAPathThatIsNarrowForBoth`. The probes for a stuck handshake hid a filter on the service port from an idle association, which is mended for one that has answered. An idle peer that is down raised no alarm.
+
+Attacked: a real standby behind a filter on the service port was restarted five times, and never passed for sound. A sound one was protected within 0.6 s, also with a stuck handshake or a primary of c223497.

@@ -11,3 +11,5 @@ Review: new. Found by a tester. Status: mended.
 **Test.** `test_idle_spare_tells_prometheus_of_its_spool`.
 
 **Cost.** Each scrape of an idle spare lists one folder.
+
+Attacked: on real machines the spare's metric was 0 while it was idle, and absent while it served, so nothing is counted twice.

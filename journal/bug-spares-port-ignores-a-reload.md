@@ -11,3 +11,5 @@ Found by a fresh reading. Status: mended.
 **Test.** `test_reload_of_monitors_counts_at_the_machines_own_port_too`.
 
 **Cost.** None.
+
+Attacked: on real machines with two pairs, the port followed each SIGHUP and each reload on a serving spare, as the gateway's own port did. A faulty list changed neither.

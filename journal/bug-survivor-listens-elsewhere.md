@@ -14,6 +14,8 @@ An address that only one machine lacks is `standby-address` or `primary-address`
 
 **Test.** `test_adoption_is_not_counted_on_while_the_udp_ports_differ`, `test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has_it`.
 
-**Cost.** Three more fields in a heartbeat. With adoption, a change of port needs `drain --force`. An earlier version does not tell its port, and is taken to lack no address.
+**Cost.** Three more fields in a heartbeat. With adoption, a change of port needs `drain --force`, even if no peer uses UDP. An earlier version tells neither, so beside it neither flaw is found.
 
 **Limit.** These mend the answers, and not the stall. A machine that is restarted all the same stalls the peers that send to its former address or port, and `drain` cannot foresee a later edit. The runbook says how to move the peers off an address first.
+
+Attacked: beside c223497, an address that both machines had given up counted against the new one, and stopped the upgrade at `drain`. That is mended: `Flaws.AddressIsNotMissed*`.

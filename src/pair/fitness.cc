@@ -66,8 +66,9 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   // Peers may send to an address for as long as one machine has it. One that neither has is no loss any more.
   const uint64_t primary_lacks = primary.equipment.unknown_addresses,
                  standby_lacks = standby.equipment.unknown_addresses;
-  if (standby_lacks & ~primary_lacks) Add(Flaw::kStandbyAddress);
-  if (primary_lacks & ~standby_lacks) Add(Flaw::kPrimaryAddress);
+  const bool both_list = one.udp_port != 0 && other.udp_port != 0;  // An earlier version tells neither.
+  if (both_list && (standby_lacks & ~primary_lacks)) Add(Flaw::kStandbyAddress);
+  if (both_list && (primary_lacks & ~standby_lacks)) Add(Flaw::kPrimaryAddress);
   const auto note_doubts = [&](const Fitness& fitness, Flaw loss, Flaw all, Flaw some) {
     if (Has(loss) || Has(all) || Has(some)) return;
     note(fitness.coverage.loses_some ? loss : some, fitness.coverage.loses_some || fitness.equipment.lacks_proof);

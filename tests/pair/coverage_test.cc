@@ -418,5 +418,15 @@ TEST_F(Covering, ShortOutageIsNotLoss) {
   EXPECT_FALSE(ours_.trial.lossy());
 }
 
+TEST(Flaws, AddressIsNotMissedBesideAVersionThatDoesNotTellWhichItLacks) {
+  Fitness lacking, mate;
+  lacking.digests.udp_port = 9899;
+  lacking.equipment.unknown_addresses = 1;
+  EXPECT_FALSE(Flaws(mate, lacking).Has(Flaw::kStandbyAddress));
+  EXPECT_FALSE(Flaws(lacking, mate).Has(Flaw::kPrimaryAddress));
+  mate.digests.udp_port = 9899;
+  EXPECT_TRUE(Flaws(mate, lacking).Has(Flaw::kStandbyAddress));
+}
+
 }  // namespace
 }  // namespace hitless::pair

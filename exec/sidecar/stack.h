@@ -127,6 +127,7 @@ class Stack {
   void Claim(Association& association, Socket& socket);
   void Chain(Association& earlier, Association& association, Socket& socket);
   uint16_t RankOf(const Association& connecting) const;
+  bool AreRanksTelling(const Association& connecting) const;
   bool ClaimFor(Association& connecting);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
   void OrderAll();

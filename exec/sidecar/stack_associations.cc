@@ -302,6 +302,20 @@ uint16_t Stack::RankOf(const Association& connecting) const {
   return static_cast<uint16_t>(std::find(taken.begin(), taken.end(), false) - taken.begin());
 }
 
+// A link that was opened anew before the old one had ended has taken another rank. So ranks tell several links apart
+// only if those that are up have them without a gap, and every ended one's will be asked for.
+bool Stack::AreRanksTelling(const Association& connecting) const {
+  std::multiset<size_t> up, all;
+  for (const auto& [id, each] : associations_) {
+    const uint16_t rank = each->transcript.rank();
+    const bool counts = each->socket || (each->state == State::kUnclaimed && Fits(connecting, *each));
+    if (!counts || each->up.context == 0 || rank == kRankOfChosenPort || !each->SharesPeerWith(connecting)) continue;
+    all.insert(rank);
+    if (!each->is_ending()) up.insert(rank);
+  }
+  return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *all.rbegin() < up.size();
+}
+
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.
 bool Stack::ClaimFor(Association& connecting) {
   Socket* const socket = connecting.socket;
@@ -312,8 +326,10 @@ bool Stack::ClaimFor(Association& connecting) {
   }
   if (fitting.empty()) return false;
   const std::vector<AssociationRef> of_any_rank = fitting;
+  const bool by_rank = fitting.size() > 1 && !socket->port_is_chosen && AreRanksTelling(connecting);
   const auto is_its_own = [&](const AssociationRef& each) {
-    return each->transcript.rank() == connecting.transcript.rank();
+    const uint16_t rank = each->transcript.rank();
+    return by_rank ? rank == connecting.transcript.rank() : rank != kRankOfChosenPort;
   };
   if (!socket->port_is_chosen && std::ranges::any_of(fitting, is_its_own))
     std::erase_if(fitting, std::not_fn(is_its_own));

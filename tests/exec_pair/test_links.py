@@ -22,6 +22,7 @@ time.sleep(100)
 IN_TURN = "links = {number: link(number) for number in range(6)}"
 AT_ONCE = "links = {number: link(number, blocking=False) for number in range(6)}"
 ONE_ANEW = IN_TURN + "; links[1].close(); links[1] = link(1)"
+EACH_RENEWED = IN_TURN + "\nfor number in range(6): new = link(number); links[number].close(); links[number] = new"
 LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
 UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapped.md")
 
@@ -31,6 +32,7 @@ UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapp
     [
         pytest.param(AT_ONCE, AT_ONCE, None, id="at-once"),
         pytest.param(ONE_ANEW, IN_TURN, None, id="one-anew"),
+        pytest.param(EACH_RENEWED, IN_TURN, None, id="each-renewed"),
         pytest.param(LAST_FIRST, IN_TURN, 5, id="one-bound"),
         pytest.param(LAST_FIRST, IN_TURN, None, id="reordered", marks=UNKNOWABLE),
     ],
@@ -46,3 +48,17 @@ def test_a_twin_does_not_swap_its_links_to_one_peer(run, peer, port, before, aft
     eventually(lambda: len(peer.got()) == 12)
     streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
     assert sorted(filter(None, streams)) == [[b"a %d" % number, b"b %d" % number] for number in range(6)]
+
+
+def test_a_successor_reads_the_unread_messages_of_a_link_that_was_renewed_twice(run, peer, port):
+    connect = "def link(): ours = sctp(); ours.connect(PEER); return ours\n"
+    peer.listen(port)
+    first = run(connect + "one = link(); two = link(); one.close(); three = link(); say('renewed'); time.sleep(100)")
+    first.await_saying("renewed")
+    eventually(lambda: len(peer.of(hitless.Up)) == 3)
+    second = peer.of(hitless.Up)[1].association
+    peer.send(second, b"unread")
+    peer.client.shutdown(second)
+    eventually(lambda: peer.of(hitless.Down, second))
+    first.stop()
+    assert run(connect + "ours = link(); say('got', ours.recv(100).decode())").await_saying("got") == ["unread"]

@@ -14,8 +14,9 @@ A one-to-one socket gets the ended one first. Meanwhile the latest holds up no d
 
 **Tests.** `test_a_successor_answers_a_peer_that_has_restarted`, `test_a_successors_writes_do_not_go_to_an_earlier_association*`, `test_a_successor_that_connects_*`.
 
-**Cost.** A successor may see such a restart as two associations, and not as `SCTP_RESTART`. What it writes on a one-to-one socket before it is shown the end or the restart fails with the earlier association.
+**Cost.** What a successor writes on a one-to-one socket before it is shown the end or the restart fails with the earlier association.
 
 Attacked: it broke three ways, which are mended. A peer's new ASP Up was answered into the replay of its earlier association, so a one-to-many socket is now shown a peer's associations one after another.
 With two ended links only one successor was held back. And after two restarts the association between them was passed over. `test_a_peers_new_opening*` and `test_two_links*` show the first two.
 Attacked again: that had left out a socket that connects, and passed a write by id on to the next association. Both are mended: `test_an_answer_by_id*`.
+And again: the id that a `connect` returned was then dead at once after a restart, so `sctp_peeloff` failed. The next association now takes over that id: `test_a_successor_can_peel_off*`.

@@ -11,6 +11,7 @@ which may have recorded it. At a deposition it hung up without waiting for the a
 A deposed instance keeps its connection while it waits for such an answer.
 
 **What is left.** With a spool on each machine, the twin may open one before the release arrives and the other after. To fail would lose the messages that only the second has. So the release succeeds, and the twin gets those of the first again, flagged and under the same names.
+So it is, as the guide says, if a machine dies before it has answered or recorded the release.
 The twin cannot skip to the later cursor, since it does not know that the owner had read both spools. That needs a cursor that names them, in a new format, and was not built.
 
 **Tests.** `Spools.ReleaseThatMeetsADeposition*` and `Spools.ReleaseFailsIfAnotherHasOpened*`. `Spools.KnownBugReleaseThatOnlyOneMachineRefuses*` shows what is left. Six more runs of the twins, with 409 pauses, repeated and lost nothing.

@@ -472,12 +472,17 @@ void Stack::Unplug(Socket& socket) {
 void Stack::End(Association& association, const client::Down& down, uint64_t sequence) {
   Socket& socket = *association.socket;
   const AssociationRef keep = association.shared_from_this();
-  if (down.reason == client::CloseReason::kPeerRestarted && !association.next &&
-      !FindSibling(socket, association, State::kOpen)) {
+  const AssociationRef next = association.next && association.next->socket ? association.next : nullptr;
+  if (down.reason == client::CloseReason::kPeerRestarted && (next || !FindSibling(socket, association, State::kOpen))) {
     association.state = State::kRestarting;
     association.deadline = now_ + kRestartWithin;
     // Its Down is consumed only once it has been replaced, or given up.
     association.waiting.push_front({.what = down, .sequence = sequence});
+    if (next) {  // It takes over the id, which a connect may have returned. Its own was never shown.
+      commons_.SlotOf(next->id).id = 0;
+      next->socket->associations.erase(next->id);
+      return Replace(association, *next, SCTP_RESTART);
+    }
     std::vector<AssociationRef> later;
     for (const auto& [id, each] : unclaimed_) {
       if (each->behind == keep && each->up.local_port == association.up.local_port) later.push_back(each);

@@ -252,6 +252,24 @@ def test_a_successor_that_connects_gets_the_unread_messages_and_then_the_restart
     assert peer.receive() == ("answer", END)
 
 
+def test_a_successor_can_peel_off_what_it_has_connected_though_the_peer_has_restarted(linux, program):
+    first, port = program(), next(_ports)
+    listen(first, port, "many")
+    peer = visit(linux, port, port)
+    peer.send(b"before")
+    with cable_unplugged():
+        peer.linger(0)
+        peer.close()
+    peer = visit(linux, port, port)
+    peer.send(b"after")
+    crash(first)
+    door = program().machine.socket("many", events=["association"])
+    door.call("bind", ("0.0.0.0", port))
+    door.call("connect", (GUEST, port))
+    *_, number = door.receive()
+    assert texts(door.peel_off(number), 3) == ["before", "restart", "after"]
+
+
 def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
     assert run("sh", "-c", "exit 3").wait(TIMEOUT_S) == 3
     assert run("/nonexistent").wait(TIMEOUT_S) == 127

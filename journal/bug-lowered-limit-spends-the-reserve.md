@@ -1,6 +1,6 @@
 # A lowered receive limit made peers abort
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a tester. Status: mended, but for some successors.
 
 **How it showed.** The application was 40 MB behind, and a `reload` set `receive_memory` to 16 MiB, or `peer_receive_memory` to 4 MiB. The first peer aborted 3.6 s later, and dozens followed.
 
@@ -13,4 +13,4 @@ A successor does not know the former limit. It does the same where unread messag
 
 **Cost.** Until the backlog is read, memory can grow by a reserve beyond what was held, and by another after each takeover.
 
-**Limit.** The windows stay closed, so an application that stays away [still costs associations](bug-full-memory-costs-associations.md) in the end. A successor that holds less than a whole reserve beyond the limit takes that for memory that has filled up.
+**Limit.** The windows stay closed, so an application that stays away [still costs associations](bug-full-memory-costs-associations.md) in the end. A successor that holds less than a whole reserve beyond the limit takes that for memory that has filled up. With 24 MiB held and a limit of 20, all 48 peers abort within 10 s (`LoweredLimit.KnownBug...`).

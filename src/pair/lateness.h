@@ -32,7 +32,10 @@ class Lateness {
     const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
     const bool peers_would_give_up = follower.lateness() > longest || follower.delay > longest + config_.slow_standby;
     const bool is_mere_load = follower.as_fast_as_ever && follower.packets_wait <= timeout;
-    return stands_still || lags || peers_would_give_up || (follower.held_back > kLongestBackPressure && !is_mere_load);
+    // Unanswered peers repeat their packets, which then wait longer still, so a slowed link cannot be given its 2 s.
+    const bool chokes_peers = !follower.as_fast_as_ever && follower.overfull && follower.packets_wait > longest;
+    return stands_still || lags || peers_would_give_up || chokes_peers ||
+           (follower.held_back > kLongestBackPressure && !is_mere_load);
   }
 
  private:

@@ -44,6 +44,7 @@ def test_drill_passes(workload, seed):
         known("exec-catches-up-slowly", "exec-hurried", 2),
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("closes-that-meet-a-dead-path", "holding", 3101),
+        mended("choked-link", 1),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),
         mended("lossy-port", 4711),
@@ -56,6 +57,13 @@ def test_drill_passes(workload, seed):
 )
 def test_promises_are_kept(scenario, seed, tmp_path):
     subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-earlier-standby-says-protected.md; HITLESS_OLD is a built c223497")
+@pytest.mark.parametrize("scenario, seed", [("upgrade-resume", 1)])
+def test_promises_are_kept_beside_the_version_before(scenario, seed, tmp_path):
+    run = [ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)]
+    subprocess.run([*run, "--old", os.environ["HITLESS_OLD"]], check=True)
 
 
 @pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it takes seven minutes")

@@ -87,6 +87,19 @@ def test_adoption_is_not_counted_on_while_the_udp_ports_differ(make_site):
     _assert_that_the_primary_is_needed(site, "udp-port")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-survivor-listens-elsewhere.md")
+def test_peers_are_still_heard_if_the_port_is_edited_after_the_drain(make_site):
+    site = make_site(steering="adoption")
+    _start_with_adoption_and_a_plain_peer(site)
+    eventually(lambda: site.a.ask("drain", expect=None)["result"] == "ready")
+    site.a.append("[ports]\nsctp_udp = 9900")
+    _restart(site.a)
+    listens_as_before = f":{9899:04X} " in site.a.host.shell("cat /proc/net/udp")
+    for _ in range(100):
+        time.sleep(0.1)
+        assert listens_as_before or "192.0.2.1" not in site.a.status()["addresses"]
+
+
 def test_address_that_associations_name_is_missed_for_as_long_as_one_machine_has_it(make_site):
     site = make_site(steering="adoption")
     usual = {gateway: gateway.config.read_text() for gateway in (site.a, site.b)}

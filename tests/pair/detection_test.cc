@@ -226,6 +226,16 @@ TEST_F(Pair, LoadKeepsTheStandbyForAsLongAsThePeersAreAnswered) {
   EXPECT_FALSE(AWaitsForB());
 }
 
+// journal/bug-slowed-link-chokes-peers.md
+TEST_F(Pair, SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts) {
+  b_->lag = {.delay = 60ms, .held_back = 500ms, .overfull = true, .packets_wait = 390ms};
+  Run(10s);
+  ASSERT_TRUE(AWaitsForB());
+  b_->lag.packets_wait = 410ms;
+  Run(100ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
 TEST_F(Pair, LargeBatchThatMovesIsAwaitedButNotUntilACarriersPeerAborts) {
   for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.in_transit = b_->lag.delay += 1ms;
   EXPECT_GT(b_->lag.delay, 550ms);

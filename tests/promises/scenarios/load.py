@@ -24,6 +24,16 @@ SCENARIOS = {
         rate=5000,
         fallback=False,
     ),
+    # The same, but the peers alone then offer a little more than the link carries.
+    "choked-link": Scenario(
+        ["load 0; wait 3; switchover; until protected; wait 2; link_rate 20; load 1; wait 7; link_rate 200"],
+        seconds=0,
+        link_mbit=200,
+        size=1200,
+        rate=2000,
+        fallback=False,
+        quiet=2,
+    ),
     "hiccup": Scenario(
         [
             f"{held}hiccup standby {rest}"

@@ -1,6 +1,6 @@
 """An operator's commands and slips, and upgrades."""
 
-from .common import ALONE, COLD, PATIENT, SMALL, SPOOL, Scenario, either
+from .common import ALONE, ALWAYS, COLD, PATIENT, SMALL, SPOOL, Scenario, either
 
 ROLL = [f"version {role} {which}; term {role}; start {role}" for which in ("new", "old") for role in ("a", "b")]
 ON_EITHER_VERSION = either("power *", "kill *", "pause * 0.3") + ["switchover 2", "slow_reader power primary"]
@@ -161,4 +161,17 @@ SCENARIOS = {
         old=("a", "b", "arbiter", "app"),
     ),
     "upgrade-spool": Scenario(SPOOL, seconds=0, config=COLD, old=("a",), quiet=6),
+    # Both lose power, and the later version resumes from its WAL beside the earlier one.
+    "upgrade-resume": Scenario(
+        ["double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; read"],
+        seconds=0,
+        old=("a",),
+        wal=ALWAYS,
+        slow_disk=(8, 200),
+        profiles=("quick", "stock"),
+        churners=0,
+        config=COLD,
+        whole_within=15,
+        quiet=8,
+    ),
 }

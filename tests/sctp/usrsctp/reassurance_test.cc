@@ -155,30 +155,37 @@ TEST_F(RealUsrsctp, PeersOutlastHalfAMinuteWithoutMemory) {
 class LoweredLimit : public RealUsrsctp {
  protected:
   // The application is 24 MB behind when `lower` is called, and stays away for ten more seconds.
-  void Outlast(const std::function<void()>& lower) {
+  void KeepAssociations(const std::function<void()>& lower) {
     gateway.config.addresses[1].clear();
     for (int count = 0; count < 48; ++count) AddPeer();
     Run(2s);
     gateway.StopReading();
-    size_t messages = 0;
-    const auto send = [&](Duration then) {
-      for (RealPeer& peer : peers) messages += peer.Send(1000) + peer.Send(1000);
-      Run(then);
-    };
-    while (gateway.store().inbound_bytes() < 24 * kMiB) send(10ms);
+    while (gateway.store().inbound_bytes() < 24 * kMiB) SendAndRun(10ms);
     lower();
-    for (int round = 0; round < 100; ++round) send(100ms);
+    for (int round = 0; round < 100; ++round) SendAndRun(100ms);
     EXPECT_EQ(open(), peers.size());
+  }
+
+  void Outlast(const std::function<void()>& lower) {
+    KeepAssociations(lower);
     EXPECT_LT(gateway.store().inbound_bytes(), 27 * kMiB);
     gateway.ResumeReading();
     Run(10s);
-    EXPECT_EQ(received(), messages);
+    EXPECT_EQ(received(), messages_);
 
     // The new limit is now the only one.
     gateway.StopReading();
-    for (int round = 0; round < 300; ++round) send(10ms);
+    for (int round = 0; round < 300; ++round) SendAndRun(10ms);
     EXPECT_LT(gateway.store().inbound_bytes(), 10 * kMiB);
   }
+
+ private:
+  void SendAndRun(Duration then) {
+    for (RealPeer& peer : peers) messages_ += peer.Send(1000) + peer.Send(1000);
+    Run(then);
+  }
+
+  size_t messages_ = 0;
 };
 
 TEST_F(LoweredLimit, OfTheNodeEndsNoAssociation) {
@@ -198,6 +205,14 @@ TEST_F(LoweredLimit, OfEachPeerEndsNoAssociation) {
 TEST_F(LoweredLimit, OfASuccessorEndsNoAssociation) {
   Outlast([&] {
     gateway.config.receive_memory = 8 * kMiB;
+    gateway.HandOver({.has_predecessor = true});
+  });
+}
+
+// journal/bug-lowered-limit-spends-the-reserve.md
+TEST_F(LoweredLimit, KnownBugSuccessorThatHoldsAFifthTooMuchEndsNoAssociation) {
+  KeepAssociations([&] {
+    gateway.config.receive_memory = 20 * kMiB;
     gateway.HandOver({.has_predecessor = true});
   });
 }

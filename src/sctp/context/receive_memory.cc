@@ -83,7 +83,7 @@ void ReceiveMemory::Review(const Tcb& tcb, bool has_new_limits) {
   const bool lowered = config_.receive_memory < reviewed_limit_;
   if (const Budget node = OfNode(); is_overdrawn(node, lowered)) node_overdraft_ = node.inbound;
   if (const Budget peer = OfPeer(tcb);
-      is_overdrawn(peer, has_new_limits || (lowered && !tcb.peer.limits.receive_memory))) {
+      is_overdrawn(peer, has_new_limits || ((lowered || node_overdraft_ != 0) && !tcb.peer.limits.receive_memory))) {
     overdrafts_[tcb.account.account.get()] = {tcb.account, LimitOfPeer(tcb), peer.inbound};
   }
 }

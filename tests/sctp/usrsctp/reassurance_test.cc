@@ -202,6 +202,18 @@ TEST_F(LoweredLimit, OfEachPeerEndsNoAssociation) {
   });
 }
 
+// Each of the four holds only a little more than its half of the new limit.
+TEST_F(LoweredLimit, OfASuccessorEndsNoAssociationOfAFewLargePeers) {
+  gateway.config.peers = {{"north"}, {"east"}, {"south"}, {"west"}};
+  for (size_t host = 0; host < kHosts; ++host) {
+    gateway.config.peers[host % 4].addresses.push_back(*IpNetwork::Parse("198.51.100." + std::to_string(1 + host)));
+  }
+  Outlast([&] {
+    gateway.config.receive_memory = 8 * kMiB;
+    gateway.HandOver({.has_predecessor = true});
+  });
+}
+
 TEST_F(LoweredLimit, OfASuccessorEndsNoAssociation) {
   Outlast([&] {
     gateway.config.receive_memory = 8 * kMiB;

@@ -1,6 +1,6 @@
 # A lowered receive limit made peers abort
 
-Review: new. Found by a tester. Status: mended, but for some successors.
+Review: new. Found by a tester. Status: partly mended.
 
 **How it showed.** The application was 40 MB behind, and a `reload` set `receive_memory` to 16 MiB, or `peer_receive_memory` to 4 MiB. The first peer aborted 3.6 s later, and dozens followed.
 
@@ -14,3 +14,5 @@ A successor does not know the former limit. It does the same where unread messag
 **Cost.** Until the backlog is read, memory can grow by a reserve beyond what was held, and by another after each takeover.
 
 **Limit.** The windows stay closed, so an application that stays away [still costs associations](bug-full-memory-costs-associations.md) in the end. A successor that holds less than a whole reserve beyond the limit takes that for memory that has filled up. With 24 MiB held and a limit of 20, all 48 peers abort within 10 s (`LoweredLimit.KnownBug...`).
+
+Attacked: a successor took no probes from a few large peers, each of which held a little more than its half of the new limit. An overdrawn node now shows that their limits were lowered too: `*OfAFewLargePeers`.

@@ -82,7 +82,9 @@ class Copy:
 def _target_of(test):
     if test.startswith("sim."):
         return "hitless-sim"
-    return "programs" if test.startswith("drills/") or test in ("operations", "exec_pair", "daemon") else f"{test}_tests"
+    return (
+        "programs" if test.startswith("drills/") or test in ("operations", "exec_pair", "daemon") else f"{test}_tests"
+    )
 
 
 def _plant(mutants, folder):

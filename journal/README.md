@@ -106,6 +106,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
+- [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
@@ -116,6 +117,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
 - [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A former store came back, and the primary went on in it or resumed its WAL by it.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
+- [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
@@ -197,7 +199,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
-- [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
@@ -220,7 +221,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
-- [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.

@@ -1,6 +1,6 @@
 # One slow sync after a handshake made a later power cut stall for over 3 s
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a run of `make test`. Status: partly mended.
 
 **How it showed.** `drills/factory-timers-on-disk` failed once, at 3.5 s, on a disk that others were loading. That run left no records.
 With syncs of random lengths up to 450 ms the drill failed in 3 runs of 70, and as often with 75c3c85. So neither the [brief hiding of the gap blocks](bug-forgotten-hole-waits-five-seconds.md) nor the longer wait for slow disks is to blame.
@@ -18,5 +18,5 @@ With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 
 
 **Cost.** One more small packet for each new usrsctp association. A peer whose samples are dropped gets none later, so a handshake that lost INITs *and* then met a slow commit stays in its estimate.
 
-**Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). Even with a quick disk this drill's worst wait is often 2.1 s.
+**Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). `test_drill_bears_slow_syncs[factory-timers-*]` is expected to fail. Even with a quick disk this drill's worst wait is often 2.1 s.
 The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.

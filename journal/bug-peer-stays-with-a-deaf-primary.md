@@ -12,7 +12,7 @@ Review: none. Found by a developer, in testing other changes. Status: mended.
 **Fix.** A successor to a living primary begins with errors against the ways that its self-test has convicted (`Startup::broken_ways`), and for a second only a heartbeat's answer clears them.
 A primary that gives way though it reaches every peer keeps its address, as in a planned switchover.
 
-**Tests.** `StandbyWithBrokenPort.ThatBecomesPrimaryWrites*` and `HonestApplication.PrimaryThatGivesWayForItKeepsItsAddress`. `test_held_down_bears_slow_syncs` takes minutes, and runs only with `HITLESS_SLOW_TESTS=1`.
+**Tests.** `StandbyWithBrokenPort.ThatBecomesPrimaryWrites*` and `HonestApplication.PrimaryThatGivesWayForItKeepsItsAddress`. `test_drill_bears_slow_syncs[held-down-*]` takes minutes, and runs only with `HITLESS_SLOW_TESTS=1`.
 
 | runs of the drill that exceeded 2 s | before | first fix alone | both |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A spool's release succeeded though the gateway had refused it
 
-Review: new, found by a tester. Status: mended where every machine refuses; open where only one of two does.
+Review: new, found by a tester. Status: partly mended.
 
 **How it showed.** Two twins read a spool, the owner was paused now and then, and no machine failed. In two runs of six, both acted on one batch, each after a release that had succeeded.
 

@@ -66,14 +66,18 @@ def test_promises_are_kept_beside_the_version_before(scenario, seed, tmp_path):
     subprocess.run([*run, "--old", os.environ["HITLESS_OLD"]], check=True)
 
 
-@pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it takes seven minutes")
-def test_held_down_bears_slow_syncs(tmp_path):
-    library = tmp_path / "slow_syncs.so"
-    subprocess.run(
-        ["c++", "-shared", "-fPIC", "-o", library, ROOT / "tests/drills/known-bugs/slow_syncs.cc"], check=True
-    )
-    drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / "tests/drills/held-down.toml"]
-    for _ in range(40):
+@pytest.mark.parametrize(
+    "workload, disk, runs",
+    [
+        known("late-samples-lengthen-the-timeout", "factory-timers", "uneven_syncs", 100),
+        mended("held-down", "slow_syncs", 40),
+    ],
+)
+def test_drill_bears_slow_syncs(workload, disk, runs, tmp_path):
+    library = tmp_path / f"{disk}.so"
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", library, ROOT / f"tests/drills/known-bugs/{disk}.cc"], check=True)
+    drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / f"tests/drills/{workload}.toml"]
+    for _ in range(runs):
         subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)
 
 

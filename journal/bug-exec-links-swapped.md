@@ -6,9 +6,9 @@ Review: new, found by a tester. Status: partly mended.
 
 **Cause.** A `connect` from a port that the program had not chosen took the oldest association with that peer. But the calls that had waited for the twin's turn were taken in random order, and a link that has been opened anew is the youngest, whichever it is.
 
-**Fix.** Each link has a rank in its checkpoint: the lowest that no other link to that peer had at its `connect`. A successor counts in the same way, and takes the association of that rank, or else the oldest. Ranks count only if several links are up and have them without a gap. Calls that wait are taken in their order.
+**Fix.** Each link has a rank in its checkpoint: the lowest that no other link to that peer had at its `connect`. A successor counts in the same way, and takes the association of that rank, or else the oldest. Ranks count only if several links are up, and those that the program has not ended have them without a gap. Calls that wait are taken in their order.
 
-**What is left.** Ranks differ if threads race to connect, if two links were down together and came back in the other order, if an earlier link is down at the succession, or if only some links were opened anew before their old association had ended. Nothing else in a `connect` says which link it is for, so no rule can tell.
+**What is left.** Ranks differ if threads race to connect, if two links were down together and came back in the other order, if an earlier link is down at the succession or only one is up, or if only some links were opened anew before their old association had ended. Nothing else in a `connect` says which link it is for, so no rule can tell.
 To abort all such links instead would drop the calls of every program whose links are alike. A program that binds its ports is safe.
 
 **Test.** `test_a_twin_does_not_swap_its_links_to_one_peer`. Its case `reordered` is expected to fail.
@@ -16,3 +16,4 @@ To abort all such links instead would drop the calls of every program whose link
 **Cost.** Two bytes in a checkpoint, which a second link and one from a bound port now always have. Each `connect` looks at all associations once more.
 
 Attacked: a program that opens a link anew before it ends the old one got swapped links, or never read the old one's last messages. Hence the rule of the gap: the case `each-renewed`, and `test_a_successor_reads_the_unread*`.
+Attacked again: that rule swapped the others if the peer had ended the last link. It no longer does while two are up: `test_links_are_not_swapped*`. With one up, the case looks the same as a single link that was renewed, so age decides.

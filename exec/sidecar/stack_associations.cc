@@ -303,17 +303,19 @@ uint16_t Stack::RankOf(const Association& connecting) const {
 }
 
 // A link that was opened anew before the old one had ended has taken another rank. So ranks tell several links apart
-// only if those that are up have them without a gap, and every ended one's will be asked for.
+// only if those that the program had not ended have them without a gap, and every other one's will be asked for.
 bool Stack::AreRanksTelling(const Association& connecting) const {
-  std::multiset<size_t> up, all;
+  std::multiset<size_t> up;
+  std::set<size_t> wanted, all;
   for (const auto& [id, each] : associations_) {
     const uint16_t rank = each->transcript.rank();
     const bool counts = each->socket || (each->state == State::kUnclaimed && Fits(connecting, *each));
     if (!counts || each->up.context == 0 || rank == kRankOfChosenPort || !each->SharesPeerWith(connecting)) continue;
     all.insert(rank);
+    if (each->transcript.parting() == Parting{}) wanted.insert(rank);
     if (!each->is_ending()) up.insert(rank);
   }
-  return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *all.rbegin() < up.size();
+  return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *all.rbegin() < wanted.size();
 }
 
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.

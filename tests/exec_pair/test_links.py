@@ -62,3 +62,18 @@ def test_a_successor_reads_the_unread_messages_of_a_link_that_was_renewed_twice(
     eventually(lambda: peer.of(hitless.Down, second))
     first.stop()
     assert run(connect + "ours = link(); say('got', ours.recv(100).decode())").await_saying("got") == ["unread"]
+
+
+def test_links_are_not_swapped_because_the_peer_has_ended_the_last(run, peer, port):
+    peer.listen(port)
+    first = run(LINKS.format(who="a", connect=ONE_ANEW, bound=None))
+    peer.await_messages(6)
+    first.stop()
+    links = {peer.got(up.association)[0]: up.association for up in peer.of(hitless.Up) if peer.got(up.association)}
+    last = links.pop(b"a 5")
+    peer.send(last, b"unread")
+    peer.client.shutdown(last)
+    eventually(lambda: peer.of(hitless.Down, last))
+    run(LINKS.format(who="b", connect=IN_TURN + "; ended = links.pop(5)", bound=None))
+    eventually(lambda: len(peer.got()) == 11)
+    assert {first: peer.got(each)[-1] for first, each in links.items()} == {b"a %d" % n: b"b %d" % n for n in range(5)}

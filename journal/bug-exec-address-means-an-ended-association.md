@@ -20,3 +20,4 @@ Attacked: it broke three ways, which are mended. A peer's new ASP Up was answere
 With two ended links only one successor was held back. And after two restarts the association between them was passed over. `test_a_peers_new_opening*` and `test_two_links*` show the first two.
 Attacked again: that had left out a socket that connects, and passed a write by id on to the next association. Both are mended: `test_an_answer_by_id*`.
 And again: the id that a `connect` returned was then dead at once after a restart, so `sctp_peeloff` failed. The next association now takes over that id: `test_a_successor_can_peel_off*`.
+That held with up to three restarts in a row, on sockets that listen or connect, with and without a peel-off.

@@ -16,3 +16,5 @@ A successor does not know the former limit. It does the same where unread messag
 **Limit.** The windows stay closed, so an application that stays away [still costs associations](bug-full-memory-costs-associations.md) in the end. A successor that holds less than a whole reserve beyond the limit takes that for memory that has filled up. With 24 MiB held and a limit of 20, all 48 peers abort within 10 s (`LoweredLimit.KnownBug...`).
 
 Attacked: a successor took no probes from a few large peers, each of which held a little more than its half of the new limit. An overdrawn node now shows that their limits were lowered too: `*OfAFewLargePeers`.
+
+Attacked: with 40 MB held and a limit of 8 or 12 MiB, a kill, a switchover, and a power cut followed by a switchover lost no association.

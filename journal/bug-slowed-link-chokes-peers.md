@@ -11,3 +11,5 @@ Review: new. Found by a tester. Status: mended.
 **Test.** `Pair.SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts`, and the rig's `choked-link`. In six runs it lost no association, and messages waited for 0.7 to 1.3 s.
 
 **Cost.** The standby goes up to 2 s sooner when packets wait that long. So it does if it is slower than the link, or if the link has yet to be measured. A burst that would have passed within those 2 s can thus cost it. Three bursts of 400 MB with a hiccup cost it three times, with the rule and without.
+
+Attacked: on a sound link, bursts from the peers with loss, delay, slow disks or just after a switchover kept the standby, as they did before the rule.

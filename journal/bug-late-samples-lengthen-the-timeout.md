@@ -9,7 +9,7 @@ Moving that spell onto the peer's second timeout changed nothing either, in 14 r
 **Cause.** The 60 [round-trip samples](bug-slow-handshake-spoils-round-trips.md) waited in the gate for a slow sync, 250 to 530 ms in the captures. So they taught the peer that round trip, and the quick SACKs that followed
 gave it a large variance. Its RTO rose to as much as 1.4 s. usrsctp's first timeout resends only what is older than that estimate, and the rest waits on the dead path for a second, doubled one.
 
-**Fix.** The samples leave with the turn of the latest COOKIE ACK, since they reveal nothing later. If they have waited for 100 ms all the same, the gate drops them (`PerishableToPeer`).
+**Fix.** The samples leave with the turn of their own COOKIE ACK, since they reveal nothing later. If they have waited for 100 ms all the same, the gate drops them (`PerishableToPeer`).
 
 **Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*` and `OutputGate.DropsPerishable*`.
 With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 runs of 30 before, and in none of 40 after. With slow syncs throughout it still failed in 2 of 40.
@@ -20,3 +20,5 @@ With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 
 
 **Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). `test_drill_bears_slow_syncs[factory-timers-*]` is expected to fail. Even with a quick disk this drill's worst wait is often 2.1 s.
 The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.
+
+Attacked: at first the samples waited for the latest COOKIE ACK to *any* peer, and perished behind it. After lost INITs and a slow sync, a power cut then stalled `tuned` peers for up to 3.1 s. They now wait for their own (`*DoNotWaitForAnother*`), and the same three runs stalled for 0.6 to 0.9 s.

@@ -95,7 +95,7 @@ void Dispatcher::Dispatch(Incoming& incoming) {
     const Tcb* const tcb = Contain(incoming, [&] { return acceptor_.OnCookieEcho(incoming); });
     incoming.chunks = incoming.chunks.without_front();
     if (!tcb) return;
-    cookie_ack_turn_ = context_.sink.MarkTurn();
+    CookieAckTurnOf(*tcb) = context_.sink.MarkTurn();
     return Deliver(*tcb, incoming);
   }
 
@@ -147,7 +147,7 @@ void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   if (IsLoneHeartbeat(incoming.chunks)) {
     const Association* const association = association_table_.Find(tcb.id);
     GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
-                         cookie_ack_turn_);
+                         CookieAckTurnOf(tcb));
   }
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {

@@ -26,13 +26,16 @@ class Dispatcher {
   void Deliver(const Tcb& tcb, const Incoming& incoming);
   bool IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const;
   void LearnFrom(const Tcb& tcb, const Incoming& incoming);
+  GateMark& CookieAckTurnOf(const Tcb& tcb) { return cookie_ack_turns_[tcb.id.value % cookie_ack_turns_.size()]; }
 
   Context& context_;
   AssociationTable& association_table_;
   Initiator& initiator_;
   Acceptor acceptor_;
   EarlyInits early_inits_;
-  GateMark cookie_ack_turn_;  // of the latest COOKIE ACK, to any peer
+  // Of the latest COOKIE ACK of the associations whose ids fall on each. Another's is later, and so errs on the safe
+  // side.
+  std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);
 };
 
 }  // namespace hitless::sctp

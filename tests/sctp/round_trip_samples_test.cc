@@ -44,6 +44,18 @@ TEST_F(RoundTripSamples, WaitForNoCommitButThatOfTheCookieAck) {
   for (const size_t packet : {0, 1, 2}) EXPECT_EQ(gateway.sent.at(packet).with, GateMark{7});
 }
 
+TEST_F(RoundTripSamples, DoNotWaitForAnotherAssociationsCookieAck) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.turn = {7};
+  Connect();
+  gateway.turn = {8};
+  ScriptedPeer other(gateway);
+  other.port = 6000;
+  other.Connect();
+  ASSERT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  for (const size_t packet : {0, 1, 2}) EXPECT_EQ(gateway.sent.at(packet).with, GateMark{7});
+}
+
 TEST_F(RoundTripSamples, DoNotOvertakeARepeatedCookieAck) {
   gateway.engine().SetMateServes(gateway.now(), true);
   gateway.turn = {7};

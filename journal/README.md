@@ -262,6 +262,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.
 - [wal-notice-dies-with-its-lineage](bug-wal-notice-dies-with-its-lineage.md): An application that read late was not told of a resumed WAL.

@@ -254,6 +254,7 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   const sctp::Tcb* const tcb = FindEstablished(store, peer.association, name);
   if (!tcb && !HasLeft(peer) && peer.probed_at == kLongAgoAwake) return;  // It has another, to be discovered.
   if (tcb) FollowRoutes(peer, *tcb);
+  const Duration since = peer.probed_at == kLongAgoAwake ? 0s : context_.watch.AwakeSince(peer.probed_at);
   peer.probed_at = context_.watch.awake();
   peer.probed_on = tcb ? tcb->id : AssociationId{};
   peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
@@ -267,12 +268,13 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
     peer.opening_since = context_.watch.awake();
   }
   // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
-  if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo)) peer.comparison.OnRound(HealthOf(peer), mate);
+  if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo))
+    peer.comparison.OnRound(HealthOf(peer), mate, since);
   for (Address& address : peer.addresses) {
     const Health health = address.health.At(context_.watch);
     const bool is_listed = tcb && sctp::RouteLike(*tcb, address.route);
     if (!is_listed) address.comparison.SetRemembered(true);
-    if (address.is_compared && (is_listed || !address.doubts_echo)) address.comparison.OnRound(health, mate);
+    if (address.is_compared && (is_listed || !address.doubts_echo)) address.comparison.OnRound(health, mate, since);
     if (!is_listed) {
       SendStateless(name, peer, address, /*full_size=*/true);
       if (health != Health::kSound) SendStateless(name, peer, address, /*full_size=*/false);

@@ -124,13 +124,15 @@ bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const 
 
 // One probe that the mate happens to lose does not undo a verdict. Nor does a short silence of the peer's, as when it
 // has lost the association that the probes use: that shows nothing of this machine.
-void Comparison::OnRound(Health ours, const Coverage& mate) {
+void Comparison::OnRound(Health ours, const Coverage& mate, Duration since) {
   rounds_failing_ = ours == Health::kSound ? 0 : std::min(rounds_failing_ + 1, kQuickRetries);
   if (ours == Health::kSound) rounds_worse_ = 0;
   Hear(mate);
   if (std::exchange(word_is_new_, false) && mate.testing) {
     const Health mates = *last_word_;
-    rounds_shared_ = worse_ && ours <= mates ? rounds_shared_ + 1 : 0;
+    // A standby whose address is held down probes only in its trials, so the time between those counts too.
+    const auto missed = rounds_shared_ == 0 ? 0 : std::min<Duration>(since, kVerdictOutlastsPeer) / kPauseOnceWorse;
+    rounds_shared_ = worse_ && ours <= mates ? rounds_shared_ + std::max(static_cast<int>(missed), 1) : 0;
     const bool stands = worse_ ? rounds_shared_ < kSharedRoundsThatAVerdictOutlasts : ours < mates;
     const int gain = ours > mates ? 1 : stands ? 0 : -kRoundsToVerdict / 3;
     rounds_worse_ = std::clamp(rounds_worse_ + gain, 0, kRoundsToVerdict);

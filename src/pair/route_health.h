@@ -81,7 +81,7 @@ class Comparison {
 
   // Whether it is time to probe, if the last round was `since` ago.
   bool IsDue(Health ours, const Coverage& mate, Duration since) const;
-  void OnRound(Health ours, const Coverage& mate);
+  void OnRound(Health ours, const Coverage& mate, Duration since = {});  // since the round before
   // An answer ends a verdict, or the beginning of one, at once. Otherwise scattered losses would add up to one.
   void OnAnswer(Health ours) {
     if (ours != Health::kSound) return;

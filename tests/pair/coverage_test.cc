@@ -210,6 +210,19 @@ TEST(Comparison, PathThatIsNarrowForBothRaisesNoDoubtThoughEachFindsItSilentInTu
   EXPECT_TRUE(ours.is_losing_by_size(silent)) << "the mate's large probes have been answered since";
 }
 
+TEST(Comparison, VerdictOnADeadPeerEndsThoughTheMachineProbesOnlyInShortTrials) {
+  Comparison ours(Comparison::Subject::kPeer, kPeerAddress);
+  Coverage mate{.testing = true};
+  for (int round = 0; round < 10; ++round) ours.OnRound(Health::kSilent, mate);
+  ours.FillIn(Health::kSilent, mate);
+  const auto is_worse_after_trial = [&](Duration withheld) {
+    for (int round = 0; round < 6; ++round) ours.OnRound(Health::kSilent, mate, round == 0 ? withheld : 250ms);
+    return ours.worse();
+  };
+  EXPECT_TRUE(is_worse_after_trial(30s)) << "the peer may only just have fallen silent";
+  EXPECT_FALSE(is_worse_after_trial(10s));
+}
+
 TEST_F(Covering, VerdictOutlastsASilenceThatBothShareByTenSeconds) {
   ours_.is_answered = [](bool) { return false; };
   Run(2s);

@@ -1,8 +1,8 @@
 # A pair stayed unprotected for minutes after a peer that its standby had missed was dead
 
-Review: new, found by the check of the promises. Status: mended.
+Review: new, found by the check of the promises. Status: partly mended.
 
-**How it showed.** The standby alone missed one peer for 3 s, and that peer then died. The pair said that the standby does not reach the peers, for as long as it was watched: 97 s. c223497 was protected after 4.6 s.
+**How it showed.** The standby alone missed one peer for 3 s, and that peer then died. The pair said that the standby does not reach the peers, for 229 s. c223497 was protected after 4.6 s.
 
 **Cause.** [A verdict outlasts a silence that both machines share](bug-forgotten-verdicts.md) by 10 s, counted as 40 rounds of probes. A standby whose address is held down probes only in its short trials, which come ever more seldom.
 
@@ -10,6 +10,6 @@ Review: new, found by the check of the promises. Status: mended.
 
 **Test.** `Comparison.VerdictOnADeadPeerEnds*`.
 
-**Limit.** The verdict still takes a few trials to wear off. In the same case the pair is now protected after 52 s, and so later than with c223497.
+**Limit.** The verdict still takes a few trials to wear off. In the same case the pair is now protected after 52 s, and so later than with c223497: `Comparison.KnownBugVerdictOnADeadPeer*`. A power cut of the primary in that state was hitless.
 
 **Cost.** None.

@@ -223,6 +223,18 @@ TEST(Comparison, VerdictOnADeadPeerEndsThoughTheMachineProbesOnlyInShortTrials) 
   EXPECT_FALSE(is_worse_after_trial(10s));
 }
 
+// journal/bug-verdict-outlives-a-dead-peer.md
+TEST(Comparison, KnownBugVerdictOnADeadPeerEndsInTheFirstTrialAfterTenSeconds) {
+  Comparison ours(Comparison::Subject::kPeer, kPeerAddress);
+  Coverage mate{.testing = true};
+  for (int round = 0; round < 10; ++round) ours.OnRound(Health::kSilent, mate);
+  ours.FillIn(Health::kSilent, mate);
+  for (const Duration since : {Duration(4s), Duration(250ms), Duration(10s), Duration(250ms)}) {
+    ours.OnRound(Health::kSilent, mate, since);
+  }
+  EXPECT_FALSE(ours.worse());
+}
+
 TEST_F(Covering, VerdictOutlastsASilenceThatBothShareByTenSeconds) {
   ours_.is_answered = [](bool) { return false; };
   Run(2s);

@@ -120,6 +120,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
+- [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
@@ -240,7 +241,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
-- [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [slowed-link-chokes-peers](bug-slowed-link-chokes-peers.md): A link that fell to a tenth ended associations before it cost the standby.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [spare-claims-in-vain](bug-spare-claims-in-vain.md): A spare claimed a side that it would not serve.

@@ -1,6 +1,6 @@
 # An association whose handshake met one fault stalled for up to 11 s at the next
 
-Review: new, found by `make promises`; akin to B73. Status: mended.
+Review: new, found by `make promises`; akin to B73. Status: partly mended.
 
 **How it showed.** With faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stalled for 3 to 11 s, and those that were closing were aborted. With adoption, one stalled for 6.5 s in `at-once-always`.
 
@@ -26,3 +26,6 @@ Attacked: a first heartbeat that came late vouched for a dialled address which t
 Answers with the bytes unchanged would need a heartbeat to the dialled address, which comes too late or never. `close-plain` 81407 passed. `cuts-twins` 81407 and 1 stalled for at most 1.6 s, and each lost [one closing association](bug-unconfirmed-survivor.md).
 A dead primary whose clock had been ahead made its successor vouch for the dead address. Mended: `RoundTripSamples.*ClockWasAhead`.
 An avalanche of handshakes, and a real distant peer that gets the samples over a shorter path, were not run.
+
+**Still open.** [The last check](../docs/results/promises/4e66245.md) saw it once more, on crowded cores. A peer dialled the standby's address during a pause, needed three INITs, and got no samples. It never resent its first DATA, and aborted 2.5 s later.
+By reading, `may_have_left` withheld them, since the catch-up was dropped between the COOKIE ECHO and the heartbeat. That they [perished](bug-late-samples-lengthen-the-timeout.md) was not ruled out. It was not repeated, and no fix was tried: `test_promises_are_kept[plain-71103]`.

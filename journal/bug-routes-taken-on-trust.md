@@ -25,7 +25,7 @@ A router that takes over 3 s to give it back can cause a needless switchover, an
 **Still open.** The wrong answer lasts until the next repeat, for up to 63 s: `test_pair_is_not_protected_once_the_router_begins*`.
 A router says nothing of a route that it refuses, and a route that is not the best carries no packet. So only a trial shows it, and one without end would take the address from its owner.
 
-The needless switchover is open too: `test_repeated_trial_moves_no_role_*_for_over_3_s`, where the role moves 3.1 s after the trial began.
+The needless switchover is open too: `test_repeated_trial_moves_no_role_*_for_over_3_s`, where the role moves 3.1 s after the trial began. It does so only in most runs, for a reason that was not traced, so that test runs only with `--runxfail`.
 To the machine that tries, such a router looks the same as a mate that has lost its route. A longer excuse was not built, since it would leave that mate in charge for over the 3 s that peers may wait.
 
 **Failed attempt.** The first trial set off [another bug](bug-probe-shows-a-new-tag.md), in 2 of 39 runs of the drill `routed`, and was held back until that was mended.

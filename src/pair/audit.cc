@@ -95,7 +95,7 @@ void Audit::CheckSwap(const Record& next) const {
   if (node_.primary()) return CheckSwapOfPrimary(*node_.primary(), next);
   if (record().standby != node_.self() || next.primary != node_.self()) return;
   HITLESS_RULE(PromiseIsKept, !node_.in_failsafe_mode());
-  HITLESS_RULE(ArbiterIsHeardBeforeActing, HasHeardArbiter());
+  HITLESS_RULE(ArbiterIsHeardBeforeActing, node_.witnesses().heard_arbiter());
 }
 
 void Audit::CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const {
@@ -107,10 +107,8 @@ void Audit::CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) 
     HITLESS_RULE(OnlyTheHolderIsAdmitted, mate.machine == next.holders.of(mate.member.side));
   }
   if (!named_mate && record().standby && primary.gating_mate()) {
-    HITLESS_RULE(ArbiterIsHeardBeforeActing, HasHeardArbiter());
+    HITLESS_RULE(ArbiterIsHeardBeforeActing, node_.witnesses().heard_arbiter());
   }
 }
-
-bool Audit::HasHeardArbiter() const { return !node_.witnesses().in_doubt() || node_.witnesses().heard_arbiter(); }
 
 }  // namespace hitless::pair

@@ -31,7 +31,6 @@ class Audit {
   void CheckNewSwap();
   void CheckSwap(const Record& next) const;
   void CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const;
-  bool HasHeardArbiter() const;
 
   const Record& record() const { return *context_.arbiter.record(); }
 

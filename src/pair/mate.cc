@@ -66,10 +66,17 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   if (answers_us) heard_at_[index] = watch_.awake();
 
   if (heartbeat.sequence <= latest_.sequence) return true;
+  NoteOwnPause();
+  if (said.stuck && !node_status().stuck) plea_counts_at_ = woke_at_ + kOrdinaryLateness;
   latest_ = heartbeat;
   Echo(heartbeat.sent);
   if (answers_us) Believe(heartbeat);
   return true;
+}
+
+void Mate::NoteOwnPause() {
+  const bool was_missed = ours_.sequence > 0 && watch_.now() - ours_.sent.at > shared().suspect_after;
+  if (was_missed) woke_at_ = watch_.awake();
 }
 
 void Mate::Echo(const Stamp& stamp) {
@@ -139,6 +146,7 @@ bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
 }
 
 std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
+  NoteOwnPause();
   const Duration since_repeat = watch_.AwakeSince(std::max(repeated_at_[0], repeated_at_[1]));
   adaptive_timeout_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
   node_status.extra_timeout = extra_timeout();

@@ -49,6 +49,8 @@ class Mate {
   bool DiedWaitingFor(Incarnation standby) const { return has_died_ && waited_for_ == standby; }
   // It is heard, but is paused so often that it cannot serve.
   bool stutters() const { return stutter_.found(); }
+  // It asks to be replaced. If a pause of ours may be the reason, it is first given time to find that we are back.
+  bool pleads() const { return node_status().stuck && watch_.awake() >= plea_counts_at_; }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
   // The mate hears a new process of ours only once it has given up the last one, which it has done by then.
@@ -92,6 +94,7 @@ class Mate {
   Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[Index(network)]); }
   Duration UntilSilent(Network network) const;
   void OnDeath(const DeathNotice& notice);
+  void NoteOwnPause();
   void Echo(const Stamp& stamp);
   void ForgetProcess();
   void Believe(const Heartbeat& heartbeat);
@@ -109,6 +112,8 @@ class Mate {
   Instant echoed_ = kLongAgo;  // our latest stamp that it has echoed
   AwakeTime round_trip_at_ = kLongAgoAwake;
   std::optional<AwakeTime> deaf_since_;
+  AwakeTime woke_at_ = kLongAgoAwake;  // from the last pause in which our heartbeats were missed
+  AwakeTime plea_counts_at_ = kLongAgoAwake;
   AdaptiveTimeout adaptive_timeout_;
   Distance distance_{config_};
   Stutter stutter_;

@@ -60,7 +60,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   }
   // Even the same record again settles an admission that may be on its way.
   if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
-  if (has_standby() && !desired.standby && !witnesses_.allow_dropping()) return;
+  if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only end failsafe mode.
   if (desired.standby && context_.arbiter.lost()) return;
   if (progress.wal && progress.wal->durable.id == desired.wal.id) {

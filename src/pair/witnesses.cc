@@ -69,13 +69,12 @@ Duration Witnesses::handicap() const {
 }
 
 bool Witnesses::allow_acting() const {
-  if (!accusing_since_) return false;
-  return doubt_ == Doubt::kNone || (context_.arbiter.HasAnswered(question_) && accusing_for() >= handicap());
+  return accusing_since_ && heard_arbiter() && (!in_doubt() || accusing_for() >= handicap());
 }
 
 bool Witnesses::fail_us() const {
   const Duration wait = (awaits_peers_ ? peers_round_trip_ : 0s) + kPleadAfter * context_.mate.shared().suspect_after;
-  return accusing_since_ && !allow_acting() && accusing_for() >= wait;
+  return accusing_since_ && in_doubt() && !allow_acting() && accusing_for() >= wait;
 }
 
 Instant Witnesses::deadline() const {

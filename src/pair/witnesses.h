@@ -16,7 +16,8 @@ namespace hitless::pair {
 //     has them go first. Both are asked in a way that a sound machine always gets an answer to, so it waits only
 //     for their round trip.
 //
-// Two nodes that are in touch need no peer and no application as witnesses, since they do not race.
+// Two nodes that are in touch need no peer and no application as witnesses, since they do not race. They do need
+// the arbiter: a primary may have just gone deaf, and a standby's swap that is never answered bars failsafe mode.
 class Witnesses {
  public:
   explicit Witnesses(const Context& context) : context_(context) {}
@@ -31,9 +32,6 @@ class Witnesses {
   static constexpr int LongestHandicap() { return kHandicapWithoutPeers + kHandicapForLostApplication; }
 
   bool allow_acting() const;
-  // A primary that drops a mate it is in touch with may have just gone deaf, so it needs the arbiter's answer even
-  // then.
-  bool allow_dropping() const { return allow_acting() && heard_arbiter(); }
   bool heard_arbiter() const { return context_.arbiter.HasAnswered(question_); }
   bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.

@@ -455,6 +455,55 @@ TEST_F(Pair, FailsafeModeLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
   EXPECT_EQ(world_.store.record->primary.side, Side::kA);
 }
 
+// The primary cannot drop its standby without the arbiter, so it asks to be replaced. The standby reads that as it
+// wakes.
+class PausedStandby : public Pair, public testing::WithParamInterface<int> {
+ protected:
+  void Pause() {
+    b_->running = false;
+    a_->held_up = true;
+    Run(GetParam() * 1ms);
+    b_->running = true;
+    a_->held_up = false;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, PausedStandby, testing::Values(50, 100, 300, 500, 700));
+
+TEST_P(PausedStandby, DoesNotAnswerAPleaThatItsOwnPauseCaused) {
+  a_->reaches_arbiter = false;
+  Pause();
+  Run(1s);
+  EXPECT_EQ(RoleOf(a_), Role::kPrimary);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_GT(a_->membership.fence(), world_.now);
+}
+
+TEST_P(PausedStandby, AnswersAPleaThatOutlastsItsPause) {
+  a_->reaches_arbiter = false;
+  Pause();
+  b_->lag.delay = 1s;
+  Run(Config().arbiter_timeout + 50ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_P(PausedStandby, StillEntersFailsafeMode) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Pause();
+  Run(2s);
+  b_->running = false;
+  Run(Config().max_timeout + 50ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, PleaSendsNoSwapToAnArbiterThatHasJustDied) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  b_->lag.delay = 1s;
+  Run(400ms);
+  b_->lag.delay = 0s;
+  Run(2s);
+  EXPECT_NE(b_->membership.node_status().failsafe_on, 0);
+}
+
 TEST_F(Pair, StandbyWhoseSwapMayYetLandStaysOutOfFailsafeMode) {
   a_->reaches_arbiter = b_->swaps_reach_arbiter = a_->heard = false;
   Run(100ms);

@@ -81,17 +81,25 @@ struct Association : std::enable_shared_from_this<Association> {
                                [](const client::Event& event) { return event.As<client::Message>() != nullptr; });
   }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
-  bool HasPeer(const Endpoint& peer) const {
-    return peer.port == up.peer_port && std::ranges::find(peers, IpOf(peer)) != peers.end();
-  }
+  bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
+  bool IsMeantBy(const IpAddress& ip) const { return Lists(ip) && !contested.contains(ip); }
+  bool HasPeer(const Endpoint& peer) const { return peer.port == up.peer_port && IsMeantBy(IpOf(peer)); }
+  // Two associations are one peer's only if each lists the address of the other's handshake, which neither can bring
+  // about alone. The addresses of a connect are the program's own word.
   bool SharesPeerWith(const Association& other) const {
-    return up.peer_port == other.up.peer_port && std::ranges::find_first_of(peers, other.peers) != peers.end();
+    if (up.peer_port != other.up.peer_port) return false;
+    if (other.up.association == 0) return std::ranges::any_of(other.peers, [&](auto& ip) { return IsMeantBy(ip); });
+    if (up.association == 0) return other.SharesPeerWith(*this);
+    if (up.restart_of == other.up.association || other.up.restart_of == up.association) return true;
+    return !peers.empty() && !other.peers.empty() && Lists(other.peers.front()) && other.Lists(peers.front());
   }
 
   State state = State::kUnclaimed;
   Instant deadline = kNever;  // for leaving that state, or for the replay
   client::Up up;
-  std::vector<IpAddress> peers;
+  std::vector<IpAddress> peers;    // the handshake's, and then all that the peer has listed
+  std::vector<IpAddress> dialled;  // by this program, to open it
+  std::set<IpAddress> contested;   // of the peers: see AddressClaims
   std::vector<IpAddress> locals;
   std::set<IpAddress> unreachable;  // of the peers
   bool inherited = false;

@@ -70,11 +70,16 @@ int GetPathInfo(OptionCall& call) {
   if (!asked) return EINVAL;
   SocketAddress address{};
   std::memcpy(&address, &call.value[offsetof(sctp_paddrinfo, spinfo_address)], sizeof address);
-  for (const auto& [id, association] : call.socket.associations) {
-    const Endpoint peer = Endpoint::Of(address);
-    if (association->HasPeer(peer)) return Give(call, PathInfo(call, *association, IpOf(peer)));
+  const Endpoint peer = Endpoint::Of(address);
+  const auto rank = [&](const Association& each) {
+    return std::pair(each.id == asked->spinfo_assoc_id, each.HasPeer(peer));
+  };
+  const Association* found = nullptr;
+  for (const auto& [id, each] : call.socket.associations) {
+    if (each->up.peer_port != peer.port || !each->Lists(IpOf(peer))) continue;
+    if (!found || rank(*each) > rank(*found)) found = each.get();
   }
-  return EINVAL;
+  return found ? Give(call, PathInfo(call, *found, IpOf(peer))) : EINVAL;
 }
 
 // RFC 6458, 9.3 and 9.5.

@@ -258,7 +258,9 @@ void Stack::Consume(Association& association, uint64_t sequence) {
   if (association.forgotten || association.unread == Association::Unread::kLeft || sequence == 0) return;
   association.dues.consumed.push_back(sequence);
   uplink_->Note(association);
-  if (association.down && sequence == association.last_sequence) associations_.erase(association.up.association);
+  if (!association.down || sequence != association.last_sequence) return;
+  address_claims_.Remove(association);
+  associations_.erase(association.up.association);
 }
 
 // Returns whether there may be more.

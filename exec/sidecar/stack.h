@@ -6,6 +6,7 @@
 #include <list>
 #include <random>
 
+#include "sidecar/address_claims.h"
 #include "sidecar/aftermath.h"
 #include "sidecar/caller.h"
 #include "sidecar/options.h"
@@ -248,6 +249,7 @@ class Stack {
   sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
   std::vector<AssociationRef> disowned_;
   Aftermath aftermath_;
+  AddressClaims address_claims_;
   std::list<Waiter> waiters_;
   std::deque<Mark> marks_;
   std::vector<client::Event> events_;

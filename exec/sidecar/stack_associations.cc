@@ -115,6 +115,12 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   association->up.checkpoint = {};
   association->peers = Parse(up.peer_addresses);
   association->locals = Parse(up.local_addresses);
+  if (const auto ordered = connecting_.find(up.context); ordered != connecting_.end()) {
+    association->dialled = ordered->second->peers;
+  }
+  address_claims_.Add(association, [&](const Association& loser) {
+    if (loser.socket) commons_.SlotOf(loser.id).peer = {};
+  });
   association->inherited = inherited;
   association->transcript = Transcript::Restore(up.checkpoint);
   association->last_sequence = sequence;

@@ -15,6 +15,9 @@ constexpr Duration kAnswerWithin = 3s;
 // A successor's socket may still have a peer's earlier associations, for their messages. The address means the latest
 // of those that the program has been shown, unless an earlier one waits for its part of a replay.
 Association* FindByPeer(const Socket& socket, const Endpoint& peer) {
+  if (Association* const only = socket.only(); only && socket.style != Style::kOneToMany) {
+    return peer.port == only->up.peer_port && only->Lists(IpOf(peer)) ? only : nullptr;
+  }
   const auto rank = [](const Association& each) {
     return std::tuple(!each.is_next, each.down && each.is_replaying(), !each.down, each.up.association);
   };

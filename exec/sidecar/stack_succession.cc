@@ -74,6 +74,7 @@ void Stack::Disown(bool for_successor) {
   listening_.clear();
   unclaimed_.clear();
   awaited_.clear();
+  address_claims_ = {};
   bequeathed_ = 0;
   for (const auto& [id, association] : std::exchange(associations_, {})) {
     association->forgotten = association->down = true;

@@ -49,12 +49,18 @@ def name():
 
 
 @pytest.fixture
-def run(lab, port, name):
+def gateway(lab):
+    """The options that name it."""
+    return ["--pair", "lab", "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}"]
+
+
+@pytest.fixture
+def run(lab, gateway, port, name):
     """Starts programs under `hitless exec`, all as one application."""
     started = []
 
     def start(text, *options):
-        options = ["-a", name, "--pair", "lab", "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}", *options]
+        options = ["-a", name, *gateway, *options]
         started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}"))
         return started[-1]
 

@@ -1,0 +1,105 @@
+"""A peer may list any address in its handshake. That gives it nothing of another peer's."""
+
+import pytest
+from lab import eventually
+from listing_peer import ListingPeer
+
+ONE, TWO, ALSO, PRIVATE = "192.0.2.21", "192.0.2.22", "192.0.2.23", "192.0.2.29"
+# It says what it reads. It answers that where it came from, or at the address that follows an "@".
+ECHO = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, address = ours.recvfrom(100)
+    say("read", message.decode())
+    ours.sendto(message, (message.partition(b"@")[2].decode() or address[0], PORT))
+"""
+LINKS = """
+links = {{address: sctp() for address in {addresses}}}
+for address, ours in links.items(): ours.connect((address, PORT))
+for address, ours in links.items(): ours.send(b"{who} " + address.encode())
+time.sleep(100)
+"""
+
+
+@pytest.fixture
+def gateway(lab):
+    return ["--pair", "peer", "-g", lab.endpoint("p")]
+
+
+@pytest.fixture
+def listing(port):
+    made = []
+    yield lambda *arguments, **more: made.append(ListingPeer(port, *arguments, **more)) or made[-1]
+    for each in made:
+        each.abort()
+
+
+def exchange(peer, message):
+    peer.send(message)
+    eventually(lambda: message in peer.got)
+
+
+@pytest.mark.parametrize("first, second", [([PRIVATE], [PRIVATE]), ([TWO], [])], ids=["shared", "anothers"])
+def test_each_peer_gets_its_own_answers_whatever_it_lists(run, listing, first, second):
+    program = run(ECHO)
+    one, two = listing(ONE, lists=first).connect(), listing(TWO, lists=second).connect()
+    for who in b"a", b"b":
+        exchange(one, who + b" one")
+        exchange(two, who + b" two")
+        program.stop()
+        program = run(ECHO)
+    assert (one.got, two.got) == ([b"a one", b"b one"], [b"a two", b"b two"])
+
+
+def test_an_address_goes_to_its_owner_as_soon_as_that_has_come(run, listing):
+    run(ECHO)
+    one = listing(ONE, lists=[TWO]).connect()
+    exchange(one, b"before@" + TWO.encode())
+    two = listing(TWO).connect()
+    exchange(two, b"two")
+    assert b"two" not in one.got
+
+
+def test_a_late_answer_does_not_go_to_a_peer_that_has_listed_its_address(run, listing):
+    run(ECHO)
+    one, two = listing(ONE, lists=[TWO]).connect(), listing(TWO).connect()
+    exchange(two, b"two")
+    two.abort()
+    again = listing(TWO)
+    late = b"late@" + TWO.encode()
+    eventually(lambda: one.send(late) or again.got or one.got)
+    assert one.got == []
+
+
+def test_a_multihomed_peer_is_one_peer_at_each_of_its_addresses(run, listing):
+    program = run(ECHO)
+    earlier = listing(ONE, has=[ALSO]).connect()
+    exchange(earlier, b"first@" + ALSO.encode())
+    program.stop()
+    earlier.send(b"unread")
+    earlier.abort()
+    later = listing(ALSO, has=[ONE]).connect()
+    later.send(b"again@" + ONE.encode())
+    assert run(ECHO).await_saying("read", 2) == ["unread", "again@" + ONE]
+    eventually(lambda: b"again@" + ONE.encode() in later.got)
+
+
+@pytest.mark.parametrize("dialled", [TWO, ALSO])
+def test_a_successors_connect_is_not_given_a_peer_that_has_listed_its_address(run, listing, dialled):
+    """The second peer answers from its first address, whichever is dialled."""
+    one, two = listing(ONE, lists=[TWO]), listing(TWO, has=[ALSO])
+    first = run(LINKS.format(who="a", addresses=[ONE, dialled]))
+    eventually(lambda: one.got and two.got)
+    first.stop()
+    run(LINKS.format(who="b", addresses=[dialled, ONE]))
+    eventually(lambda: len(one.got + two.got) == 4)
+    assert [each.decode() for each in one.got + two.got] == [f"a {ONE}", f"b {ONE}", f"a {dialled}", f"b {dialled}"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-exec-listed-address.md")
+def test_a_peer_does_not_get_what_is_sent_to_an_absent_peer_whose_address_it_lists(run, listing):
+    run(ECHO)
+    one, absent = listing(ONE, lists=[TWO]).connect(), listing(TWO)
+    one.send(b"for another@" + TWO.encode())
+    eventually(lambda: one.got or absent.got)
+    assert one.got == []

@@ -1,6 +1,6 @@
 # An association whose handshake met one fault stalled for up to 11 s at the next
 
-Review: new, found by `make promises`; akin to B73. Status: partly mended.
+Review: new; akin to B73. Found by the check of the promises. Status: partly mended.
 
 **How it showed.** With faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stalled for 3 to 11 s, and those that were closing were aborted. With adoption, one stalled for 6.5 s in `at-once-always`.
 
@@ -8,7 +8,7 @@ Review: new, found by `make promises`; akin to B73. Status: partly mended.
 It takes dozens of samples to set that right, and a young association has had few.
 
 **Fix.** See `GiveRoundTripSamples`. Right after the handshake usrsctp sends a heartbeat to our other address. The primary answers it 60 times more, with the dialled address in place of that one, and the peer takes each for a sample.
-Only a heartbeat with usrsctp's layout is treated so, and only if the peer has reached the dialled address in the last second, and since the mate left if it is the mate's.
+Only a heartbeat with usrsctp's layout is treated so, and only if the peer has reached the dialled address in the last second.
 The first form demanded that the mate serve. In `close-plain` 173105 a handshake came through a standby that was still catching up, got no samples, and aborted at one lost chunk. Its next heartbeat never came, so they cannot be put off.
 
 **Tests.** `RoundTripSamples.*` check the packets. With real peers, `cuts-twins` seed 1 had a worst stall of 8.3 s and lost 21 associations before. With the samples it had 1.3 s and lost one, whose peer had
@@ -27,5 +27,11 @@ Answers with the bytes unchanged would need a heartbeat to the dialled address, 
 A dead primary whose clock had been ahead made its successor vouch for the dead address. Mended: `RoundTripSamples.*ClockWasAhead`.
 An avalanche of handshakes, and a real distant peer that gets the samples over a shorter path, were not run.
 
-**Still open.** [The last check](../docs/results/promises/4e66245.md) saw it once more, on crowded cores. A peer dialled the standby's address during a pause, needed three INITs, and got no samples. It never resent its first DATA, and aborted 2.5 s later.
-By reading, `may_have_left` withheld them, since the catch-up was dropped between the COOKIE ECHO and the heartbeat. That they [perished](bug-late-samples-lengthen-the-timeout.md) was not ruled out. It was not repeated, and no fix was tried: `test_promises_are_kept[plain-71103]`.
+**It showed once more,** in `plain` 71103 ([the check](../docs/results/promises/4e66245.md)). A peer dialled the standby's address during a pause and needed three INITs. The primary dropped the standby's catch-up between the COOKIE ECHO and the heartbeat,
+and a rule then withheld the samples, so as not to vouch for an address that had left with the mate. The peer lost its first DATA there, did not resend it, and aborted 2.5 s later. That is just when the samples are needed, so the rule is gone.
+
+`RoundTripSamples.AreGivenThough*` fail with the rule. They replace a test that demanded it. The scenario `slow-handshakes` widens that gap. With seed 1, 29 slow handshakes got no samples, seven associations were lost, and the worst stall was 3.8 s.
+Without the rule one got none, because its heartbeat went to the absent standby. None was lost, and the worst stall was 1.1 s. `plain` 71103 passes, though it showed the bug only by chance.
+
+The cost is that a peer whose association is under a second old may try a dead address again, as older associations do. Under the same load, 21 crashes and power cuts stalled for at most 1.07 s with the rule, and 1.05 s without.
+The second run lost one association that had got its samples before the fault. It aborted behind its own burst, apparently [while closing](bug-closes-that-meet-a-dead-path.md).

@@ -12,6 +12,12 @@ class RoundTripSamples : public ::testing::Test, protected GatewayAndPeer {
     return info;
   }
 
+  void TakeOverFromAClockThatWasAhead(Duration by) {
+    const Instant died_at = gateway.now();
+    gateway.HandOver();
+    gateway.config.clock_origin = died_at - gateway.now() - by;
+  }
+
   // How many answers name side A.
   size_t SamplesFor(const Bytes& info, Arrival arrival) {
     peer.route.local = kSideB;
@@ -91,17 +97,39 @@ TEST_F(RoundTripSamples, AnotherStackGetsOnlyItsOwnBytesBack) {
   EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
 }
 
-TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatHasLeftWithTheMate) {
-  Connect();
+// What the peer sends to the dialled address next is lost, and without the samples it would not resend that in time.
+TEST_F(RoundTripSamples, AreGivenThoughTheStandbyHasLeftSinceTheHandshake) {
   gateway.HandOver();
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  gateway.Advance(5ms);
+  gateway.engine().SetMateServes(gateway.now(), false);
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 60u);
+}
+
+TEST_F(RoundTripSamples, AreGivenThoughThePrimaryHasDiedSinceTheHandshake) {
+  Connect();
+  TakeOverFromAClockThatWasAhead(0s);
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 60u);
+}
+
+TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatLeftWithTheMateASecondAgo) {
+  Connect();
+  TakeOverFromAClockThatWasAhead(0s);
+  gateway.Advance(1s);
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
 }
 
 TEST_F(RoundTripSamples, NoneVouchesForItEitherIfTheMatesClockWasAhead) {
   Connect();
-  const Instant opened_at = gateway.now();
-  gateway.HandOver();
-  gateway.config.clock_origin = opened_at - gateway.now() - 300ms;
+  TakeOverFromAClockThatWasAhead(300ms);
+  gateway.Advance(1s);
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
+}
+
+TEST_F(RoundTripSamples, NoneVouchesForAHandshakeWhoseAgeIsUnknown) {
+  Connect();
+  TakeOverFromAClockThatWasAhead(40min);
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
 }
 

@@ -50,10 +50,9 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   // closes.
   if (dialled_us) bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, info);
 
-  // The samples also say that the dialled address works, so this very peer must just have shown that.
-  const Instant reached_at = std::max(OpenedAt(context, tcb), data_at_dialled);
-  const bool may_have_left = !dialled_us && context.mate_serves_since == kNever && reached_at <= context.mate_left_at;
-  if (may_have_left || reached_at <= context.now - kLately) return;
+  // The samples also say that the dialled address works, so this very peer must just have shown that. If it has left
+  // with the mate since, the peer needs them all the more, or it would not resend what it has lost there.
+  if (std::max(OpenedAt(context, tcb), data_at_dialled) <= context.now - kLately) return;
   Bytes answer(info.begin(), info.end());
   std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
   bundler.BeginPerishable();

@@ -21,6 +21,17 @@ SCENARIOS = {
         either("pause * 17", "freeze * 17") + ["cut primary link both 17", "cut primary mgmt both 5"], seconds=0
     ),
     "close-plain": Scenario(CORE, seconds=150, steering="plain", gap=(0.2, 2), patient=False),
+    # The standby leaves again between a slow handshake and the peer's first heartbeat. Slow syncs widen that gap.
+    "slow-handshakes": Scenario(
+        ["pause standby 0.9; wait 0.1-0.3; freeze standby 1.5"],
+        seconds=60,
+        steering="plain",
+        gap=(2, 2.5),
+        associations=80,
+        churners=30,
+        rate=3000,
+        slow_disk=(25, 500),
+    ),
     "close-adoption": Scenario(CORE, seconds=150, profiles=SLOW, gap=(0.2, 2), patient=False, quiet=8),
     "no-fence": Scenario(
         [

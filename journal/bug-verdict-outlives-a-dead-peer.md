@@ -1,15 +1,19 @@
 # A pair stayed unprotected for minutes after a peer that its standby had missed was dead
 
-Review: new, found by the check of the promises. Status: partly mended.
+Review: new. Found by the check of the promises. Status: mended.
 
 **How it showed.** The standby alone missed one peer for 3 s, and that peer then died. The pair said that the standby does not reach the peers, for 229 s. c223497 was protected after 4.6 s.
 
-**Cause.** [A verdict outlasts a silence that both machines share](bug-forgotten-verdicts.md) by 10 s, counted as 40 rounds of probes. A standby whose address is held down probes only in its short trials, which come ever more seldom.
+**Cause.** [A verdict outlasts a silence that both machines share](bug-forgotten-verdicts.md) by 10 s, counted in rounds of probes. A standby whose address is held down probes only in its short trials, which come ever more seldom.
 
-**Fix.** The time between two rounds of shared silence counts too.
+**Fix.** An address is held down for the sake of peers that the primary reaches. Once it has reached none of those that the standby misses for 1.5 s, it lends the address until one returns. The standby then probes without a break.
+The same case is now protected after 11.6 s.
 
-**Test.** `Comparison.VerdictOnADeadPeerEnds*`.
+**What failed.** At first only the time between two trials was counted as shared silence, which left 52 s. It still counts, for a primary of c223497. With the loan, it cleared a standby whose missed peer came and went.
+So a standby that cannot probe now listens to its mate, and begins the count again if the peer has answered that.
 
-**Limit.** The verdict still takes a few trials to wear off. In the same case the pair is now protected after 52 s, and so later than with c223497: `Comparison.KnownBugVerdictOnADeadPeer*`. A power cut of the primary in that state was hitless.
+**Tests.** `HeldDownStandby.*`, `StandbysAddress.GoesBackOnce*` and `Comparison.VerdictOnADeadPeerEnds*`.
 
-**Cost.** None.
+**Cost.** The 10 s stay. c223497 was quicker because it forgot a verdict at any shared silence, and so said "protected" behind a broken port.
+A peer that returns may find the standby's address dead for up to a second, until the primary has heard it. If it returns after the verdict has ended, the standby must be convicted anew. With a real peer that was off for 14 s,
+that took 2.4 s from its return, and 0.5 s from its new association. Under a primary of c223497 the verdict still ends only in a trial.

@@ -257,7 +257,7 @@ void Node::Steer() {
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
     steering.Step(GatherProgress().linked && !mate_is_leaving && !context_.mate.stutters(), self_test_.hears_peers(),
-                  context_.reachability.unanswered_for(), self_test_.has_flaw());
+                  context_.reachability.unanswered_for(), self_test_.has_flaw(), self_test_.may_do_better());
   }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));

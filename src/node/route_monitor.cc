@@ -119,13 +119,25 @@ bool RouteMonitor::TrafficHintsAtLoss() {
   return true;
 }
 
-void RouteMonitor::Suspend() {
+void RouteMonitor::Suspend(const pair::Coverage& mate) {
   context_.coverage.testing = false;
   trial_.Suspend();
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
   for (const IpAddress& name : awaited_) {
     for (Address& address : peers_.at(name).addresses) address.health.Excuse(context_.watch);
+  }
+  if (context_.coverage.misses_peers) HearOfThoseNext(mate);
+}
+
+// The time without probes wears a verdict off too, unless the peer answers the mate meanwhile.
+void RouteMonitor::HearOfThoseNext(const pair::Coverage& mate) {
+  auto next = peers_.upper_bound(last_heard_of_);
+  for (size_t looked = 0; looked < std::min(peers_.size(), kPeersLookedAt); ++looked, ++next) {
+    if (next == peers_.end()) next = peers_.begin();
+    last_heard_of_ = next->first;
+    next->second.comparison.HearOfReturn(mate);
+    for (Address& address : next->second.addresses) address.comparison.HearOfReturn(mate);
   }
 }
 
@@ -394,6 +406,7 @@ void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage&
     comparison.FillIn(health, survey_.coverage);
     if (!peer.addresses.empty()) comparison.Vouch(health, mate, survey_.coverage);
     survey_.coverage.misses_peers |= comparison.worse() && health != Health::kSound;
+    survey_.does_better |= comparison.does_better(health, mate);
     has_only_small |= health == Health::kOnlySmall && comparison.is_losing();
     survey_.worse_by_size |= health == Health::kOnlySmall && comparison.worse();
   };
@@ -450,6 +463,7 @@ void RouteMonitor::Publish() {
   namesakes_ = std::move(survey.namesakes);
   disputes_ = std::move(survey.disputes);
   in_doubt_ = survey.in_doubt;
+  does_better_ = survey.does_better;
   if (survey.all_proven) proof_due_at_ = kLongAgoAwake;
 }
 

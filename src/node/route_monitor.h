@@ -23,7 +23,7 @@ class RouteMonitor {
 
   void Step(const sctp::Store& store, const pair::Coverage& mate);
   // In place of Step, while probes cannot leave or answers may lie unread. The verdicts stand.
-  void Suspend();
+  void Suspend(const pair::Coverage& mate);
   // The pair has parted, and has formed again. In between nothing counts against this machine. What it knew of each
   // peer outlasts a short parting, or a port that is still broken would pass for sound until it was convicted again.
   void OnParted();
@@ -31,6 +31,8 @@ class RouteMonitor {
   // A node that has just been admitted counts as sound only once each peer has answered it, or failed both nodes.
   void Distrust();
   bool lacks_proof() const { return in_doubt_ || context_.watch.awake() < proof_due_at_; }
+  // Whether this machine reaches a peer, or an address of one, better than the mate last did. So it may, if untested.
+  bool may_do_better() const { return does_better_ || !context_.coverage.testing; }
   void OnAnswer(const sctp::Prober::Answer& answer);
   // Since when it has been certain that this way, unlike the mate's, passes only small packets.
   std::optional<AwakeTime> NarrowSince(const sctp::Tcb& tcb, const sctp::Route& route) const;
@@ -83,6 +85,7 @@ class RouteMonitor {
     double answering = 0;  // votes
     double only_small = 0;
     bool worse_by_size = false;
+    bool does_better = false;
     bool in_doubt = false;
     bool all_proven = true;
   };
@@ -92,6 +95,7 @@ class RouteMonitor {
   bool IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer, const pair::Coverage& mate) const;
   void ProbeDisputed(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
+  void HearOfThoseNext(const pair::Coverage& mate);
   void ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   bool NeedsStatelessProbes(const Peer& peer) const;
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
@@ -118,12 +122,14 @@ class RouteMonitor {
   std::map<std::string, size_t> namesakes_;  // as the last survey found them
   std::vector<Dispute> disputes_;            // likewise
   bool in_doubt_ = false;
+  bool does_better_ = false;
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime parted_at_ = kLongAgoAwake;
   AwakeTime proof_due_at_ = kLongAgoAwake;
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;
   IpAddress last_probed_;
+  IpAddress last_heard_of_;
   IpAddress last_in_trial_;
   uint64_t losses_ = 0;  // that the engine has seen
   AwakeTime hinted_at_ = kLongAgoAwake;

@@ -54,7 +54,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   if (tests_peers()) TestPeers(store);
   const bool judges_peers = tests_peers() && !diverted;
   if (!judges_peers) context_.reachability.Suspend();
-  judges_peers&& CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
+  judges_peers&& CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend(mate_fitness().coverage);
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());

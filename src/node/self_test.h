@@ -51,6 +51,7 @@ class SelfTest {
   // Strikes from each association's `reaches` a machine that is known to miss its peer.
   void Amend(std::span<sctp::AssociationStatus> associations) const;
   bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
+  bool may_do_better() const { return routes_.may_do_better(); }
   // For steering. A primary that does not probe has no reason to doubt itself.
   bool hears_peers() const { return !tests_peers() || context_.reachability.just_answered(); }
 

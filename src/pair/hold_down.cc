@@ -1,5 +1,7 @@
 #include "pair/hold_down.h"
 
+#include <utility>
+
 namespace hitless::pair {
 namespace {
 
@@ -15,20 +17,25 @@ constexpr uint32_t kLossesToEndTrial = 3;
 // A standby that has lost the whole segment is another matter, and says so within these.
 constexpr Duration kCutOffFor = 300ms;
 constexpr Duration kOffSegmentFor = 100ms;
+// A missed peer that has not answered the primary either for so long has not merely lost a probe or two.
+constexpr Duration kPeerIsDeadAfter = 1500ms;
 
 }  // namespace
 
 void HoldDown::Begin(bool mate_gave_way) {
   wait_ = kFirstWait;
-  reached_at_ = on_segment_at_ = watch_.awake();
+  reached_at_ = on_segment_at_ = did_better_at_ = watch_.awake();
   Enter(mate_gave_way ? State::kWithheld : State::kOnTrial);
 }
 
-void HoldDown::Step(const NodeStatus& mate, bool needs_mate) {
+void HoldDown::Step(const NodeStatus& mate, bool needs_mate, bool does_better) {
   const Fitness& fitness = mate.fitness;
   if (mate.hears_segment && mate.role == Role::kStandby) on_segment_at_ = watch_.awake();
   if (fitness.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
   if (fitness.reach != Reach::kCutOff) reached_at_ = watch_.awake();
+  if (does_better) did_better_at_ = watch_.awake();
+  const bool misses_live_peers = fitness.coverage.misses_peers && watch_.AwakeSince(did_better_at_) < kPeerIsDeadAfter;
+  const bool they_have_died = std::exchange(missed_live_peers_, misses_live_peers) && !misses_live_peers;
   if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) {
     wait_ = kFirstWait;
     return Enter(State::kOnTrial);
@@ -39,12 +46,13 @@ void HoldDown::Step(const NodeStatus& mate, bool needs_mate) {
     lost_before_trial_ = fitness.coverage.lost;
   }
   const bool misses_peers =
-      fitness.coverage.misses_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
+      misses_live_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
   if (fitness.reach == Reach::kAnswered && !misses_peers) {
     if (state_ != State::kLent) Enter(State::kLent);
     if (watch_.AwakeSince(entered_at_) >= kFirstWait) wait_ = kFirstWait;  // A new verdict would have come by now.
   } else if (state_ == State::kWithheld) {
-    if (!needs_mate && watch_.AwakeSince(entered_at_) < wait_) return;
+    const bool has_no_cause = they_have_died && !fitness.coverage.half_works;
+    if (!needs_mate && !has_no_cause && watch_.AwakeSince(entered_at_) < wait_) return;
     wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kOnTrial);
   } else if (misses_peers && !needs_mate && (HasSettled() || IsTrialOver(fitness))) {

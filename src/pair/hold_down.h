@@ -18,7 +18,9 @@ class HoldDown {
   // A new primary. If its mate has just given way, that was perhaps for want of the peers.
   void Begin(bool mate_gave_way);
   // `needs_mate` if the primary has a flaw itself. It can give way only to a standby that the peers answer.
-  void Step(const NodeStatus& mate, bool needs_mate);
+  // `does_better` if it reaches a peer that the standby misses. Otherwise the standby's verdict is on peers that have
+  // died since. To withhold the address then helps nobody, and only by probing can the standby wear that verdict off.
+  void Step(const NodeStatus& mate, bool needs_mate, bool does_better);
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:
@@ -35,6 +37,8 @@ class HoldDown {
   AwakeTime reached_at_ = kLongAgoAwake;  // when the standby was last not cut off from every peer
   AwakeTime unanswered_at_ = kLongAgoAwake;
   AwakeTime on_segment_at_ = kLongAgoAwake;
+  AwakeTime did_better_at_ = kLongAgoAwake;
+  bool missed_live_peers_ = false;  // at the last step
   Duration wait_{};
   std::optional<uint32_t> lost_before_trial_;  // of its probes, once the address had arrived
 };

@@ -15,7 +15,8 @@ constexpr int kQuickRetries = 3;
 // the mate missed it, and its first repeat comes after RTO.Min, 1 s. Our own loss of it must be known by then.
 constexpr Duration kPauseIfReliedOn = 150ms;
 constexpr int kMostRoundsReliedOn = 60s / kPauseIfReliedOn;
-constexpr int kSharedRoundsThatAVerdictOutlasts = kVerdictOutlastsPeer / kPauseOnceWorse;
+// A few rounds come out of turn.
+constexpr int kSharedRoundsThatAVerdictOutlasts = kVerdictOutlastsPeer / kPauseOnceWorse + 3;
 constexpr Duration kLeastTimeout = kPauseInDispute;
 constexpr Duration kSmallAnswerLasts = 4 * kPauseOnceWorse;
 static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 1600ms,
@@ -134,7 +135,7 @@ void Comparison::OnRound(Health ours, const Coverage& mate, Duration since) {
     const auto missed = rounds_shared_ == 0 ? 0 : std::min<Duration>(since, kVerdictOutlastsPeer) / kPauseOnceWorse;
     rounds_shared_ = worse_ && ours <= mates ? rounds_shared_ + std::max(static_cast<int>(missed), 1) : 0;
     const bool stands = worse_ ? rounds_shared_ < kSharedRoundsThatAVerdictOutlasts : ours < mates;
-    const int gain = ours > mates ? 1 : stands ? 0 : -kRoundsToVerdict / 3;
+    const int gain = ours > mates ? 1 : stands ? 0 : -kRoundsToVerdict / (worse_ ? 1 : 3);
     rounds_worse_ = std::clamp(rounds_worse_ + gain, 0, kRoundsToVerdict);
     rounds_better_ = ours < mates ? std::min(rounds_better_ + 1, kRoundsToVerdict) : 0;
     const int change = ours < mates && rounds_better_ >= kQuickRetries ? 2 : -1;

@@ -78,6 +78,10 @@ class Comparison {
 
   // Between rounds too, because a long list covers the subject only now and then.
   void Hear(const Coverage& mate);
+  // While there are no rounds. If the subject answers the mate again, the silence that both shared is over.
+  void HearOfReturn(const Coverage& mate) {
+    if (rounds_shared_ > 0 && mate.testing && !fails_on(mate)) rounds_shared_ = 0;
+  }
 
   // Whether it is time to probe, if the last round was `since` ago.
   bool IsDue(Health ours, const Coverage& mate, Duration since) const;
@@ -97,6 +101,7 @@ class Comparison {
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;
   }
+  bool does_better(Health ours, const Coverage& mate) const { return ours < HealthOf(mate); }
   bool IsInDispute(Health ours, const Coverage& mate) const;
   uint32_t key() const { return key_; }
   bool fails_on(const Coverage& other) const { return HealthOf(other) != Health::kSound; }

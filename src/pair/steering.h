@@ -22,7 +22,8 @@ class Steering {
   void OnRoleChanged(Role role, Reason reason, bool standby_reaches_peers);
   // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
   // `unanswered`: for how long it has been probing them in vain. `has_flaw`: it misses some of them, or an application.
-  void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw);
+  // `does_better`: it reaches a peer that the mate misses.
+  void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw, bool does_better);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }

@@ -466,6 +466,107 @@ TEST_F(PeerWithTwoAddresses, KnownBugStandbyThatHasNeverReachedOneIsReported) {
   EXPECT_FALSE(IsProtectedAfter(10s));
 }
 
+// With adoption. The standby misses one of two peers, so it has its address, and can probe, only in its trials.
+class HeldDownStandby : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair_.adoption = true;
+    pair_.on_packet = [this](Side from, const sim::Packet& packet) {
+      const sim::Chunk& chunk = packet.chunks.front();
+      if (chunk.type == sim::ChunkType::kHeartbeat && (pair_.last_destination != kMissed || answers_[Index(from)]))
+        questions_.emplace_back(from, pair_.last_source, pair_.last_destination, chunk.value);
+    };
+    pair_.Form();
+    for (const IpAddress& peer : {pair_.peer, kMissed}) {
+      pair_.peer = peer;
+      const uint32_t tag = tags_[peer] = pair_.Open(Side::kA).value();
+      pair_.FromPeer(Side::kB, tag, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
+    }
+    ASSERT_TRUE(IsProtectedWithin(5s));
+    Run(2s);
+    answers_ = {true, false};
+    Run(3s);
+    ASSERT_FALSE(has_its_address());
+  }
+
+  void Run(Duration duration) {
+    for (; duration > 0s; duration -= 8ms) {
+      for (auto& [side, local, peer, information] : std::exchange(questions_, {})) {
+        pair_.peer = peer;
+        pair_.FromPeer(side, tags_[peer], {sim::ChunkType::kHeartbeatAck, 0, information}, local);
+      }
+      pair_.RunFor(8ms);
+    }
+  }
+  bool IsProtectedWithin(Duration duration) {
+    for (; duration > 0s && !is_protected(); duration -= 8ms) Run(8ms);
+    return is_protected();
+  }
+  void RunUntilATrialHasFailed() {
+    for (int turns = 0; turns < 10'000 && !has_its_address(); ++turns) Run(8ms);
+    Run(1s);
+    ASSERT_FALSE(has_its_address());
+  }
+  bool is_protected() const { return pair_.node(Side::kA).status().is_protected; }
+  bool has_its_address() const { return pair_.announced_by[Index(Side::kB)] == Side::kB; }
+
+  const IpAddress kMissed = *IpAddress::Parse("10.0.1.2");
+  std::array<bool, 2> answers_{true, true};  // that peer, by Side
+  fuzz::SmallPair pair_;
+  std::map<IpAddress, uint32_t> tags_;
+
+ private:
+  std::vector<std::tuple<Side, IpAddress, IpAddress, Bytes>> questions_;
+};
+
+// journal/bug-verdict-outlives-a-dead-peer.md
+TEST_F(HeldDownStandby, IsClearedSoonAfterThePeerHasDied) {
+  answers_ = {};
+  EXPECT_FALSE(IsProtectedWithin(10s)) << "the peer may be back at once";
+  EXPECT_TRUE(IsProtectedWithin(4s));
+}
+
+TEST_F(HeldDownStandby, IsClearedAsSoonThoughItsTrialsHaveGrownRare) {
+  for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
+  answers_ = {};
+  EXPECT_TRUE(IsProtectedWithin(14s));
+}
+
+TEST_F(HeldDownStandby, IsClearedSoonAfterThePeerHasLeftForGood) {
+  for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
+  pair_.peer = kMissed;
+  pair_.FromPeer(Side::kA, tags_[kMissed], {sim::ChunkType::kAbort, 0, {}});
+  answers_ = {};
+  EXPECT_TRUE(IsProtectedWithin(14s));
+}
+
+TEST_F(HeldDownStandby, NeverPassesForSoundWhileThePeerComesAndGoes) {
+  for (Duration away = 200ms; away < 9s; away += 700ms) {
+    answers_ = {};
+    ASSERT_FALSE(IsProtectedWithin(away));
+    answers_ = {true, false};
+    ASSERT_FALSE(IsProtectedWithin(2s)) << away / 1ms;
+  }
+}
+
+TEST_F(HeldDownStandby, IsReportedAgainIfThePeerReturnsAfterItWasCleared) {
+  answers_ = {};
+  ASSERT_TRUE(IsProtectedWithin(14s));
+  answers_ = {true, false};
+  Run(1700ms);
+  EXPECT_FALSE(IsProtectedWithin(20s));
+}
+
+TEST_F(HeldDownStandby, LosesItsAddressAgainWhenThePeerReturns) {
+  RunUntilATrialHasFailed();
+  answers_ = {};
+  Run(4s);
+  ASSERT_TRUE(has_its_address());
+  answers_ = {true, false};
+  Run(1100ms);
+  EXPECT_FALSE(has_its_address());
+}
+
 TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {
   fuzz::SmallPair pair;
   pair.Form();

@@ -224,7 +224,7 @@ TEST(Comparison, VerdictOnADeadPeerEndsThoughTheMachineProbesOnlyInShortTrials) 
 }
 
 // journal/bug-verdict-outlives-a-dead-peer.md
-TEST(Comparison, KnownBugVerdictOnADeadPeerEndsInTheFirstTrialAfterTenSeconds) {
+TEST(Comparison, VerdictOnADeadPeerEndsInTheFirstTrialAfterTenSeconds) {
   Comparison ours(Comparison::Subject::kPeer, kPeerAddress);
   Coverage mate{.testing = true};
   for (int round = 0; round < 10; ++round) ours.OnRound(Health::kSilent, mate);

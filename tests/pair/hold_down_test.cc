@@ -22,7 +22,7 @@ class StandbysAddress : public testing::Test {
   }
   void Step() {
     watch_.Advance(now_ += 1ms);
-    hold_down_.Step(standby_, needs_mate_);
+    hold_down_.Step(standby_, needs_mate_, does_better_);
   }
   void MissSomePeers() {
     standby_.fitness.reach = Reach::kAnswered;
@@ -38,6 +38,7 @@ class StandbysAddress : public testing::Test {
   HoldDown hold_down_{config_, watch_};
   NodeStatus standby_;
   bool needs_mate_ = false;
+  bool does_better_ = true;
 };
 
 TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer) {
@@ -94,6 +95,23 @@ TEST_F(StandbysAddress, GoesBackAtOnceToAStandbyThatThePrimaryNeeds) {
   needs_mate_ = true;
   EXPECT_EQ(Stays(), 1ms);
   EXPECT_EQ(Stays(), kForGood);
+}
+
+TEST_F(StandbysAddress, GoesBackOnceThePeersThatItMissesAreDeadAndUntilTheyReturn) {
+  MissSomePeers();
+  does_better_ = false;
+  EXPECT_EQ(Stays(), 1500ms);
+  EXPECT_EQ(Stays(), kForGood);
+  does_better_ = true;
+  EXPECT_EQ(Stays(), 1ms);
+}
+
+TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied) {
+  standby_.fitness.coverage.half_works = true;
+  MissSomePeers();
+  if (!hold_down_.withholds()) Stays();
+  does_better_ = false;
+  EXPECT_GT(Stays(), 3s);
 }
 
 TEST_F(StandbysAddress, IsNotHeldDownAfterTheWholeSegmentWasLost) {

@@ -1,6 +1,6 @@
 # A spool's release succeeded though the gateway had refused it
 
-Review: new, found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: partly mended; the rest is impossible.
 
 **How it showed.** Two twins read a spool, the owner was paused now and then, and no machine failed. In two runs of six, both acted on one batch, each after a release that had succeeded.
 
@@ -10,10 +10,19 @@ which may have recorded it. At a deposition it hung up without waiting for the a
 **Fix.** A reading ends only when each machine has answered the release, or its connection has broken. The release fails if none can have recorded it, and its messages then come again to this instance too.
 A deposed instance keeps its connection while it waits for such an answer.
 
-**What is left.** With a spool on each machine, the twin may open one before the release arrives and the other after. To fail would lose the messages that only the second has. So the release succeeds, and the twin gets those of the first again, flagged and under the same names.
-So it is, as the guide says, if a machine dies before it has answered or recorded the release.
-The twin cannot skip to the later cursor, since it does not know that the owner had read both spools. That needs a cursor that names them, in a new format, and was not built.
+**One machine refused what the other recorded,** if the twin opened one spool before the release arrived and the other after. To fail would lose the messages that only the second has.
+So each release now names how far it goes in the other spools, each machine keeps that with its cursor, and a reader starts at the furthest place that any of them has. One machine's record is then the whole release.
+A spool is removed only when the others have recorded its last release, since it may be the only record.
 
-**Tests.** `Spools.ReleaseThatMeetsADeposition*` and `Spools.ReleaseFailsIfAnotherHasOpened*`. `Spools.KnownBugReleaseThatOnlyOneMachineRefuses*` shows what is left. Six more runs of the twins, with 409 pauses, repeated and lost nothing.
+**Three more ways to the same repeat,** found by a fresh reading. A batch's last message was passed only in the spool that it was taken from, so a successor got it from the other, with no race at all.
+A release that all had refused succeeded if a machine had gone that was not asked, or if an earlier release, which had timed out, was answered meanwhile.
+
+**What is left.** The twin gets the batch again, flagged and under the same names, if it reaches no machine that has recorded the release. No fix is possible while a release can succeed and a spool be read with one machine away.
+The twin then receives the same as if the owner had died before its release, and must be given the batch. To fail the release unless both have recorded it turns the repeat into a loss: a twin that reaches only the machine that has recorded it skips what the owner has taken back.
+
+**Tests.** `Spools.ReleaseThatMeetsADeposition*`, `*ReleaseFailsIfAnotherHasOpened*`, `*ReleaseThatOnlyOneMachine*`, `*LastReleaseThatOneMachineRefuses*`, `*ReleaseCoversTheLastMessage*` and `*RefusedReleaseFails*`.
+`*KnownBugReleaseThatOnlyAnAbsentMachine*` shows what is left. After the first fix, six more runs of the twins, with 409 pauses, repeated and lost nothing.
 
 **Cost.** A release that meets a deposition or the loss of one machine waits for the other answers, and no spool is opened meanwhile. An owner's release can fail because a deposed twin has opened the spool.
+A cursor, `ReleaseSpool` and `SpoolOpened` gain 16 bytes for each other spool, which earlier versions ignore. The last release of two machines' spools takes one more round trip and synced write, for which the tests' `Release` now allows.
+If it is cut short, one more `Spooled` comes, with nothing to read.

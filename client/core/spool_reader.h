@@ -67,6 +67,7 @@ class SpoolReader {
   void Announce(const Session& owner);
   void Close();
   void VerifyRelease(Session& owner);
+  void AllowRemovals();
   void JudgeRelease();
   void KeepAnswered();
   bool IsReleaseRecorded() const;

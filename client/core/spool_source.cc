@@ -25,7 +25,7 @@ void SpoolSource::On(const frame::SpoolBlocks& blocks) {
 
 void SpoolSource::On(const frame::SpoolReleased& released) {
   recorded_ = released.before;
-  has_recorded_ = true;
+  has_recorded_ = answer_counts_;
 }
 
 // One answer ahead of the application.
@@ -33,7 +33,7 @@ bool SpoolSource::wants_blocks() const {
   return wanted_ && !fetching_ && next_block_ <= opened_->blocks && blocks_.size() <= last_fetched_;
 }
 
-void SpoolSource::Flush() {
+void SpoolSource::Flush(std::span<const SpoolSource> all) {
   if (!connected()) return;
   if (wants_blocks()) {
     ++unanswered_;
@@ -42,9 +42,27 @@ void SpoolSource::Flush() {
   }
   if (wants_release()) {
     ++unanswered_;
-    requested_ = due_;
-    AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_, keeps_fragments_});
+    requested_ = to_request();
+    answer_counts_ = true;
+    frame::ReleaseSpool release{handle_, *requested_, keeps_fragments_};
+    for (const SpoolSource& other : all) {
+      if (&other != this && other.due_) release.companions.push_back({other.id(), *other.due_});
+    }
+    AppendRecord(link_->output(), release);
   }
+}
+
+std::optional<mailbox::SpoolPlace> SpoolSource::ShortOfRemoval() const {
+  if (!due_) return std::nullopt;
+  return std::min(*due_, {.block = opened_->blocks, .item = UINT32_MAX});
+}
+
+void SpoolSource::SkipReleased(const SpoolSource& other) {
+  if (opened_->epoch == Epoch{}) return;  // A leftover's blocks have new numbers, and it is always read in full.
+  for (const mailbox::SpoolCursor& cursor : other.opened_->companions) {
+    if (cursor.id == id()) opened_->cursor = std::max(opened_->cursor, cursor.before);
+  }
+  next_block_ = opened_->cursor.block;
 }
 
 bool SpoolSource::HasItem() {

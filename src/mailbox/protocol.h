@@ -189,7 +189,10 @@ struct ReleaseSpool {
   SpoolHandle handle;
   SpoolPlace before;
   bool keeps_fragments = false;  // Another machine may yet offer the rest of their messages.
-  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before, Appended(self.keeps_fragments)); }
+  std::vector<SpoolCursor> companions;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.handle, self.before, Appended(self.keeps_fragments), Appended(self.companions));
+  }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
@@ -353,8 +356,10 @@ struct SpoolOpened {
   uint32_t blocks = 0;
   SpoolCount unreleased;
   bool damaged = false;
+  std::vector<SpoolCursor> companions;  // the furthest that its releases have named
   static void Fields(auto& self, auto&& visit) {
-    visit(self.handle, self.epoch, self.summary, self.cursor, self.blocks, self.unreleased, self.damaged);
+    visit(self.handle, self.epoch, self.summary, self.cursor, self.blocks, self.unreleased, self.damaged,
+          Appended(self.companions));
   }
 };
 

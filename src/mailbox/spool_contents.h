@@ -68,6 +68,15 @@ struct SpoolPlace {
   static void Fields(auto& self, auto&& visit) { visit(self.block, self.item); }
 };
 
+// How far a release went in one of the spools that were read together. Each of them records that of all, so a release
+// is whole as soon as one machine has it.
+struct SpoolCursor {
+  SpoolId id;
+  SpoolPlace before;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.before); }
+};
+
 struct SpoolCount {
   uint64_t messages = 0;
   uint64_t sends = 0;

@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kPartialSuffix = ".partial";
 constexpr size_t kPrefixSize = sizeof(SpoolId) + 2 * sizeof(uint32_t);
 constexpr size_t kMaxBodySize = 4 * kMiB;  // well above a block that ends in the largest message
+constexpr size_t kMostCompanions = 64;     // well above what a library reads together
 
 enum class Kind : uint8_t { kSummary, kBlock };
 
@@ -88,6 +89,22 @@ mailbox::SpoolCount Index::Unreleased() const {
   return total;
 }
 
+bool Index::Release(mailbox::SpoolPlace before, std::span<const mailbox::SpoolCursor> others) {
+  bool moves = before > cursor;
+  cursor = std::max(cursor, before);
+  for (const mailbox::SpoolCursor& other : others) {
+    const auto known = std::ranges::find(companions, other.id, &mailbox::SpoolCursor::id);
+    if (known == companions.end() && companions.size() < kMostCompanions) {
+      companions.push_back(other);
+      moves = true;
+    } else if (known != companions.end() && other.before > known->before) {
+      *known = other;
+      moves = true;
+    }
+  }
+  return moves;
+}
+
 // Without an epoch or a summary, it never passes for the latest copy.
 void Index::HideAllButFragments() {
   label = {.id = label.id, .application = label.application, .lineage = label.lineage, .blocks = label.blocks};
@@ -135,7 +152,8 @@ Index ReadIndex(Folder& folder, SpoolId id) {
   }
   index.damaged = !has_summary || index.blocks.size() < index.label.blocks;
   // Without a sound cursor, the reader gets again what it has released.
-  if (const auto cursor = ReadChecked(folder, CursorName(id), id, 0)) Decoder{*cursor}(index.cursor);
+  if (const auto cursor = ReadChecked(folder, CursorName(id), id, 0))
+    Decoder{*cursor}(index.cursor, Appended(index.companions));
   return index;
 }
 
@@ -145,10 +163,11 @@ std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_
   return block ? std::optional(std::move(*block)) : std::nullopt;
 }
 
-Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor) {
+Folder::Error WriteCursor(Folder& folder, const Index& index) {
+  const SpoolId id = index.label.id;
   const std::string partial = PartialName(CursorName(id));
   Bytes frame;
-  AppendChecked(frame, id, cursor);
+  AppendChecked(frame, id, index.cursor, index.companions);
   Folder::Error error = folder.Remove(partial);
   if (!error) error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));
@@ -167,7 +186,7 @@ std::optional<Leftover> CutToFragments(Folder& folder, const Index& index) {
     block->number = static_cast<uint32_t>(blocks.size() + 1);
     blocks.push_back(*std::move(block));
   }
-  Leftover cut{.index = {.label = index.label, .cursor = index.cursor}};
+  Leftover cut{.index = {.label = index.label, .cursor = index.cursor, .companions = index.companions}};
   cut.index.HideAllButFragments();
   cut.index.label.blocks = static_cast<uint32_t>(blocks.size());
   AppendFrame(cut.file, cut.index.label, cut.index.summary);
@@ -183,7 +202,7 @@ Folder::Error WriteLeftover(Folder& folder, const Leftover& leftover) {
   const SpoolId id = leftover.index.label.id;
   const std::string partial = PartialName(FileName(id));
   Folder::Error error = folder.Remove(partial);
-  if (!error) error = WriteCursor(folder, id, leftover.index.cursor);
+  if (!error) error = WriteCursor(folder, leftover.index);
   if (!error) error = folder.Append(partial, leftover.file);
   if (!error) error = folder.Rename(partial, FileName(id));
   if (error) folder.Remove(partial);

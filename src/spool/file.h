@@ -43,10 +43,13 @@ struct Index {
   mailbox::SpoolSummary summary;
   std::map<uint32_t, Entry> blocks;  // those that are sound
   mailbox::SpoolPlace cursor;
+  std::vector<mailbox::SpoolCursor> companions;  // of the spools that were read with it, kept with its own cursor
   uint64_t file_size = 0;
   bool damaged = false;
 
   mailbox::SpoolCount Unreleased() const;
+  // Returns whether any cursor has moved.
+  bool Release(mailbox::SpoolPlace before, std::span<const mailbox::SpoolCursor> others);
   // It has been released, and stays only for its fragments.
   bool is_leftover() const { return label.blocks > 0 && cursor.block > label.blocks && !damaged; }
   // Its readers then get no more than its Leftover would give them.
@@ -74,7 +77,7 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& bloc
 // Reads and checks the whole file.
 Index ReadIndex(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
-Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor);
+Folder::Error WriteCursor(Folder& folder, const Index& index);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);
 // Of a spool that has been released to its end. Nothing if its fragments cannot be read.
 std::optional<Leftover> CutToFragments(Folder& folder, const Index& index);

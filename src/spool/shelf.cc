@@ -168,8 +168,8 @@ Folder::Error Shelf::WriteSome(Spool& spool) {
   if (Folder::Error error = folder_.Append(PartialName(name), frames)) return error;
   if (draft.written < index.label.blocks) return {};
 
-  if (index.cursor != mailbox::SpoolPlace{}) {
-    if (Folder::Error error = WriteCursor(folder_, index.label.id, index.cursor)) return error;
+  if (index.cursor != mailbox::SpoolPlace{} || !index.companions.empty()) {
+    if (Folder::Error error = WriteCursor(folder_, index)) return error;
   }
   if (Folder::Error error = folder_.Rename(PartialName(name), name)) return error;
   log_.Write(Severity::kWarning, "spooled", Describe(index) + " is on the disk, and waits to be read.");
@@ -231,7 +231,8 @@ void Shelf::Serve(Spool& spool, const frame::OpenSpool& open, Bytes& answer) {
                                           .cursor = index.is_leftover() ? mailbox::SpoolPlace{} : index.cursor,
                                           .blocks = index.label.blocks,
                                           .unreleased = index.Unreleased(),
-                                          .damaged = index.damaged});
+                                          .damaged = index.damaged,
+                                          .companions = index.companions});
 }
 
 void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
@@ -264,8 +265,7 @@ void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
 // hold up this one.
 void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answer) {
   const SpoolId id = spool.index.label.id;
-  const bool moves = release.before > spool.index.cursor;
-  if (moves) spool.index.cursor = release.before;
+  const bool moves = spool.index.Release(release.before, release.companions);
   Folder::Error error;
   const bool is_end = release.before.block > spool.index.label.blocks;
   if (is_end)
@@ -282,7 +282,7 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
     failing_since_.erase(id);
     spools_.erase(id);
   } else if (moves && !spool.draft) {
-    error = WriteCursor(folder_, id, release.before);
+    error = WriteCursor(folder_, spool.index);
   }
   if (error) {
     log_.Write(Severity::kAlarm, "spool_failed",
@@ -309,7 +309,7 @@ void Shelf::CutDown(Spool& spool) {
     return;
   }
   spool.index.HideAllButFragments();
-  WriteCursor(folder_, id, spool.index.cursor);  // Without it, a restart would offer the spool in full.
+  WriteCursor(folder_, spool.index);  // Without it, a restart would offer the spool in full.
   if (std::exchange(spool.is_uncut, true)) return;
   log_.Write(Severity::kAlarm, "spool_failed",
              fmt::format("Spool {} has been read, and cannot be cut down. Check the disk.", ToString(id)));

@@ -66,8 +66,10 @@ class Spools : public Lineages {
     return lines;
   }
   void Release() {
+    const bool removes_two = status != Status::kOk && !a().spools().empty() && !b().spools().empty();
     ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
     Run();
+    if (removes_two) Run(2ms);  // a round trip, in which both first record the release
     EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
   }
 
@@ -648,7 +650,7 @@ TEST_F(Spools, ReleaseFailsIfAnotherHasOpenedTheSpoolAndItsMessagesComeAgain) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
 }
 
-TEST_F(Spools, KnownBugReleaseThatOnlyOneMachineRefusesIsNotRepeatedToASuccessor) {
+TEST_F(Spools, ReleaseThatOnlyOneMachineRefusesIsNotRepeatedToASuccessor) {
   const Bytes wal = Strand({"one", "two"});
   Lose();
   b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
@@ -662,6 +664,107 @@ TEST_F(Spools, KnownBugReleaseThatOnlyOneMachineRefusesIsNotRepeatedToASuccessor
   Succeed();
   application->Receive();
   EXPECT_NE(holds, std::ranges::count(Read(), "one") == 1);
+}
+
+TEST_F(Spools, ReleaseThatOnlyOneMachineRecordsOutlastsItsRestart) {
+  const Bytes earlier = Strand({"one"});
+  const Bytes later = Strand({"two", "three"});
+  Lose();
+  b().Spool(now, kFirst, {1}, later, /*exact=*/false);
+  ComeBack(earlier, /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(3), ElementsAre("up 1", "one", "two"));
+  OpenAsAnother(b());
+  Release();
+  RestartWith(sim::SpoolFolder(a().folder));
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "three", "unknown accepted"));
+}
+
+// journal/bug-refused-release-succeeds.md
+TEST_F(Spools, KnownBugReleaseThatOnlyAnAbsentMachineHasRecordedIsNotRepeated) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
+  application->Receive();
+  Read(2);
+  OpenAsAnother(b());
+  Release();
+  Reboot(0);  // with an empty disk
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+TEST_F(Spools, LastReleaseThatOneMachineRefusesLeavesTheOtherSpoolAsItsRecord) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  OpenAsAnother(a());
+  Release();
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kEndOfSpool);
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST_F(Spools, ReleaseCoversTheLastMessageOfItsBatchInBothSpools) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
+  Release();
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+TEST_F(Spools, RefusedReleaseFailsThoughAMachineHasGoneThatHadNoPartInIt) {
+  const Bytes earlier = Strand({"one"});
+  const Bytes later = Strand({"two", "three"});
+  Lose();
+  b().Spool(now, kFirst, {1}, later, /*exact=*/false);
+  ComeBack(earlier, /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
+  Release();
+  ASSERT_THAT(Read(1), ElementsAre("two"));
+  OpenAsAnother(b());
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Reboot(0);
+  Run();
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
+}
+
+TEST_F(Spools, RefusedReleaseFailsThoughAnEarlierOneIsRecordedMeanwhile) {
+  const Bytes wal = Strand({"one", "two", "three"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  while (a().spools().at(0).unreleased.messages == 3) Run(1ms);
+  application->silent = true;
+  ASSERT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  std::vector<client::Event> events;
+  ASSERT_EQ(application->core.ReadSpool(events, 1), Status::kOk);
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  OpenAsAnother(a());
+  application->silent = false;
+  Run(600ms);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three"));
 }
 
 // An application that is told kNoSpool takes back what it has done, and expects the messages again.

@@ -1,5 +1,7 @@
 """A successor with several links to one peer goes on with each where its predecessor left it."""
 
+import json
+
 import hitless
 import pytest
 from lab import eventually
@@ -23,8 +25,15 @@ IN_TURN = "links = {number: link(number) for number in range(6)}"
 AT_ONCE = "links = {number: link(number, blocking=False) for number in range(6)}"
 ONE_ANEW = IN_TURN + "; links[1].close(); links[1] = link(1)"
 EACH_RENEWED = IN_TURN + "\nfor number in range(6): new = link(number); links[number].close(); links[number] = new"
+ONE_SHUT_DOWN = IN_TURN + "; links[1].shutdown(socket.SHUT_WR); links[1] = link(1)"
+LAST_RENEWED = IN_TURN + "; new = link(5); links[5].shutdown(socket.SHUT_WR); links[5] = new"
 LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
 UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapped.md")
+
+
+def await_links(lab, port, count):
+    listing = lambda: json.loads(lab.command(lab.primary(), "associations", "--json"))
+    eventually(lambda: sum(each["peer_port"] == port for each in listing()) == count)
 
 
 @pytest.mark.parametrize(
@@ -32,7 +41,9 @@ UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapp
     [
         pytest.param(AT_ONCE, AT_ONCE, None, id="at-once"),
         pytest.param(ONE_ANEW, IN_TURN, None, id="one-anew"),
+        pytest.param(ONE_SHUT_DOWN, IN_TURN, None, id="one-shut-down"),
         pytest.param(EACH_RENEWED, IN_TURN, None, id="each-renewed"),
+        pytest.param(LAST_RENEWED, IN_TURN, None, id="last-renewed"),
         pytest.param(LAST_FIRST, IN_TURN, 5, id="one-bound"),
         pytest.param(LAST_FIRST, IN_TURN, None, id="reordered", marks=UNKNOWABLE),
     ],
@@ -77,3 +88,43 @@ def test_links_are_not_swapped_because_the_peer_has_ended_the_last(run, peer, po
     run(LINKS.format(who="b", connect=IN_TURN + "; ended = links.pop(5)", bound=None))
     eventually(lambda: len(peer.got()) == 11)
     assert {first: peer.got(each)[-1] for first, each in links.items()} == {b"a %d" % n: b"b %d" % n for n in range(5)}
+
+
+def test_a_link_that_has_ended_with_unread_messages_keeps_its_place(lab, run, peer, port):
+    peer.listen(port)
+    first = run(LINKS.format(who="a", connect=IN_TURN, bound=None))
+    peer.await_messages(6)
+    first.stop()
+    links = {peer.got(up.association)[0]: up.association for up in peer.of(hitless.Up)}
+    ended = links.pop(b"a 0")
+    peer.send(ended, b"unread")
+    peer.client.shutdown(ended)
+    await_links(lab, port, 5)
+    run(LINKS.format(who="b", connect=IN_TURN + "; ended = links.pop(0)", bound=None))
+    eventually(lambda: len(peer.got()) == 11)
+    assert [peer.got(links[b"a %d" % n]) for n in range(1, 6)] == [[b"a %d" % n, b"b %d" % n] for n in range(1, 6)]
+
+
+@pytest.mark.parametrize("before", [IN_TURN, ONE_ANEW], ids=["in-turn", "one-anew"])
+@pytest.mark.parametrize("ended", [0, 4])
+@pytest.mark.parametrize("noticed", [True, False], ids=["noticed", "unnoticed"])
+def test_a_link_that_the_peer_has_ended_is_opened_anew_and_shifts_no_other(
+    lab, run, peer, port, before, ended, noticed
+):
+    peer.listen(port)
+    program = LINKS.format(who="a", connect=before, bound=None)
+    first = run(program.replace("time.sleep", f"links[{ended}].recv(1); say('noticed'); time.sleep"))
+    peer.await_messages(6)
+    if not noticed:
+        first.stop()
+    gone = next(up.association for up in peer.of(hitless.Up) if peer.got(up.association) == [b"a %d" % ended])
+    peer.client.shutdown(gone)
+    await_links(lab, port, 5)
+    if noticed:
+        first.await_saying("noticed")
+        first.stop()
+    run(LINKS.format(who="b", connect=IN_TURN, bound=None))
+    eventually(lambda: len(peer.got()) == 12)
+    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
+    kept = [[b"a %d" % number, b"b %d" % number] for number in range(6) if number != ended]
+    assert sorted(filter(None, streams)) == sorted([*kept, [b"a %d" % ended], [b"b %d" % ended]])

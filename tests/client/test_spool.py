@@ -6,6 +6,7 @@ import signal
 import socket
 import struct
 import subprocess
+import threading
 import time
 
 import hitless
@@ -157,3 +158,26 @@ def test_operator_exports_and_removes_it_and_is_told_of_damage(folder, near, rec
     _spool(folder, "remove", "--id", "0123", status=1)
     _spool(folder, "remove", "--id", spool["id"])
     assert _listed(folder) == []
+
+
+def test_a_thread_may_read_it_while_another_receives(near, attach, received, monkeypatch):
+    application = attach(near.socket)
+    application.next(hitless.Spooled)
+    client, event_at = application.client, hitless.native.event_at
+    reader, live, receivers = threading.current_thread(), [], []
+
+    def let_the_other_in(*arguments):
+        if threading.current_thread() is reader:
+            receivers.append(threading.Thread(target=lambda: live.extend(client.receive(0))))
+            receivers[-1].start()
+            receivers[-1].join(0.1)
+        return event_at(*arguments)
+
+    monkeypatch.setattr(hitless.native, "event_at", let_the_other_in)
+    events = []
+    while batch := client.read_spool(TIMEOUT_S):
+        events += batch
+    for each in receivers:
+        each.join()
+    assert [each.payload for each in events[1:]] == _PAYLOADS
+    assert not [each for each in live if isinstance(each, hitless.Message)]

@@ -216,7 +216,7 @@ hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ti
 hitless_status hitless_finish(hitless_client* client, int timeout_ms);
 
 /* Reads at most `limit` events of the spool, for hitless_event_at, and writes how many to `count`. They take the place
- * of those that hitless_receive has returned. */
+ * of those that hitless_receive has returned, so one thread at a time may make either call and use its events. */
 hitless_status hitless_read_spool(hitless_client* client, size_t limit, int timeout_ms, size_t* count);
 hitless_status hitless_release_spool(hitless_client* client, int timeout_ms);
 

@@ -1,0 +1,13 @@
+# A Python thread that read a spool spoilt another's live events
+
+Review: new. Found by a tester. Status: mended.
+
+**How it showed.** One thread called `receive()`, and another `read_spool()`. In four runs of four, `receive()` returned messages of the spool or the process crashed. In one, nine live messages were committed unseen.
+
+**Cause.** The C interface has one buffer for both kinds of event, and ctypes lets both calls run at once.
+
+**Fix.** One thread at a time fetches events and empties that buffer. `receive()` gives way between its attempts. The C header says that its two calls exclude each other.
+
+**Test.** `test_a_thread_may_read_it_while_another_receives`. The tester's program then got each of 50,000 messages once, in two runs.
+
+**Cost.** Two locks for each `receive()`. Beside an idle `receive()`, a `read_spool()` or `release_spool()` in another thread waits for up to 0.1 s, whatever its timeout, and the same holds the other way round.

@@ -19,7 +19,8 @@ void CopyAddress(const SocketAddress& from, void* to, socklen_t* size);
 void PlugIfAsked(const Handle& handle, const Reply& reply);
 
 // receive.cc
-Result Receive(const Handle& handle, msghdr& message, int flags);
+// With `leaves_error`, the socket keeps its error for the next call, and stays readable.
+Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_error = false);
 Result NextSize(const Handle& handle);  // FIONREAD
 
 // work.cc: whether this thread has read a message, and has not come back to wait for the next.

@@ -60,7 +60,7 @@ Result ReceiveMany(const Handle& handle, mmsghdr* messages, unsigned count, int 
   if (timeout) Complain("The timeout of recvmmsg is not honoured: it returns once it has one message.");
   const bool for_one = timeout || (flags & MSG_WAITFORONE) != 0;
   return EachMessage(messages, count, [&](msghdr& message, unsigned done) {
-    return Receive(handle, message, flags | (for_one && done > 0 ? MSG_DONTWAIT : 0));
+    return Receive(handle, message, flags | (for_one && done > 0 ? MSG_DONTWAIT : 0), /*leaves_error=*/done > 0);
   });
 }
 

@@ -122,7 +122,7 @@ void Describe(const Handle& handle, const Inbound& header, bool removed, msghdr&
 }
 
 // Returns -EAGAIN if nothing waits, and -ESHUTDOWN if nothing more will come.
-Result TakeNext(const Handle& handle, msghdr& message, int flags) {
+Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_error) {
   SocketSlot& slot = handle.slot();
   const ReadingLock lock(slot);
   if (HeldCopy() >= 0 && !handle.IsCurrent()) return -EBADF;
@@ -141,6 +141,7 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
     }
     if (header.kind == Inbound::Kind::kWake) {
       if (slot.idle && slot.sleepers != 0) return -EAGAIN;  // It must wake those too.
+      if (leaves_error && slot.error != 0) return -EAGAIN;
       Remove(handle, header);
       continue;
     }
@@ -150,7 +151,10 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
       Remove(handle, header);
       TrimIfAsked(handle);
     }
-    if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
+    if ((flags & MSG_PEEK) == 0 && !whole && size != 0) {
+      slot.offset = offset + size;
+      slot.last_begun = header.serial;
+    }
     message.msg_flags = (whole ? MSG_EOR : 0) | (header.kind == Inbound::Kind::kNotification ? MSG_NOTIFICATION : 0);
     CopyAddress(header.from, message.msg_name, &message.msg_namelen);
     Describe(handle, header, whole && (flags & MSG_PEEK) == 0, message);
@@ -160,7 +164,7 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
 
 }  // namespace
 
-Result Receive(const Handle& handle, msghdr& message, int flags) {
+Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_error) {
   SocketSlot& slot = handle.slot();
   if (slot.accepting) return -ENOTCONN;
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
@@ -168,7 +172,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
     // These two are set once all that comes before them has been written, so they count only if we saw them first.
     const bool idle = slot.idle;
     const bool failed = slot.error != 0;
-    const Result result = TakeNext(handle, message, flags);
+    const Result result = TakeNext(handle, message, flags, leaves_error);
     if (result != -EAGAIN && result != -ESHUTDOWN) return result;
     if ((slot.idle && !idle) || (slot.error != 0 && !failed)) continue;
     if (IsAtWork() && !MustNotWait(handle.descriptor, flags)) EndWork();
@@ -178,7 +182,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
       if (!handle.IsCurrent()) return -EBADF;
       continue;
     }
-    if (const int error = slot.error.exchange(0)) return -error;
+    if (const int error = leaves_error ? slot.error.load() : slot.error.exchange(0)) return -error;
     if (idle) return MustNotWait(handle.descriptor, flags) ? -EAGAIN : -ENOTCONN;
     if (result == -ESHUTDOWN) {
       if (slot.cut_short) return -ECONNRESET;

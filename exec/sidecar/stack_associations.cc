@@ -8,6 +8,8 @@ using State = Association::State;
 
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
+// So does Resumed follow Lost, unless a twin owns the next lineage. Nothing tells us of that.
+constexpr Duration kResumedWithin = 3s;
 constexpr Duration kLookForEnd = 200ms;
 constexpr uint16_t kRankOfChosenPort = UINT16_MAX;
 
@@ -84,7 +86,10 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::Writable&) { uplink_->Retry(); },
                  [&](const client::Resumed& resumed) { OnResumed(resumed); },
                  [&](const client::Deposed&) { OnDeposed(); },
-                 [&](const client::Lost&) { Log("The gateway has lost its state, and with it all associations."); },
+                 [&](const client::Lost&) {
+                   Log("The gateway has lost its state, and with it all associations.");
+                   resumed_by_ = now_ + kResumedWithin;
+                 },
                  [&](const client::Refused& refused) { Log("{} refuses us: {}.", refused.endpoint, refused.reason); },
                  [&](const client::Reachability& news) {
                    news.reachable ? Log("The gateway can be reached again.")
@@ -134,9 +139,10 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   if (association->is_ending()) uplink_->Note(*association);
   if (inherited && !association->is_ending()) awaited_.insert(association.get());
 
-  if (const auto restarted = associations_.find(up.restart_of); restarted != associations_.end() && !inherited) {
-    const AssociationRef old = restarted->second;
-    Pump(*old, /*at_once=*/true);
+  const auto restarted = associations_.find(up.restart_of);
+  const AssociationRef old = restarted != associations_.end() && !inherited ? restarted->second : nullptr;
+  if (old) {
+    Pump(*old, /*at_once=*/phase_ != Phase::kReplaying && !old->is_replaying());
     if (old->state == State::kRestarting) return Replace(*old, *association, SCTP_RESTART);
   }
   if (const auto ordered = connecting_.extract(up.context)) {
@@ -149,14 +155,21 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   }
   association->deadline = now_ + settings_.claim_within;
   unclaimed_.emplace(up.association, association);
-  if (!inherited) OfferToListener(*association);
+  if (old && old->socket && old->socket->style == Socket::Style::kOneToMany) {
+    if (!IsFull()) Claim(*association, *old->socket);
+  } else if (old && (old->socket || old->is_held_back())) {
+    association->behind = old->socket ? old : old->behind;  // End lets it take that one's place.
+  } else if (!inherited) {
+    OfferToListener(*association);
+  }
 }
 
 // What the program has not read it still gets, after the replay that it needs for that. There is nothing to write to.
+// A replay that has begun goes on in any case, or its answers would reach the peer's next association.
 void Stack::OnDown(Association& association) {
   association.down = true;
   if (association.socket) commons_.SlotOf(association.id).peer = {};  // The address may soon mean another.
-  if (!association.has_messages()) association.replay.reset();
+  if (!association.has_messages() && !association.is_replaying()) association.replay.reset();
   awaited_.erase(&association);
   association.dues.charge = 0;
   association.dues.ending = Ending::kNone;
@@ -217,9 +230,10 @@ bool Stack::IsAskedFor(const Association& unclaimed) const {
 // Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
 void Stack::OnOverdue(Association& unclaimed) {
   if (unclaimed.behind) {
-    if (!unclaimed.is_held_back()) unclaimed.behind.reset();
     unclaimed.deadline = now_ + settings_.claim_within;
-    return;
+    if (unclaimed.is_held_back()) return;
+    unclaimed.behind.reset();
+    return OfferToListener(unclaimed);
   }
   awaited_.erase(&unclaimed);
   if (!unclaimed.is_ending()) {

@@ -35,7 +35,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
     Log("Its predecessor may not have acted on its last {} reads.", predecessors.last_reads);
 
   will_ = {.settled = false, .ports = predecessors.ports};
-  stale_ports_end_ = kNever;
+  stale_ports_end_ = resumed_by_ = kNever;
   phase_ = Phase::kReplaying;
   has_replayed_ = false;
   held_for_ = 0s;
@@ -214,10 +214,18 @@ uint32_t Stack::CountThreadsAtWork() {
   });
 }
 
+// The messages that count as read, and whose rest the program has yet to take.
+uint32_t Stack::CountHalfRead() const {
+  return std::ranges::count_if(unread_, [](Socket* socket) {
+    const Record* const begun = socket->pipe.FindBegun();
+    return begun && begun->counts_as_read;
+  });
+}
+
 // Time alone does not show that they have been acted on, unless the program has been given it for that.
 uint32_t Stack::CountLastReads() {
   const bool in_doubt = phase_ != Phase::kDraining && uplink_->unanswered().has_any();
-  return last_reads_.Count(in_doubt ? last_reads_.latest() : now_);
+  return std::max(last_reads_.Count(in_doubt ? last_reads_.latest() : now_), CountHalfRead());
 }
 
 // The reads without an answer, on the associations that could still take one.
@@ -295,7 +303,7 @@ void Stack::CutOffCongested() {
 // seldom than `rest_for` could not be told from a finished one anyway, and is more likely a heartbeat.
 std::vector<AssociationRef> Stack::FindUnfinished() {
   std::vector<AssociationRef> unfinished;
-  const bool at_work = CountThreadsAtWork() != 0;
+  const bool at_work = IsAtWork();
   if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && !at_work)) return {};
   for (const auto& [id, association] : associations_) {
     const bool streams = association->late_parts * settings_.rest_for >= settings_.finish_within / 2;
@@ -331,8 +339,7 @@ Instant Stack::StepDraining() {
     if (now_ >= patience_ends_ || !unanswered.has_requests()) Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();
     last_activity_ = now_;
-  } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) &&
-             CountThreadsAtWork() == 0) {
+  } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) && !IsAtWork()) {
     BeginSettling(/*cut_short=*/false);
   } else if (now_ >= phase_deadline_) {
     OnTimeUp();
@@ -433,6 +440,7 @@ void Stack::BeginSettling(bool cut_short) {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket) Drain(*socket);
   }
+  for (Socket* const socket : unread_) SettleBegun(*socket);
   OrderAll();
   uplink_->client().OpenReserve();
   uplink_->Retry();
@@ -449,7 +457,7 @@ void Stack::Leave() {
     counters_.unread_handed_over += std::ranges::count_if(association->waiting, is_message);
   }
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (socket) counters_.unread_handed_over += std::ranges::count_if(socket->pipe.records(), &Record::is_message);
+    if (socket) counters_.unread_handed_over += std::ranges::count_if(socket->pipe.records(), &Record::is_unread);
   }
   const bool was_owner = is_owner();
   phase_ = Phase::kLeft;

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from lab import Lab, Peer, Program
+from listing_peer import ListingPeer
 
 _names = (f"app{number}" for number in itertools.count())
 _ports = itertools.count(5000, 2)
@@ -40,6 +41,14 @@ def new_peer(lab):
 @pytest.fixture
 def peer(new_peer):
     return new_peer()
+
+
+@pytest.fixture
+def listing(port):
+    made = []
+    yield lambda *arguments, **more: made.append(ListingPeer(port, *arguments, **more)) or made[-1]
+    for each in made:
+        each.abort()
 
 
 @pytest.fixture

@@ -69,12 +69,13 @@ class ListingPeer:
         self._sent += 1
         eventually(lambda: self._acknowledged == self._sent)
 
-    def abort(self):
+    def abort(self, silently=False):
         if self._is_over:
             return
         self._is_over = True
         self._thread.join()
-        self._emit(ABORT)
+        if not silently:
+            self._emit(ABORT)
         for each in self._sockets:
             each.close()
 

@@ -68,3 +68,25 @@ def test_a_deposed_twin_is_not_shown_an_end_of_file_behind_withheld_messages(run
     program.send_signal(signal.SIGCONT)
     eventually(lambda: "A twin has taken over" in program.log())
     expect_end(program, str(errno.ECONNRESET))
+
+
+def test_recvmmsg_leaves_the_error_that_follows_its_messages_to_the_next_call(run, peer, port):
+    text = """
+import ctypes, struct
+libc = ctypes.CDLL(None, use_errno=True)
+ours = listening().accept()[0]
+room = ctypes.create_string_buffer(100)
+piece = ctypes.create_string_buffer(struct.pack("PN", ctypes.addressof(room), 100))
+headers = ctypes.create_string_buffer(struct.pack("PIPNPNi0PI0P", 0, 0, ctypes.addressof(piece), 1, 0, 0, 0, 0) * 8)
+say("readable", len(select.select([ours], [], [])[0]))
+for _ in range(2):
+    select.select([ours], [], [])
+    count = libc.recvmmsg(ours.fileno(), headers, 8, 0, None)
+    say("got", count if count >= 0 else errno.errorcode[ctypes.get_errno()])
+"""
+    program = run(text)
+    association = peer.connect(port)
+    peer.send(association, b"last")
+    program.await_saying("readable")
+    peer.client.abort(association)
+    assert program.await_saying("got", 2) == ["1", "ECONNRESET"]

@@ -2,7 +2,6 @@
 
 import pytest
 from lab import eventually
-from listing_peer import ListingPeer
 
 ONE, TWO, ALSO, PRIVATE = "192.0.2.21", "192.0.2.22", "192.0.2.23", "192.0.2.29"
 # It says what it reads. It answers that where it came from, or at the address that follows an "@".
@@ -24,14 +23,6 @@ time.sleep(100)
 @pytest.fixture
 def gateway(lab):
     return ["--pair", "peer", "-g", lab.endpoint("p")]
-
-
-@pytest.fixture
-def listing(port):
-    made = []
-    yield lambda *arguments, **more: made.append(ListingPeer(port, *arguments, **more)) or made[-1]
-    for each in made:
-        each.abort()
 
 
 def exchange(peer, message):

@@ -1,15 +1,19 @@
-# An idle spare's spool raised no alert
+# A spare's spool raised no alert, and reaches no application
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a tester. Status: the alert is mended; that the spool must be carried to the pair by hand is open.
 
-**How it showed.** By reading: a machine that had lost its side kept its spool, which no application can read there, and no alert fired.
+**How it showed.** A site was shut down in order while a spare was the primary, and the spares were started last, as the guide said. The pair made a cold start.
+11,941 SACKed messages then lay in the spare's spool, and nothing said so.
 
-**Cause.** Only a gateway had the metric `hitless_spools`.
+**Cause.** At first only a gateway had the metric `hitless_spools`. Our first fix counted only the folder of the machine's own pair, which a dedicated spare does not have, and only while the machine was idle.
+`hitless history` named the last primary's side, and not its machine.
 
-**Fix.** While no gateway runs, the spare's own `/metrics` counts the spools on its disk, under the spare's name. `HitlessSpoolWaiting` goes by that metric.
+**Fix.** The machine's own `/metrics` counts the spools of every pair but the one that it serves. It leaves out those that have been released, and a provisional one while the arbiter says that its lineage lives:
+every `reclaim` under load leaves one of those. `history` names the spare, and the guides say to start that one first. The application then gets every message.
 
-**Test.** `test_idle_spare_tells_prometheus_of_its_spool`.
+**Left open.** A spare that comes too late has no address that an application knows. To hand its spool to the pair would take a new protocol, which we have not tried.
+The [runbook](../docs/runbook.md#hitlessspoolwaiting) has the operator copy the file to the standby. In a run that did so, the application got every message.
 
-**Cost.** Each scrape of an idle spare lists one folder.
+**Tests.** `SpoolsOfASpare.*`, `test_idle_spare_tells_prometheus_of_its_spool`, and a mutant. The scenario `late-spare` still fails.
 
-Attacked: on real machines the spare's metric was 0 while it was idle, and absent while it served, so nothing is counted twice.
+**Cost.** Each scrape lists a folder for each pair that the machine has served, and reads the first frame of each spool.

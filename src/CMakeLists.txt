@@ -19,6 +19,7 @@ target_compile_definitions(hitless_host PUBLIC HITLESS_VERSION="${PROJECT_VERSIO
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 
 hitless_layer(cli hitless_host CLI11::CLI11 PkgConfig::pcap)
+set_source_files_properties(cli/main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Tests link the rest.
 add_executable(hitless $<TARGET_OBJECTS:hitless_cli>)
 target_link_libraries(hitless PRIVATE hitless_cli)
 if(HITLESS_WHOLE_PROGRAM)

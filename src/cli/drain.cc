@@ -20,10 +20,6 @@ absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair) {
   }
 }
 
-bool HasSpoolInMemory(const Json& status) {
-  return std::ranges::any_of(status.at("spools"), [](const Json& spool) { return spool.at("state") == "in-memory"; });
-}
-
 // The node will come back with the file as it is now. What cannot be found out is no objection.
 absl::Status CheckThatPeersWillFindIt(const host::Config& config, const Pair& pair) {
   const absl::StatusOr<Json> methods = pair.FailoverMethods();
@@ -56,8 +52,6 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
     switched = switchover.ok();
     cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair) : cost;
   }
-  if (HasSpoolInMemory(*self.status))
-    cost = absl::DataLossError("its disk has failed a spool, which is only in its memory");
   const std::string risk(cost.status().message());
   if (!cost.ok() && !force) {
     return absl::FailedPreconditionError(

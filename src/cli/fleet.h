@@ -25,6 +25,9 @@ struct FleetMember {
 // In the order of their names. None has been asked yet.
 absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options);
 
+// One pair's part of `fleet roll`.
+absl::Status RollPair(FleetMember& member, const RollOptions& options);
+
 // A machine that has enlisted as a spare for some of the pairs, and what it said when asked.
 struct FleetSpare {
   std::string name;

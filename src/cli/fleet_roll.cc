@@ -26,6 +26,7 @@ class PairRoll {
     if (std::any_of(nodes().begin(), nodes().end(), std::mem_fn(&Node::in_maintenance))) {
       return absl::FailedPreconditionError("it was not touched: a machine is in maintenance");
     }
+    holders_ = HoldersIn(nodes().front());
     const size_t standby = nodes()[0].Is("standby") ? 0 : 1;
     const absl::Status status = Restart(standby);
     return status.ok() ? Restart(1 - standby) : status;
@@ -49,8 +50,26 @@ class PairRoll {
     return absl::OkStatus();
   }
 
+  static Json HoldersIn(const Node& node) { return node.status->value("held_by", Json::object()); }
+
+  // A side's address moves with it, so what answers there may be a spare that has replaced the machine.
+  absl::Status SameMachines() {
+    for (const Node& asked : nodes()) {
+      for (const Node& node : nodes()) {
+        const std::string holder = HoldersIn(asked).value(node.name, "");
+        if (holder == holders_.value(node.name, "")) continue;
+        return absl::FailedPreconditionError(fmt::format("node {} has passed to {}, which has not had the command",
+                                                         node.name, holder.empty() ? "its own machine" : holder));
+      }
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status Restart(size_t index) {
     const Node& node = nodes()[index];
+    // A fleet with exposed peers is always rolled with --force, so that must not waive a loss.
+    const absl::Status saved = node.CheckSpoolsAreSaved();
+    if (!saved.ok()) return Explain(node.name + " was not stopped", saved);
     const absl::Status safe = options_.force ? absl::OkStatus() : member_.pair.CostOfStopping(node).status();
     if (!safe.ok()) return Explain(node.name + " was not stopped (see --force)", safe);
 
@@ -61,7 +80,7 @@ class PairRoll {
     const absl::Status ran = host::RunCommand({"sh", "-c", command}, FromSeconds(options_.timeout_s));
     if (!ran.ok()) return Explain("the command failed for " + node.name, ran);
     const absl::Status back = AwaitProtection(node, old_start);
-    return back.ok() ? back : Explain("it did not regain protection after " + node.name + "'s turn", back);
+    return back.ok() ? SameMachines() : Explain("it did not regain protection after " + node.name + "'s turn", back);
   }
 
   // The same new process must keep the pair protected for a while, or a build that keeps crashing would be spread.
@@ -83,6 +102,7 @@ class PairRoll {
 
   FleetMember& member_;
   const RollOptions& options_;
+  Json holders_;  // before its first turn
 };
 
 // A line for each pair as it ends, and on a terminal a bar below them.
@@ -113,6 +133,8 @@ class Progress {
 
 }  // namespace
 
+absl::Status RollPair(FleetMember& member, const RollOptions& options) { return PairRoll(member, options).Run(); }
+
 Outcome FleetRoll(const FleetOptions& fleet_options, const RollOptions& options, Format format) {
   if (options.settle_s >= options.timeout_s) return absl::InvalidArgumentError("--settle must be less than --timeout");
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(fleet_options);
@@ -121,7 +143,7 @@ Outcome FleetRoll(const FleetOptions& fleet_options, const RollOptions& options,
   std::vector<std::optional<absl::Status>> results(fleet->size());
   std::optional<Progress> progress(fleet->size());
   const auto roll = [&](size_t index) {
-    const absl::Status& result = results[index].emplace(PairRoll((*fleet)[index], options).Run());
+    const absl::Status& result = results[index].emplace(RollPair((*fleet)[index], options));
     progress->Ended((*fleet)[index].name + ": " + (result.ok() ? "done" : std::string(result.message())));
     return result.ok();
   };

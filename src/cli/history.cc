@@ -26,18 +26,20 @@ Outcome History(const host::Config& config, Format format) {
         fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(start->at), start->at.time_since_epoch() / 1ms % 1000);
     const bool ended = record.reason == pair::Reason::kEnded;
     const Json primary = ended ? Json() : Json(config.machines.at(Index(record.primary.side)).name);
+    const std::string spare = ended ? "" : record.holders.of(record.primary.side);
     const std::string why(host::arbiter::NameOf(record.reason));
     const bool inherited =
         !ended && record.reason != pair::Reason::kFirstStart && record.reason != pair::Reason::kColdStart;
     json.push_back({{"epoch", record.epoch.value},
                     {"began", began},
                     {"primary", primary},
+                    {"held_by", spare.empty() ? Json() : Json(spare)},
                     {"reason", why},
                     {"inherited", inherited},
                     {"lasted_ms", lasted / 1ms},
                     {"current", current}});
-    table.push_back({std::to_string(record.epoch.value), began, Text(primary), why,
-                     inherited ? "kept" : "none inherited", TimeText(lasted) + (current ? " so far" : "")});
+    table.push_back({std::to_string(record.epoch.value), began, Text(primary) + (spare.empty() ? "" : " on " + spare),
+                     why, inherited ? "kept" : "none inherited", TimeText(lasted) + (current ? " so far" : "")});
   }
   format == Format::kJson ? PrintJson(json) : PrintTable(table);
   return Exit::kDone;

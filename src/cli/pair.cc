@@ -76,6 +76,12 @@ bool Node::has_only_flaws_of_its_equipment() const {
   return has_only_flaws() && std::ranges::all_of(status->at("flaws"), is_equipment);
 }
 
+absl::Status Node::CheckSpoolsAreSaved() const {
+  const auto is_unsaved = [](const Json& spool) { return spool.at("state") == "in-memory"; };
+  if (!status.ok() || std::ranges::none_of(status->value("spools", Json::array()), is_unsaved)) return absl::OkStatus();
+  return absl::DataLossError("its disk has failed a spool, which is only in its memory");
+}
+
 Pair Pair::Around(const host::Config& config) {
   const host::Machine& self = config.self();
   Pair pair{{{self.name, config.away ? host::AdminClient::Remote(config, self) : host::AdminClient::Local(config)}}};
@@ -117,6 +123,7 @@ absl::StatusOr<Json> Pair::FailoverMethods() const {
 }
 
 absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
+  if (absl::Status saved = node.CheckSpoolsAreSaved(); !saved.ok()) return saved;
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return primary.status();
   if (*primary == &node && !node.protected_pair() && !node.has_only_flaws_of_its_equipment()) {

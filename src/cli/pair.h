@@ -28,6 +28,7 @@ struct Node {
   // Of a primary. The second are mended by stopping it, and its standby would not miss them.
   bool has_flaw_as_primary() const;
   bool has_only_flaws_of_its_equipment() const;
+  absl::Status CheckSpoolsAreSaved() const;
 };
 
 // The running gateways of one pair, as a command sees them.

@@ -83,7 +83,9 @@ Outcome SpoolList(const host::Config& config, Format format) {
 
   Table table = {{"ID", "APPLICATION", "LINEAGE", "EPOCH", "MESSAGES", "SENDS", "SIZE", "STATE", "CONTENTS"}};
   for (const Json& spool : spools) {
-    const char* const sound = spool.at("exact") ? "exact" : "at least once";
+    const char* const sound = spool.at("exact")                   ? "exact"
+                              : spool.value("provisional", false) ? "provisional"
+                                                                  : "at least once";
     table.push_back({Text(spool.at("id")), Text(spool.at("application")), Text(spool.at("lineage")),
                      Text(spool.at("epoch")), Text(spool.at("messages")), Text(spool.at("sends")),
                      SizeText(spool.at("file_size")), Text(spool.at("state")),
@@ -101,6 +103,11 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   const auto ids = FindSpools(folder, options.ids);
   if (!ids.ok()) return ids.status();
+  std::error_code not_a_file;
+  if (options.file != "-" && std::filesystem::file_size(options.file, not_a_file) > 0 && !not_a_file) {
+    return absl::FailedPreconditionError(options.file +
+                                         " exists, and may be all that is left of a spool; name another");
+  }
   umask(077);  // It holds subscribers' messages.
   const std::unique_ptr<FILE, int (*)(FILE*)> file(options.file == "-" ? stdout : std::fopen(options.file.c_str(), "w"),
                                                    options.file == "-" ? std::fflush : std::fclose);

@@ -76,6 +76,12 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
+// Without a sound cursor, the reader gets again what it has released.
+void ReadCursor(Folder& folder, Index& index) {
+  if (const auto cursor = ReadChecked(folder, CursorName(index.label.id), index.label.id, 0))
+    Decoder{*cursor}(index.cursor, Appended(index.companions));
+}
+
 }  // namespace
 
 mailbox::SpoolCount Index::Unreleased() const {
@@ -151,9 +157,14 @@ Index ReadIndex(Folder& folder, SpoolId id) {
     index.file_size = *offset += frame->size;
   }
   index.damaged = !has_summary || index.blocks.size() < index.label.blocks;
-  // Without a sound cursor, the reader gets again what it has released.
-  if (const auto cursor = ReadChecked(folder, CursorName(id), id, 0))
-    Decoder{*cursor}(index.cursor, Appended(index.companions));
+  ReadCursor(folder, index);
+  return index;
+}
+
+Index ReadHead(Folder& folder, SpoolId id) {
+  const std::optional<Frame> frame = ReadFrame(folder, id, 0);
+  Index index{.label = frame ? frame->label : Label{.id = id}, .damaged = !frame};
+  ReadCursor(folder, index);
   return index;
 }
 

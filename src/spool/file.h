@@ -76,6 +76,8 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& bloc
 
 // Reads and checks the whole file.
 Index ReadIndex(Folder& folder, SpoolId id);
+// Only the label of the first frame, if that is sound, and the cursor.
+Index ReadHead(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, const Index& index);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);

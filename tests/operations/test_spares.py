@@ -41,10 +41,13 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
 def test_idle_spare_tells_prometheus_of_its_spool(fleet):
     address = f"{fleet.spares['spare0']}:7415"
     assert fleet.metric(address, "hitless_spools") == 0
-    spools = fleet.folder / "spare0/state/spool"
-    spools.mkdir(parents=True, exist_ok=True)
-    (spools / "0123456789abcdef.spool").touch()
+    for state in "state", "state/spare/pair1":
+        spools = fleet.folder / "spare0" / state / "spool"
+        spools.mkdir(parents=True, exist_ok=True)
+        (spools / "0123456789abcdef.spool").touch()
     assert fleet.metric(address, "hitless_spools") == 1
+    text = fleet.office.run("curl", "-s", "--noproxy", "*", f"http://{address}/metrics").stdout
+    assert 'hitless_spools{pair="pair1",node="spare0",state="on-disk"} 1' in text
 
 
 def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):

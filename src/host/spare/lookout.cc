@@ -12,11 +12,9 @@
 #include "host/config/parts.h"
 #include "host/daemon/ownership.h"
 #include "host/spare/service_note.h"
-#include "host/spool/disk_folder.h"
 #include "host/system/channel.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
-#include "spool/file.h"
 
 namespace hitless::host {
 namespace {
@@ -71,7 +69,10 @@ class Arbiters {
 }  // namespace
 
 Lookout::Lookout(const Repertoire& repertoire, EventLog& log)
-    : repertoire_(repertoire), log_(log), admin_(repertoire.pairs().front().key, log) {
+    : repertoire_(repertoire),
+      log_(log),
+      spools_(repertoire.pairs().front().state_dir),
+      admin_(repertoire.pairs().front().key, log) {
   admin_.AddQuery("/status", [this](const AdminRequest&) { return AdminReply{.body = StatusJson()}; });
   admin_.AddQuery("/metrics", [this](const AdminRequest&) {
     return AdminReply{200, Metrics() + SpoolMetrics(), "text/plain; version=0.0.4"};
@@ -98,6 +99,8 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
                     {answer.id, answer.reading.ok() ? std::optional(*answer.reading) : std::nullopt});
       if (answer.reading.ok()) {
         arbiters.Enlist(answer, self);
+        const std::lock_guard lock(mutex_);
+        spools_.OnReading(repertoire_.pairs()[answer.pair].pair, *answer.reading);
       } else {
         log_.Write(Severity::kWarning, "arbiter_request_failed",
                    fmt::format("Cannot watch {}: {}.", repertoire_.pairs()[answer.pair].pair,
@@ -148,17 +151,21 @@ std::string Lookout::StatusJson() const {
   return json.dump(2);
 }
 
-// A gateway tells of its spools itself. While there is none, no application can read them.
 std::string Lookout::SpoolMetrics() const {
-  if (const std::lock_guard lock(mutex_); serving_) return "";
-  const std::filesystem::path& state_dir = repertoire_.pairs().front().state_dir;
-  const auto names = DiskFolder(SpoolPath(state_dir)).List().value_or(std::vector<std::string>{});
-  return fmt::format(
+  std::unique_lock lock(mutex_);
+  const UnservedSpools spools = spools_;  // The disk may hang, so it is read without the lock.
+  const std::optional<pair::Spare::Place> place = serving_;
+  lock.unlock();
+  std::optional<std::filesystem::path> served;
+  if (place) served = Seated(repertoire_.pairs()[place->pair], repertoire_.SeatAt(*place)).state_dir;
+  std::string text =
       "# HELP hitless_spools What is left of ended lineages and has not been released\n"
-      "# TYPE hitless_spools gauge\n"
-      "hitless_spools{{pair=\"{}\",node=\"{}\",state=\"on-disk\"}} {}\n",
-      ReadOwner(state_dir).value_or(""), repertoire_.name(),
-      std::ranges::count_if(names, [](const std::string& name) { return spool::IdOfFile(name).has_value(); }));
+      "# TYPE hitless_spools gauge\n";
+  for (const auto& [pair, count] : spools.Count(served)) {
+    text += fmt::format("hitless_spools{{pair=\"{}\",node=\"{}\",state=\"on-disk\"}} {}\n", pair, repertoire_.name(),
+                        count);
+  }
+  return text;
 }
 
 std::string Lookout::Metrics() const {

@@ -2,6 +2,7 @@
 
 #include "host/admin/server.h"
 #include "host/spare/repertoire.h"
+#include "host/spare/unserved_spools.h"
 #include "host/system/mutex.h"
 
 namespace hitless::host {
@@ -27,6 +28,7 @@ class Lookout {
   EventLog& log_;
   mutable Mutex mutex_;
   std::optional<pair::Spare::Place> serving_;
+  UnservedSpools spools_;
   std::atomic<size_t> pairs_in_sight_ = 0;
   AdminServer admin_;
 };

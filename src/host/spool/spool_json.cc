@@ -13,6 +13,7 @@ nlohmann::ordered_json SpoolToJson(const spool::Status& spool) {
           {"epoch", spool.epoch.value},
           {"state", kSpoolStateNames.at(static_cast<size_t>(spool.state))},
           {"exact", spool.exact},
+          {"provisional", spool.provisional},
           {"damaged", spool.damaged},
           {"messages", spool.unreleased.messages},
           {"sends", spool.unreleased.sends},

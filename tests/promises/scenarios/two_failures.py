@@ -150,6 +150,20 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
+    "late-spare": Scenario(
+        [
+            "double; backlog 3 2000; term b; until follows c; until protected; term a; until leads c; term c; wait 1;"
+            " start a b; until protected; start c; wait 5; read; wait 5"
+        ],
+        seconds=0,
+        spare=True,
+        config=COLD,
+        receive_buffer=SMALL,
+        associations=48,
+        rate=1500,
+        churners=0,
+        quiet=6,
+    ),
     "long-stop": Scenario(
         ["double; backlog 300; ask standby; ask primary; gone; start primary standby; read"],
         seconds=0,

@@ -1,0 +1,1 @@
+hitless_unit_tests(cli hitless_cli)

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "../host/loopback_pair.h"
+#include "cli/fleet.h"
+#include "host/admin/server.h"
+
+namespace hitless::cli {
+namespace {
+
+using testing::HasSubstr;
+
+// A protected pair that only answers. The roll's command leaves a file, and that node then has a new process.
+class Roll : public host::LoopbackPair {
+ protected:
+  absl::Status Run(bool force = false) {
+    FleetMember member{.name = "test"};
+    std::list<host::AdminServer> servers;
+    for (const Side side : kSides) {
+      const host::Config config = ConfigOf(side);
+      const host::Machine& self = config.self();
+      host::AdminServer& server = servers.emplace_back(config.key, log_);
+      server.AddQuery("/status", [this, node = self.name](const host::AdminRequest&) {
+        return host::AdminReply{.body = StatusOf(node).dump()};
+      });
+      server.AddQuery("/failover-methods", [](const host::AdminRequest&) {
+        const Json harmless = {{"exposed", 0}, {"worst_stall_ms", 0}};
+        return host::AdminReply{.body = Json{{"if_lost", {{"a", harmless}, {"b", harmless}}}}.dump()};
+      });
+      EXPECT_EQ(server.Start(config), absl::OkStatus());
+      member.addresses.push_back(self.management);
+      member.pair.nodes.push_back({self.name, host::AdminClient::ForQueries(self.management, config.ports.admin)});
+    }
+    return RollPair(member,
+                    {.command = "touch " + (commands_.path() / "{node}").string(), .settle_s = 0, .force = force});
+  }
+
+  bool HadCommand(const std::string& node) const { return std::filesystem::exists(commands_.path() / node); }
+
+  Json StatusOf(const std::string& node) const {
+    Json status = {{"pair", "test"},
+                   {"node", node},
+                   {"role", node == "a" ? "primary" : "standby"},
+                   {"version", "1.0.0"},
+                   {"epoch", 1},
+                   {"started_ms", HadCommand(node) ? 2 : 1},
+                   {"associations", 0},
+                   {"protected", true},
+                   {"why_unprotected", ""},
+                   {"standby", "b"},
+                   {"arbiter_reachable", true},
+                   {"held_by", Json::object()},
+                   {"spools", Json::array()}};
+    amend_(status);
+    return status;
+  }
+
+  host::ScratchFolder commands_;
+  std::function<void(Json&)> amend_;
+};
+
+TEST_F(Roll, TakesASpareThatHeldItsSideBeforeLikeAnyMachine) {
+  amend_ = [](Json& status) { status["held_by"]["b"] = "c"; };
+  EXPECT_EQ(Run(), absl::OkStatus());
+  EXPECT_TRUE(HadCommand("a") && HadCommand("b"));
+}
+
+TEST_F(Roll, FailsIfASpareComesInPlaceOfTheRestartedMachine) {
+  amend_ = [this](Json& status) {
+    if (HadCommand("b")) status["held_by"]["b"] = "c";
+  };
+  EXPECT_THAT(Run().ToString(), HasSubstr("node b has passed to c"));
+  EXPECT_FALSE(HadCommand("a"));
+}
+
+TEST_F(Roll, FailsIfASpareReplacesTheFirstMachineDuringTheSecondsTurn) {
+  amend_ = [this](Json& status) {
+    if (HadCommand("a")) status["held_by"]["b"] = "c";
+  };
+  EXPECT_THAT(Run().ToString(), HasSubstr("node b has passed to c"));
+}
+
+TEST_F(Roll, StopsNoGatewayWhoseSpoolIsOnlyInMemoryEvenIfForced) {
+  for (const std::string node : {"b", "a"}) {
+    amend_ = [node](Json& status) {
+      status["spools"].push_back({{"state", status["node"] == node ? "in-memory" : "on-disk"}});
+    };
+    for (const bool force : {false, true}) {
+      std::filesystem::remove(commands_.path() / "b");
+      ASSERT_THAT(Run(force).ToString(), HasSubstr("only in its memory"));
+      ASSERT_FALSE(HadCommand(node));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hitless::cli

@@ -24,8 +24,13 @@ The package needs CPython, and says so on import.
 The destructor now notes the running instruction too. A frame has caught no exception if it is still in the call that it was in when the batch was given, or is just using the result, as in `len(client.receive())`.
 The tests are `test_a_program_that_keeps_a_traceback_*`. It costs a walk up the stack for each batch.
 
-**Open: it still repeats if such a program drops it by a later statement,** as `del batch` (`*deletes_a_counted_batch*`). Its destructor sees the same as when an unread batch goes with a traceback, and to repeat is better than to lose.
-To take `len` for a reading would lose the batch of `if len(batch) > 0:` to a signal (`interrupt_after_a_count`). Not tried: to search the heap for whether the traceback is alive, at each such batch.
+**It still repeated if such a program dropped it by a later statement,** as `del batch`. The destructor now asks the collector which tracebacks refer to the running frame. One that is being freed is not among them.
+If the living ones account for every reference, and no exception is being handled, none has destroyed the batch (`*keeps_a_traceback_and_deletes*`, `*beside_an_older_one`, `*that_a_finally_drops`).
+That costs a walk of the heap for each batch that goes unread while something refers to the frame. It was run on CPython 3.11 only.
+
+**Open: that search does not mend it if something else refers to the frame,** as a debugger does (`*under_a_debugger*`), or the frame of a function that has caught a kept exception, nor while an exception is being handled.
+The collector names each referrer once, however many references it holds, and a running generator among them. So their number proves nothing, and to repeat is better than to lose.
+To take `len` for a reading would lose the batch of `if len(batch) > 0:` to a signal (`interrupt_after_a_count`).
 
 **Limits.** A batch is the program's own once it has been copied, as by `list(client.receive())`, while a variable or a traceback still has it, and after it has been a function's argument 17 times.
 That breaks no promise: each was handed over, and the next `receive()` says that it is consumed, as after an exception in the loop's body.

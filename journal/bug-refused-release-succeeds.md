@@ -22,6 +22,7 @@ The twin then receives the same as if the owner had died before its release, and
 
 **Tests.** `Spools.ReleaseThatMeetsADeposition*`, `*ReleaseFailsIfAnotherHasOpened*`, `*ReleaseThatOnlyOneMachine*`, `*LastReleaseThatOneMachineRefuses*`, `*ReleaseCoversTheLastMessage*` and `*RefusedReleaseFails*`.
 `*KnownBugReleaseThatOnlyAnAbsentMachine*` shows what is left. After the first fix, six more runs of the twins, with 409 pauses, repeated and lost nothing.
+With a spool on each machine and 25 pauses, real twins both acted on 23 of 2,400 messages before the later fixes. After them, two runs with 62 pauses repeated and lost none.
 
 **Cost.** A release that meets a deposition or the loss of one machine waits for the other answers, and no spool is opened meanwhile. An owner's release can fail because a deposed twin has opened the spool.
 A cursor, `ReleaseSpool` and `SpoolOpened` gain 16 bytes for each other spool, which earlier versions ignore. The last release of two machines' spools takes one more round trip and synced write, for which the tests' `Release` now allows.

@@ -213,7 +213,6 @@ def test_a_program_that_keeps_a_traceback_and_counts_a_batch_in_a_variable_count
     assert (count(None), count(0)) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-interrupted-receive.md")
 def test_a_program_that_keeps_a_traceback_and_deletes_a_counted_batch_counts_once(peer, application):
     with pytest.raises(Interrupt) as kept:  # noqa: F841
         raise Interrupt
@@ -222,6 +221,54 @@ def test_a_program_that_keeps_a_traceback_and_deletes_a_counted_batch_counts_onc
     count = len(batch)
     del batch
     assert (count, application.client.receive(0)) == (1, [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-interrupted-receive.md")
+def test_a_program_under_a_debugger_that_deletes_a_counted_batch_counts_once(peer, application):
+    debuggers_stack = [sys._getframe()]  # noqa: F841
+    peer.send(b"counted")
+    batch = application.client.receive()
+    count = len(batch)
+    del batch
+    assert (count, application.client.receive(0)) == (1, [])
+
+
+@pytest.mark.parametrize("in_a_generator", [False, True])
+def test_a_batch_comes_again_that_goes_with_a_traceback_beside_an_older_one(peer, application, in_a_generator):
+    def process(batch):
+        raise Interrupt
+
+    def attempt():
+        with pytest.raises(Interrupt) as kept:  # noqa: F841
+            raise Interrupt
+        try:
+            process(application.client.receive())
+        except Interrupt:
+            pass
+
+    def generator():
+        with pytest.raises(Interrupt) as kept:  # noqa: F841
+            raise Interrupt
+        try:
+            process(application.client.receive())
+        except Interrupt:
+            pass
+        yield
+
+    peer.send(b"first")
+    next(generator()) if in_a_generator else attempt()
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
+
+
+def test_a_batch_comes_again_that_a_finally_drops(peer, application):
+    peer.send(b"first")
+    with pytest.raises(Interrupt):
+        try:
+            batch = application.client.receive()
+            raise Interrupt
+        finally:
+            del batch
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
 
 
 def test_a_batch_comes_again_that_goes_with_an_exception_which_was_returned(peer, application):

@@ -5,6 +5,7 @@ So there is one rule: a batch that an exception destroys before an event was tak
 """
 
 import dis
+import gc
 import struct
 import sys
 from itertools import chain
@@ -14,7 +15,7 @@ from . import native
 _FATE = struct.Struct("=BQq")  # python_guard.cc: how, and at which code and instruction
 _INTACT, _UNWOUND, _FREED_WITH_A_TRACEBACK = range(3)
 _FILLERS = {dis.opmap.get(name) for name in ("CACHE", "PRECALL")}
-# A program that keeps some other traceback, and drops its batches unread, looks the same. It must get on.
+# A program to whose frame something else refers, and that drops its batches unread, looks the same. It must get on.
 _MOST_TRACEBACKS = 16
 _NOTHING = [], b"", [], 0
 
@@ -79,7 +80,7 @@ class Handover:
 
     def keep(self, events: list, tracebacks: int = 0) -> None:
         fate, ready = bytearray(_FATE.size), [_Batch(events)]
-        ready[0]._fate, ready[0]._guard = fate, native.guard(fate)
+        ready[0]._fate, ready[0]._guard = fate, native.guard(fate, gc.get_referrers)
         self._state = events, fate, ready, tracebacks
 
     def forget(self) -> None:

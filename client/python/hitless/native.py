@@ -158,4 +158,4 @@ await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_in
 read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))
 release_spool = _function("release_spool", c_int, c_void_p, c_int)
 describe = _function("describe", c_char_p, c_int)
-guard = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)(("hitless_python_guard", _library))  # python_guard.cc
+guard = ctypes.PYFUNCTYPE(*[ctypes.py_object] * 3)(("hitless_python_guard", _library))  # python_guard.cc

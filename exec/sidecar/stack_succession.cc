@@ -225,7 +225,8 @@ uint32_t Stack::CountHalfRead() const {
 // Time alone does not show that they have been acted on, unless the program has been given it for that.
 uint32_t Stack::CountLastReads() {
   const bool in_doubt = phase_ != Phase::kDraining && uplink_->unanswered().has_any();
-  return std::max(last_reads_.Count(in_doubt ? last_reads_.latest() : now_), CountHalfRead());
+  const auto open_requests = static_cast<uint32_t>(std::min<uint64_t>(uplink_->unanswered().requests(), UINT32_MAX));
+  return std::max({last_reads_.Count(in_doubt ? last_reads_.latest() : now_), open_requests, CountHalfRead()});
 }
 
 // The reads without an answer, on the associations that could still take one.

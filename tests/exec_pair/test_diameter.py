@@ -2,6 +2,7 @@
 
 import struct
 import threading
+import time
 
 import hitless
 import pytest
@@ -274,3 +275,15 @@ def test_a_planned_restart_loses_no_answer_that_is_held_up(start, new_peer, port
     start(text)
     sender.join()
     assert diameter(ANSWER, 0) in client.await_last(diameter(REQUEST, 1000))
+
+
+def test_every_open_request_of_a_program_that_dies_is_counted_however_long_ago_it_was_read(start, peer, port):
+    first, association = start(DIAMETER_READER % "SOCK_STREAM"), peer.connect(port)
+    for number in range(3):
+        time.sleep(0.2)
+        peer.send(association, diameter(REQUEST, number))
+        first.await_saying("read", number + 1)
+    first.crash()
+    second = start(DIAMETER_READER % "SOCK_STREAM")
+    eventually(lambda: "may not have acted" in second.log())
+    assert "on its last 3 reads" in second.log()

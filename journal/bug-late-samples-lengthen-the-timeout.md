@@ -9,14 +9,15 @@ Moving that spell onto the peer's second timeout changed nothing either, in 14 r
 **Cause.** The 60 [round-trip samples](bug-slow-handshake-spoils-round-trips.md) waited in the gate for a slow sync, 250 to 530 ms in the captures. So they taught the peer that round trip, and the quick SACKs that followed
 gave it a large variance. Its RTO rose to as much as 1.4 s. usrsctp's first timeout resends only what is older than that estimate, and the rest waits on the dead path for a second, doubled one.
 
-**Fix.** The samples leave with the turn of their own COOKIE ACK, since they reveal nothing later. If they have waited for 100 ms all the same, the gate drops them (`PerishableToPeer`).
+**Fix.** The samples leave with the turn of their own COOKIE ACK, since they reveal nothing later. If they have waited for over 100 ms all the same, the time in them is moved forward by about as much (`DiscountWait`). After a second they are dropped.
+At first all late ones were dropped, as in the runs below, but that [cost associations](bug-slow-handshake-spoils-round-trips.md).
 
-**Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*` and `OutputGate.DropsPerishable*`.
+**Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*`, `DiscountWait.*`, and with usrsctp `LateSamples.*`.
 With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 runs of 30 before, and in none of 40 after. With slow syncs throughout it still failed in 2 of 40.
 
 **What failed.** The earlier turn alone: 6 of 39 such runs failed, against 8 of 39. A peer with quick failover may send its heartbeat while the COOKIE ACK still waits.
 
-**Cost.** One more small packet for each new usrsctp association. A peer whose samples are dropped gets none later, so a handshake that lost INITs *and* then met a slow commit stays in its estimate.
+**Cost.** One more small packet for each new usrsctp association. A peer whose samples are dropped gets none later, so a handshake that lost INITs *and* then met a wait of a second stays in its estimate. Late samples are dropped too if they are authenticated, or if their time does not show the peer's byte order, which is so for one in 4,000.
 
 **Limits.** SACKs and the handshake itself must wait for the disk, so a disk that often takes tenths of a second still raises the estimate, and [the stall can pass 3 s](../docs/steering.md#what-no-gateway-can-shorten). `test_drill_bears_slow_syncs[factory-timers-*]` is expected to fail. Even with a quick disk this drill's worst wait is often 2.1 s.
 The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.

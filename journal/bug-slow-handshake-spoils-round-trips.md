@@ -18,7 +18,7 @@ Seed 831 had no stall over 1.4 s, but lost four closing associations to other bu
 **Cost.** We cannot see the lost INITs, so every new association of usrsctp costs two full packets. It is a departure from RFC 9260, 8.3, which wants a heartbeat's bytes back unchanged, and it rests on that library's layout.
 The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero. If the dialled address has died just after the handshake, they can cost one more timeout.
 
-**Limits.** Samples that [wait for long](bug-late-samples-lengthen-the-timeout.md) are dropped. If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it, and not at all if the peer is idle then. FreeBSD has the same layout, and gets them too.
+**Limits.** Samples that [wait for a second](bug-late-samples-lengthen-the-timeout.md) are dropped. If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it, and not at all if the peer is idle then. FreeBSD has the same layout, and gets them too.
 
 **Considered, and not built.** With a closed window usrsctp resends a chunk of any age, but only if less than a packet is in flight, and we would not know when to close it.
 

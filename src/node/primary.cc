@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "pair/route_health.h"
+#include "sctp/multihoming/round_trip_samples.h"
 #include "sctp/standby.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
@@ -397,11 +398,12 @@ bool Primary::Release() {
   const LogIndex committed = Committed();
   const bool neither_has_all = wal_ && wal_->follower().lacks_unreplicated();
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas, !neither_has_all || committed == LogIndex{});
-  const auto waited = gate_.Release(committed, now,
-                                    Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
-                                               [&](const replication::ToApplication& out) {
-                                                 context_.environment.Send(out.connection, out.frames);
-                                               }});
+  const auto waited = gate_.Release(
+      committed, now,
+      Overloaded{
+          [&](const replication::ToPeer& out) { Transmit(out.datagram); },
+          [&](const replication::PerishableToPeer& out) { TransmitSamples(out.output.datagram, now - out.held_at); },
+          [&](const replication::ToApplication& out) { context_.environment.Send(out.connection, out.frames); }});
   if (waited || log_.HasUnreplicatedCommitThrough(committed))
     log_.OnReleased(released_ = std::max(released_, committed));
   if (!waited) return false;
@@ -410,6 +412,12 @@ bool Primary::Release() {
     context_.counters.takeover.Add(context_.watch.AwakeSince(*since));
   }
   return true;
+}
+
+void Primary::TransmitSamples(sctp::Datagram datagram, Duration waited) {
+  Bytes packet(datagram.packet.begin(), datagram.packet.end());
+  datagram.packet = packet;
+  if (sctp::DiscountWait(packet, waited)) Transmit(datagram);
 }
 
 // A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours

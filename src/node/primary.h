@@ -122,6 +122,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex Committed() const;
   // Returns whether any output left.
   bool Release();
+  void TransmitSamples(sctp::Datagram datagram, Duration waited);
   void Transmit(sctp::Datagram datagram);
   bool MateServes() const;
   bool IsMateCutOff() const;

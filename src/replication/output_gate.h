@@ -25,11 +25,9 @@ struct ToApplication {
   static void Fields(auto& self, auto&& visit) { visit(self.connection, self.frames); }
 };
 
-// It leaves as a ToPeer, unless it has waited for too long.
+// Round-trip samples, which must be corrected if they have waited for long.
 struct PerishableToPeer {
   static constexpr uint8_t kType = 3;
-  // Round-trip samples that are this late can take a peer's RTO to three times as much.
-  static constexpr Duration kKeepsFor = 100ms;
   ToPeer output;
   Instant held_at;
   static void Fields(auto& self, auto&& visit) { visit(self.output, self.held_at); }
@@ -57,14 +55,14 @@ class OutputGate {
   // Hands `emit` output that `committed` allows, in order. Returns how long the oldest of it had waited.
   std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
     if (committed < passed_needed_) return std::nullopt;
-    Emit(late_, now, emit);
+    Emit(late_, emit);
     late_.clear();
     std::optional<Duration> waited;
     for (size_t released = 0; released < kReleasedPerCall && CanRelease(committed); DropOldest()) {
       released_at_ = now;
       if (!waited) waited = now - turns_.front().ended_at;
       released += turns_.front().outputs.size();
-      Emit(turns_.front().outputs, now, emit);
+      Emit(turns_.front().outputs, emit);
     }
     return waited;
   }
@@ -86,15 +84,11 @@ class OutputGate {
     ByteBuffer outputs;
   };
 
-  static void Emit(ByteView outputs, Instant now, auto& emit) {
+  static void Emit(ByteView outputs, auto& emit) {
     for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
       readahead.Follow(outputs);
-      VisitRecord<Output>(*raw, [&]<typename Kind>(const Kind& output) {
-        if constexpr (std::is_same_v<Kind, PerishableToPeer>) {
-          if (now - output.held_at <= Kind::kKeepsFor) emit(output.output);
-        } else {
-          emit(output);
-        }
+      VisitRecord<Output>(*raw, [&](const auto& output) {
+        emit(output);
         return true;
       });
     }

@@ -72,6 +72,33 @@ TEST_F(Stalls, HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
   EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 1u);
 }
 
+// journal/bug-slow-handshake-spoils-round-trips.md
+TEST_F(Stalls, RoundTripSamplesThatWaitForTheLeaseArriveWithoutThatWait) {
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kB).value();
+  pair.RunFor(20ms);
+  std::vector<uint32_t> times;  // in microseconds
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    for (const sim::Chunk& chunk : packet.chunks) {
+      if (chunk.type == ChunkType::kHeartbeatAck && chunk.value.at(27) == 2)
+        times.push_back(sim::Reader(ByteView(chunk.value).subspan(8)).U32());
+    }
+  };
+  pair.paused = Side::kB;
+  pair.arbiter_away = true;
+  pair.RunFor(50ms);
+  Bytes info = sim::Writer{}.U16(1).U16(40).U32(7).U32(1).U32(0).U32(0).U32(0x0210'0000).U32(0x0a00'0001).bytes;
+  info.resize(40);
+  pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
+  pair.RunFor(200ms);
+  ASSERT_TRUE(times.empty());
+  pair.paused.reset();
+  pair.arbiter_away = false;
+  pair.RunFor(500ms);
+  ASSERT_EQ(times.size(), 60u);
+  EXPECT_GE(times.front(), 170'000u);
+}
+
 class StandbysReturn : public Stalls {
  protected:
   // Returns a second after that, with the tag of an association that opened while the standby was away.

@@ -15,6 +15,7 @@ std::string Released(OutputGate& gate, uint64_t committed) {
   gate.Release(
       LogIndex{committed}, kStart,
       Overloaded{[&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
+                 [&](const PerishableToPeer& out) { all += std::to_string((kStart - out.held_at) / 1ms); },
                  [&](const ToApplication& out) { all.append(out.frames.begin(), out.frames.end()); }});
   return all;
 }
@@ -35,14 +36,14 @@ TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
 }
 
 // journal/bug-late-samples-lengthen-the-timeout.md
-TEST(OutputGate, DropsPerishableOutputThatHasWaitedForLong) {
+TEST(OutputGate, TellsSinceWhenPerishableOutputHasWaited) {
   OutputGate gate;
   gate.Hold(PerishableToPeer{{Packet("a")}, kStart - 101ms});
   gate.Hold(ToPeer{Packet("b")});
   gate.Hold(PerishableToPeer{{Packet("c")}, kStart - 100ms});
   gate.EndTurn(LogIndex{2}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
-  EXPECT_EQ(Released(gate, 2), "bc");
+  EXPECT_EQ(Released(gate, 2), "101b100");
 }
 
 TEST(OutputGate, MarkPassesWithItsTurnThoughThatHasNoOutput) {

@@ -1,3 +1,5 @@
+#include "sctp/multihoming/round_trip_samples.h"
+
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -165,6 +167,40 @@ TEST_F(RoundTripSamples, AddressInTheSamePlaceIsNotEnough) {
   info[21] = 0;
   SamplesFor(info, Arrival::kRelayed);
   EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
+}
+
+Bytes SamplesStamped(const Bytes& time) {
+  Bytes info{0, 1, 0, 40}, packet;
+  Append(info, time);
+  info.resize(40);
+  wire::Writer writer = wire::BeginPacket(packet, {kServicePort, 5000, {1}});
+  for (int count = 0; count < 3; ++count) writer.PutChunk(kHeartbeatAck, info);
+  wire::SealPacket(packet);
+  return packet;
+}
+
+std::optional<Bytes> AfterAWaitOf(Duration waited, Bytes packet) {
+  return DiscountWait(packet, waited) ? std::optional(packet) : std::nullopt;
+}
+
+// 7.9 s becomes 8.18 s.
+TEST(DiscountWait, MovesTheTimeForwardInEitherByteOrder) {
+  EXPECT_EQ(AfterAWaitOf(300ms, SamplesStamped({7, 0, 0, 0, 0xa0, 0xbb, 0x0d, 0})),
+            SamplesStamped({8, 0, 0, 0, 0x20, 0xbf, 0x02, 0}));
+  EXPECT_EQ(AfterAWaitOf(300ms, SamplesStamped({0, 0, 0, 7, 0, 0x0d, 0xbb, 0xa0})),
+            SamplesStamped({0, 0, 0, 8, 0, 0x02, 0xbf, 0x20}));
+}
+
+TEST(DiscountWait, LetsNoSampleLeaveUncorrectedAfterALongWait) {
+  for (const Bytes& time :
+       {Bytes{7, 0, 0, 0, 0, 1, 1, 0}, Bytes{7, 0, 0, 0, 9, 9, 9, 9}}) {  // both orders, and neither
+    EXPECT_EQ(AfterAWaitOf(100ms, SamplesStamped(time)), SamplesStamped(time));
+    EXPECT_EQ(AfterAWaitOf(101ms, SamplesStamped(time)), std::nullopt);
+  }
+}
+
+TEST(DiscountWait, DropsSamplesThatWouldVouchForAnAddressASecondLate) {
+  EXPECT_EQ(AfterAWaitOf(1s, SamplesStamped({7, 0, 0, 0, 0xa0, 0xbb, 0x0d, 0})), std::nullopt);
 }
 
 }  // namespace

@@ -2,18 +2,24 @@
 
 #include "sctp/packets/bundler.h"
 #include "sctp/types/addresses.h"
+#include "wire/packet.h"
 
 namespace hitless::sctp {
 namespace {
 
 // The parameter's header, a time, a nonce, the address's family and size, and the address itself.
 constexpr size_t kUsrsctpInfoSize = 40;
+constexpr size_t kUsrsctpTimeAt = 4;  // seconds and microseconds, in the byte order of the peer's host
 constexpr size_t kUsrsctpAddressSizeAt = 21;
 constexpr size_t kUsrsctpAddressAt = 24;
 // They fill two packets, and leave a three-hundredth of the handshake in the estimate.
 constexpr int kRoundTripSamples = 60;
 // The answers clear the errors that the peer has counted on that path, so they can set its failover back by this much.
 constexpr Duration kLately = 1s;
+// Samples that are this late can take a peer's RTO to three times as much.
+constexpr Duration kHarmlessWait = 100ms;
+// The wait is counted from the start of a turn, and a sample must not seem to come from the future.
+constexpr Duration kWaitLeftIn = 20ms;
 
 bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
   const uint8_t socket_address_size = sent_to.bytes().size() == 4 ? 16 : 28;
@@ -26,6 +32,24 @@ Instant OpenedAt(const Context& context, const Tcb& tcb) {
   const Instant opened_at(tcb.opened_at - context.config.clock_origin);
   if (opened_at >= context.now + kLately) return kLongAgo;
   return tcb.id < context.first_own_id ? std::min(opened_at, context.started) : opened_at;
+}
+
+// Returns false unless the microseconds make sense in just one byte order.
+bool Postdate(std::span<uint8_t> time, Duration by) {
+  const auto swap_bytes = [&] {
+    std::ranges::reverse(time.first(4));
+    std::ranges::reverse(time.subspan(4, 4));
+  };
+  const auto makes_sense = [&] { return wire::Load32(time, 4) < 1s / 1us; };
+  const bool is_big_endian = makes_sense();
+  swap_bytes();
+  if (makes_sense() == is_big_endian) return false;
+  if (is_big_endian) swap_bytes();
+  const auto later = wire::Load32(time, 4) * 1us + by;
+  wire::Store32(time, 0, wire::Load32(time, 0) + static_cast<uint32_t>(later / 1s));
+  wire::Store32(time, 4, static_cast<uint32_t>(later % 1s / 1us));
+  if (!is_big_endian) swap_bytes();
+  return true;
 }
 
 }  // namespace
@@ -58,6 +82,20 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   bundler.BeginPerishable();
   for (int count = 0; count < kRoundTripSamples; ++count)
     bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, answer);
+}
+
+bool DiscountWait(std::span<uint8_t> packet, Duration waited) {
+  if (waited <= kHarmlessWait) return true;
+  const auto parsed = wire::Packet::Parse(packet);
+  if (!parsed || waited >= kLately) return false;
+  for (const wire::Chunk chunk : wire::Chunks(parsed->chunks)) {
+    // An AUTH chunk would no longer match.
+    if (chunk.type() != wire::ChunkType::kHeartbeatAck || chunk.value().size() != kUsrsctpInfoSize) return false;
+    const auto info_at = static_cast<size_t>(chunk.value().data() - packet.data());
+    if (!Postdate(packet.subspan(info_at + kUsrsctpTimeAt), waited - kWaitLeftIn)) return false;
+  }
+  wire::FillInChecksum(packet);
+  return true;
 }
 
 }  // namespace hitless::sctp

@@ -15,4 +15,8 @@ namespace hitless::sctp {
 void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled,
                           GateMark cookie_ack_turn);
 
+// The peer would count a long wait of ours as part of the round trip, so this moves the time in each sample of the
+// packet forward. Returns false if the packet is better dropped. See journal/bug-late-samples-lengthen-the-timeout.md.
+bool DiscountWait(std::span<uint8_t> packet, Duration waited);
+
 }  // namespace hitless::sctp

@@ -49,7 +49,7 @@ class Bundler {
     EndPacket();
     with_ = turn;
   }
-  // The chunks from here on are better dropped than sent late, if they go with such a turn.
+  // The chunks from here on are round-trip samples, which a long wait spoils, if they go with such a turn.
   void BeginPerishable() {
     EndPacket();
     perishable_ = true;

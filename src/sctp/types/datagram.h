@@ -25,7 +25,7 @@ struct Datagram {
   uint8_t dscp = 0;
   uint8_t hop_limit = 0;           // zero for the host's own. The link does not carry this either.
   bool checksum_verified = false;  // by the thread that received it; nor this
-  bool perishable = false;         // For SendWith: better dropped than sent late. Nor this.
+  bool perishable = false;         // For SendWith: it needs DiscountWait. Nor this.
 
   static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet, self.dscp); }
 };

@@ -10,7 +10,8 @@
 
 namespace {
 
-std::atomic<int64_t> virtual_microseconds = 1'000'000'000;
+// Odd, so that every time that it sends shows its byte order.
+std::atomic<int64_t> virtual_microseconds = 1'000'000'001;
 
 }  // namespace
 
@@ -100,6 +101,13 @@ void RealPeer::SendWhileItsTimerFires(size_t size) {
 void RealPeer::Shutdown() { usrsctp_shutdown(socket_, SHUT_WR); }
 
 void RealPeer::Receive(ByteView packet) { usrsctp_conninput(this, packet.data(), packet.size(), 0); }
+
+Duration RealPeer::smoothed_round_trip() const {
+  sctp_status status{};
+  socklen_t size = sizeof status;
+  HITLESS_ASSERT(usrsctp_getsockopt(socket_, IPPROTO_SCTP, SCTP_STATUS, &status, &size) == 0);
+  return status.sstat_primary.spinfo_srtt * 1ms;
+}
 
 bool RealPeer::is_open() const {
   sctp_status status{};

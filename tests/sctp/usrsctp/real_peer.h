@@ -29,6 +29,7 @@ class RealPeer {
   void Shutdown();
   void Receive(ByteView packet);
   bool is_open() const;
+  Duration smoothed_round_trip() const;
 
   std::deque<Bytes> sent;
 

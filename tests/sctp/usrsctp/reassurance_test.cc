@@ -1,6 +1,7 @@
 // The engine against the real usrsctp, in the states in which that stalls or gives up.
 
 #include "real_peer.h"
+#include "sctp/multihoming/round_trip_samples.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -115,6 +116,31 @@ TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
   send_on(1s);
   EXPECT_EQ(received(), messages);
 }
+
+// journal/bug-late-samples-lengthen-the-timeout.md
+class LateSamples : public RealUsrsctp {
+ protected:
+  // What the peer takes for the round trip after a slow handshake, and 60 samples that have waited for 400 ms.
+  Duration RoundTripIfTheWaitIsTakenFor(Duration waited) {
+    RealPeer& peer = AddPeer();
+    loses_inbound = Only(kInit);
+    Run(600ms);
+    loses_inbound = nullptr;
+    Bytes answer;
+    loses_outbound = [&](const Bytes& packet) { return Has(packet, kHeartbeatAck) && !(answer = packet).empty(); };
+    while (answer.empty()) Run(kStep);
+    loses_outbound = Only(kHeartbeatAck);
+    Run(400ms);
+    EXPECT_GT(peer.smoothed_round_trip(), 500ms);
+    for (int count = DiscountWait(answer, waited) ? 60 : 0; count > 0; --count) peer.Receive(answer);
+    return peer.smoothed_round_trip();
+  }
+};
+
+TEST_F(LateSamples, StillSetTheEstimateRight) { EXPECT_LT(RoundTripIfTheWaitIsTakenFor(400ms), 40ms); }
+
+// As if the primary had been paused in the middle of the turn that read the heartbeat.
+TEST_F(LateSamples, DoNoHarmIfTheySeemToComeFromTheFuture) { EXPECT_LT(RoundTripIfTheWaitIsTakenFor(900ms), 700ms); }
 
 // These two show that the states above are reached, and that nothing else gets the peer out of them.
 TEST_F(RealUsrsctp, LostTimerStaysLostWithoutACookieAck) {

@@ -45,6 +45,7 @@ def test_drill_passes(workload, seed):
         known("probation-leaves-a-hole", "lone-disk", 81408),
         known("closes-that-meet-a-dead-path", "holding", 3101),
         known("idle-spare-hides-its-spool", "late-spare", 1),
+        known("slow-handshake-spoils-round-trips", "slow-handshakes", 2),
         mended("choked-link", 1),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),

@@ -167,6 +167,16 @@ void Node::ShareReceiveMemory() {
 // replaces the others only once it is the one that a successor would go on from.
 bool Node::IsWholeStandby() const { return role() == Role::kStandby && replica_->whole; }
 
+// A standby may be promoted before the copy that it has caught up with is on any disk. A resumed WAL is no such copy.
+bool Node::ReplacesProvisionalSpools() const {
+  if (!primary()) return IsWholeStandby() && !standby()->awaits_disk();
+  const pair::Record& record = *context_.arbiter.record();
+  if (stopping() || record.reason == pair::Reason::kResumed) return false;
+  return wal() ? HasWholeWal() : !context_.config.pair.wal_always && record.standby;
+}
+
+bool Node::HasWholeWal() const { return wal() && wal()->has_all_revealed() && !context_.arbiter.MayVoidWal(); }
+
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
@@ -186,7 +196,7 @@ Instant Node::Turn(Instant now) {
     deadline = Flush();
   }
   context_.disproof = spooler_.FindDisproofOf(*replica_);
-  if (IsWholeStandby() && !context_.disproof && !standby()->awaits_disk()) spooler_.OnWholeCopy(replica_->lineage);
+  if (!context_.disproof && ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
@@ -279,7 +289,7 @@ void Node::SpeakToMateAndArbiter() {
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
-  node_status.has_whole_wal = wal() && wal()->has_all_revealed() && !context_.arbiter.MayVoidWal();
+  node_status.has_whole_wal = HasWholeWal();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

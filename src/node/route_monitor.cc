@@ -377,10 +377,11 @@ std::optional<AwakeTime> RouteMonitor::NarrowSince(const sctp::Tcb& tcb, const s
 }
 
 // A long list is cut short, and each round of a dispute needs a new word. So every other list begins with one.
+// The rest go round the keys in order: lists drawn at random leave some of the mate's disputes open for seconds.
 uint32_t RouteMonitor::FirstKeyToList() {
   const uint64_t random = context_.environment.Next();
-  if (disputes_.empty() || random >> 63 != 0) return static_cast<uint32_t>(random);
-  return disputes_[random % disputes_.size()].key;
+  survey_.goes_round = disputes_.empty() || random >> 63 != 0;
+  return survey_.goes_round ? next_key_to_list_ : disputes_[random % disputes_.size()].key;
 }
 
 void RouteMonitor::WalkOn(const pair::Coverage& mate) {
@@ -457,6 +458,7 @@ void RouteMonitor::Publish() {
   coverage.testing = true;
   context_.broken_ways = std::move(survey.broken_ways);
   coverage.listed->Finish();
+  if (survey.goes_round) next_key_to_list_ = coverage.listed->end();
   trial_.FillIn(coverage);
   const bool most_take_only_small = 2 * survey.only_small > survey.answering + kRounding;
   coverage.half_works = trial_.lossy() || (survey.worse_by_size && most_take_only_small);

@@ -86,6 +86,7 @@ class RouteMonitor {
     double only_small = 0;
     bool worse_by_size = false;
     bool does_better = false;
+    bool goes_round = false;  // its list continues the last such
     bool in_doubt = false;
     bool all_proven = true;
   };
@@ -121,6 +122,7 @@ class RouteMonitor {
   Survey survey_;
   std::map<std::string, size_t> namesakes_;  // as the last survey found them
   std::vector<Dispute> disputes_;            // likewise
+  uint32_t next_key_to_list_ = 0;
   bool in_doubt_ = false;
   bool does_better_ = false;
   AwakeTime stepped_at_ = kLongAgoAwake;

@@ -25,7 +25,7 @@ class Spooler {
   // Takes the WAL's segments before `end_of_wal` too.
   void Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source);
   void OnReport(const spool::Report& report);
-  // The node follows that lineage, and has all of it.
+  // The node has caught up with that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);
   // What a provisional spool knows of a WAL, if that copy stems from less of it.
   std::optional<WalReach> FindDisproofOf(const Replica& copy) const;

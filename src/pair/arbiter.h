@@ -84,6 +84,7 @@ class Arbiter {
   // A mere renewal does not count, if it would make the edition on which the standby is in failsafe mode.
   bool MayNameStandby(uint64_t failsafe_edition) const;
   bool MayVoidWal() const;
+  bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
 
  private:
   // The first may have met the beginning of an outage, which the next read would show.
@@ -106,7 +107,6 @@ class Arbiter {
   void EndTrial(bool passed);
   void NoteWrite();
   void OnLateReply(const ArbiterReply& reply);
-  bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
   bool IsLater(const Reading& reading) const;
   bool IsDisowned(const Reading& reading) const;
   bool MayPrecedeRestoration(const Reading& reading) const;

@@ -29,6 +29,7 @@ class HealthList {
     if (span_ == UINT32_MAX) first_ = 0;
   }
 
+  uint32_t end() const { return first_ + span_ + 1; }  // the first key that was cut off
   bool Covers(uint32_t key) const { return key - first_ <= span_; }
   std::optional<Health> Find(uint32_t key) const {
     const auto found = std::ranges::find(entries_, key, &Entry::key);

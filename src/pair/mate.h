@@ -49,8 +49,11 @@ class Mate {
   bool DiedWaitingFor(Incarnation standby) const { return has_died_ && waited_for_ == standby; }
   // It is heard, but is paused so often that it cannot serve.
   bool stutters() const { return stutter_.found(); }
-  // It asks to be replaced. If a pause of ours may be the reason, it is first given time to find that we are back.
-  bool pleads() const { return node_status().stuck && watch_.awake() >= plea_counts_at_; }
+  // It asks to be replaced. If a pause of ours may be the reason, it is first given time to find that we are back. But
+  // not while it has the arbiter, since it may then be about to drop us.
+  bool pleads() const {
+    return node_status().stuck && (!node_status().arbiter_lost || watch_.awake() >= plea_counts_at_);
+  }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
   // The mate hears a new process of ours only once it has given up the last one, which it has done by then.

@@ -52,6 +52,12 @@ Record PrimaryRules::Desired(const Progress& progress) const {
 
 void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
+  // A swap that is never answered may yet land, so output would wait for the mate that it names all through an outage.
+  const bool binds = desired.standby && !context_.arbiter.lost() && !context_.arbiter.IsRenewal(desired);
+  if (!binds) question_.reset();
+  if (binds && !question_) question_ = context_.arbiter.AskNow();
+  if (binds && !context_.arbiter.HasAnswered(*question_)) return;
+
   if (context_.arbiter.after_reset()) {
     if (MayReturnToFormerStore()) context_.arbiter.DisownTries();
     if (MateSeesSameReset() && !cannot_restore()) context_.arbiter.Restore(desired);

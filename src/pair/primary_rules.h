@@ -74,6 +74,7 @@ class PrimaryRules {
   bool linked_ = false;
   AwakeTime unhindered_at_ = context_.watch.awake();
   std::optional<AwakeTime> switchover_asked_at_;
+  std::optional<Arbiter::Question> question_;  // whether the arbiter is there, before a swap that names the mate anew
 };
 
 }  // namespace hitless::pair

@@ -7,6 +7,11 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   const Doubt doubt = FindDoubt();
   // What they said before matters got worse shows nothing.
   if (doubt > std::exchange(doubt_, doubt)) Call(testimony);
+  // Nor does an answer from before a pause. A node whose every turn is that long must still come to act.
+  const Duration away = context_.watch.now() - std::exchange(stepped_at_, context_.watch.now());
+  const bool has_asked_before = doubt_ != Doubt::kNone ? called_at_ < stepped_at_ : accusing_since_.has_value();
+  if (has_asked_before && away > context_.mate.shared().suspect_after && asked_again_ != question_)
+    asked_again_ = question_ = context_.arbiter.AskNow();
   // The same trouble can take away the lease or the address. What the peers said before that must then stand.
   const Instant asked_since = testimony.can_probe ? called_at_ : first_called_at_.value_or(called_at_);
   if (testimony.peers_proven_at >= asked_since) awaits_peers_ = false;

@@ -70,7 +70,9 @@ class Witnesses {
   Doubt doubt_ = Doubt::kNone;
   Instant called_at_ = kLongAgo;
   std::optional<Instant> first_called_at_;  // until the two are in touch again
+  Instant stepped_at_ = kLongAgo;
   Arbiter::Question question_;
+  Arbiter::Question asked_again_;
   bool awaits_peers_ = false;
   bool knows_no_peer_ = false;
   Duration peers_round_trip_{};  // A sound mate may need that long, so every wait begins only after it.

@@ -51,7 +51,9 @@ class StandbyWithBrokenPort : public testing::Test {
 
   void RestartStandby(Duration away = 2s) {
     pair_.Kill(Side::kB);
-    std::erase_if(questions_, [](const auto& question) { return std::get<Side>(question) == Side::kB; });
+    const auto is_for_b = [](const auto& packet) { return std::get<Side>(packet) == Side::kB; };
+    std::erase_if(questions_, is_for_b);
+    std::erase_if(stateless_answers_, is_for_b);
     IsEverProtected(away);
     pair_.Start(Side::kB);
   }

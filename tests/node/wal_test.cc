@@ -346,9 +346,10 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesWhatCameWithASwitchoverToItsStand
   pair.disk_full = true;
   ASSERT_TRUE(IsSackedWithin(200ms));
   const auto [segment, before] = *pair.wal(Side::kB).rbegin();
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(8ms);  // The primary first asks whether the arbiter is there.
   pair.paused = Side::kB;
   pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 100));
-  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   pair.RunFor(16ms);
   pair.paused.reset();
   pair.RunFor(1ms);
@@ -729,15 +730,21 @@ TEST_P(BadDiskBeforeARestoration, ThatIsFullStopsALonePrimaryOnlyIfItsWalIsNotOp
 INSTANTIATE_TEST_SUITE_P(WalOptional, BadDiskBeforeARestoration, testing::Bool());
 
 // The standby left a spool when it was stopped, and no other disk has those messages.
-TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesTheStandbyItsSpoolUntilTheStandInIsWhole) {
-  pair.sound_disk = Side::kB;
-  pair.disk_full = true;
-  ASSERT_TRUE(IsSackedWithin(200ms));
-  pair.Kill(Side::kB);
-  pair.wal(Side::kB).clear();
-  pair.RunFor(1s);
+class SpoolBesideAWalThatIsGivenUp : public WalBesideItsStandby {
+ protected:
+  SpoolBesideAWalThatIsGivenUp() {
+    pair.sound_disk = Side::kB;
+    pair.disk_full = true;
+    EXPECT_TRUE(IsSackedWithin(200ms));
+    pair.Kill(Side::kB);
+    pair.wal(Side::kB).clear();
+    pair.RunFor(1s);
+    pair.spools = {{.lineage = pair.node(Side::kA).status().reading.record->lineage, .provisional = true}};
+  }
+};
+
+TEST_F(SpoolBesideAWalThatIsGivenUp, StaysUntilTheStandInIsWhole) {
   pair.disk_stalls = Side::kB;
-  pair.spools = {{.lineage = pair.node(Side::kA).status().reading.record->lineage, .provisional = true}};
   pair.Start(Side::kB);
   pair.RunFor(3s);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
@@ -747,10 +754,22 @@ TEST_F(WalBesideItsStandby, ThatIsGivenUpLeavesTheStandbyItsSpoolUntilTheStandIn
   EXPECT_TRUE(pair.spools.empty());
 }
 
+TEST_F(SpoolBesideAWalThatIsGivenUp, StaysUntilTheWalOfAStandbyThatIsPromotedFirstIsWhole) {
+  pair.sound_sync_takes = 5s;
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  pair.Kill(Side::kA);
+  pair.RunFor(200ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_EQ(pair.spools.size(), 1u);
+  pair.RunFor(20s);
+  EXPECT_TRUE(pair.spools.empty());
+}
+
 TEST_F(WalBesideItsStandby, ThatALateSwapVoidsStaysUntilTheNextIsWhole) {
   const auto named_wal = [&] { return pair.node(Side::kA).status().reading.record->wal.id; };
   const uint64_t before = named_wal();
-  pair.arbiter_is_mute = pair.disk_full = true;
+  pair.arbiter_falls_mute_at_a_swap = pair.disk_full = true;
   ASSERT_TRUE(IsSackedWithin(2s));
   pair.disk_full = false;
   pair.RunFor(5s);

@@ -457,21 +457,12 @@ TEST_F(Pair, FailsafeModeLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
 
 // The primary cannot drop its standby without the arbiter, so it asks to be replaced. The standby reads that as it
 // wakes.
-class PausedStandby : public Pair, public testing::WithParamInterface<int> {
- protected:
-  void Pause() {
-    b_->running = false;
-    a_->held_up = true;
-    Run(GetParam() * 1ms);
-    b_->running = true;
-    a_->held_up = false;
-  }
-};
+class PausedStandby : public Pair, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, PausedStandby, testing::Values(50, 100, 300, 500, 700));
 
 TEST_P(PausedStandby, DoesNotAnswerAPleaThatItsOwnPauseCaused) {
   a_->reaches_arbiter = false;
-  Pause();
+  PauseB(GetParam() * 1ms);
   Run(1s);
   EXPECT_EQ(RoleOf(a_), Role::kPrimary);
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
@@ -480,7 +471,7 @@ TEST_P(PausedStandby, DoesNotAnswerAPleaThatItsOwnPauseCaused) {
 
 TEST_P(PausedStandby, AnswersAPleaThatOutlastsItsPause) {
   a_->reaches_arbiter = false;
-  Pause();
+  PauseB(GetParam() * 1ms);
   b_->lag.delay = 1s;
   Run(Config().arbiter_timeout + 50ms);
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
@@ -488,7 +479,7 @@ TEST_P(PausedStandby, AnswersAPleaThatOutlastsItsPause) {
 
 TEST_P(PausedStandby, StillEntersFailsafeMode) {
   a_->reaches_arbiter = b_->reaches_arbiter = false;
-  Pause();
+  PauseB(GetParam() * 1ms);
   Run(2s);
   b_->running = false;
   Run(Config().max_timeout + 50ms);
@@ -502,6 +493,65 @@ TEST_F(Pair, PleaSendsNoSwapToAnArbiterThatHasJustDied) {
   b_->lag.delay = 0s;
   Run(2s);
   EXPECT_NE(b_->membership.node_status().failsafe_on, 0);
+}
+
+TEST_F(Pair, StandbyThatWakesDoesNotSwapOnAnAnswerFromBeforeItsPause) {
+  a_->running = false;
+  Run(15ms);
+  a_->reaches_arbiter = b_->reaches_arbiter = b_->running = false;
+  Run(200ms);
+  b_->running = true;
+  Run(30ms);
+  a_->running = true;
+  Run(3s);
+  EXPECT_NE(b_->membership.node_status().failsafe_on, 0);
+}
+
+TEST_F(Pair, StandbyThatWasPausedStillAnswersAPrimaryThatHasLostItsPeersAndTheLink) {
+  a_->peers_answer = a_->heard_on_link = b_->heard_on_link = false;
+  b_->peers_answer = true;
+  Run(100ms);
+  PauseB(40ms);
+  Run(1s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+class FollowerReturns : public Pair {
+ protected:
+  FollowerReturns() {
+    b_->running = false;
+    Run(500ms);
+    EXPECT_FALSE(AWaitsForB());
+  }
+
+  bool GoesOnWhenItDiesInTheOutage() {
+    b_->running = true;
+    Run(100ms);
+    a_->reaches_arbiter = b_->reaches_arbiter = false;
+    Run(5s);
+    b_->running = false;
+    Run(Config().max_timeout + 50ms);
+    return !AWaitsForB();
+  }
+};
+
+TEST_F(FollowerReturns, JustAfterTheArbiterHasDied) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());
+}
+
+TEST_F(FollowerReturns, KnownBugAndTheArbiterDiesOverItsAdmission) {
+  a_->swaps_reach_arbiter = false;
+  EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());
+}
+
+TEST_F(Pair, SwitchoverSendsNoSwapToAnArbiterThatHasJustDied) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  ASSERT_EQ(a_->membership.primary()->RequestSwitchover(), std::nullopt);
+  Run(5s);
+  b_->running = false;
+  Run(Config().max_timeout + 50ms);
+  EXPECT_FALSE(AWaitsForB());
 }
 
 TEST_F(Pair, StandbyWhoseSwapMayYetLandStaysOutOfFailsafeMode) {

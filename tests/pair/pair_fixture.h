@@ -169,6 +169,15 @@ class Pair : public testing::Test {
     Run(100ms);
   }
 
+  // A's heartbeats wait for it, as they do in a socket.
+  void PauseB(Duration duration) {
+    b_->running = false;
+    a_->held_up = true;
+    Run(duration);
+    b_->running = true;
+    a_->held_up = false;
+  }
+
   // Stops A's loop, and returns how long B takes to become primary.
   Duration TimeTakeover() {
     a_->running = false;

@@ -1,0 +1,16 @@
+# An admission that was sent to an arbiter that had just died bound the primary for the whole outage
+
+Review: new. Found by a tester. Status: partly mended.
+
+**How it showed.** The arbiter died up to 1.25 s before a paused or restarted standby had caught up. When the standby lost power 5 s later, traffic stopped, and 74 of 80 associations were aborted.
+
+**Cause.** The primary took the arbiter to be there until a request had failed. A swap that is never answered may yet land, so output waited for the follower that it named. And a follower that is not named cannot enter failsafe mode.
+
+**Fix.** Before any swap that names the mate and is no mere renewal (an admission, a switchover, the strike of a WAL), the primary asks the arbiter, and waits for the answer.
+
+**Tests.** `FollowerReturns.JustAfterTheArbiterHasDied` and `Pair.SwitchoverSendsNoSwapToAnArbiterThatHasJustDied`. Two tests of the WAL that aim a fault at such a swap now let the question pass first.
+
+**Cost.** Each of those swaps takes one more round trip to the arbiter.
+
+**Still open.** The arbiter can die between its answer and the swap, which is one round trip: `FollowerReturns.KnownBugAndTheArbiterDiesOverItsAdmission`. A standby's takeover has the same window, of about 10 ms.
+For the admission, a follower could promise not to promote on an edition that it has not seen. That changes the protocol, and was not tried.

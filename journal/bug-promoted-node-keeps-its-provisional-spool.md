@@ -1,0 +1,14 @@
+# A node that was promoted soon after it had caught up kept its provisional spool for good
+
+Review: new. Found by the check of the promises. Status: mended.
+
+**How it showed.** A standby was stopped beside a primary whose disk was full, and rightly left a provisional spool. It returned, and became primary 10 ms after its admission. The spool stayed, with its alert.
+When the lineage later ended, the application was given 14,939 messages again, flagged.
+
+**Cause.** Only a standby removed such a spool, once the copy that it had caught up with was on some disk.
+
+**Fix.** A primary does so too, once its own WAL is whole, or with memory alone once it has a standby. One that has resumed a WAL does not, since its spool may have more.
+
+**Test.** `SpoolBesideAWalThatIsGivenUp.StaysUntilTheWalOfAStandbyThatIsPromotedFirstIsWhole`.
+
+**Cost.** None.

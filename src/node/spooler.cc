@@ -29,6 +29,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
 }
 
 void Spooler::OnReport(const spool::Report& report) {
+  has_remains_ = report.has_remains;
   spools_.clear();
   leftovers_.clear();
   for (const spool::Status& spool : report.spools) (spool.leftover ? leftovers_ : spools_).push_back(spool);
@@ -70,7 +71,7 @@ void Spooler::EndTurn() {
   for (const auto& [number, consignment] : unsafe_) {
     HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
   }
-  const bool has_files = incomplete_ || !spools_.empty() || !leftovers_.empty();
+  const bool has_files = incomplete_ || has_remains_ || !spools_.empty() || !leftovers_.empty();
   const bool due =
       listed_ ? has_files && context_.watch.awake() >= inspected_at_ + kInspectEvery : inspected_at_ == kLongAgoAwake;
   if (!due) return;

@@ -55,6 +55,7 @@ class Spooler {
   spool::Consignment last_;
   std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
   bool incomplete_ = false;                   // an error has kept it from reading all
+  bool has_remains_ = false;
   std::vector<spool::Status> spools_;
   std::vector<spool::Status> leftovers_;
   std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe

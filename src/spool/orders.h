@@ -42,6 +42,7 @@ struct Report {
   Consignment seen;               // the last whose spools are in that list
   std::vector<Consignment> safe;  // since the last report: all that they held is synced, or released
   bool incomplete = false;        // the folder may have more, which an error hides
+  bool has_remains = false;       // of released spools, which an inspection may remove
   std::vector<Answer> answers;    // one for each request
 };
 

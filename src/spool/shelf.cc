@@ -111,7 +111,7 @@ bool Shelf::Load(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (IsPartial(name) && !writing) folder_.Remove(name);
     const std::optional<SpoolId> id = IdOfFile(name);
-    if (!id || spools_.contains(*id)) continue;
+    if (!id || spools_.contains(*id) || unremoved_.contains(*id)) continue;
     WatchedFolder folder(folder_);
     Index index = ReadIndex(folder, *id);
     if (folder.failed() && MayPass(*id)) {
@@ -261,8 +261,8 @@ void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
   AppendRecord(answer, blocks);
 }
 
-// If the disk fails a release, a later reader gets those messages again, under the same names. That is no reason to
-// hold up this one.
+// If the disk fails a release until a restart, a later reader gets those messages again, under the same names. That is
+// no reason to hold up this one.
 void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answer) {
   const SpoolId id = spool.index.label.id;
   const bool moves = spool.index.Release(release.before, release.companions);
@@ -278,11 +278,13 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
       DropDraft(spool);
     } else {
       error = spool.index.damaged ? SetAside(folder_, id) : RemoveFiles(folder_, id);
+      if (error && !spool.index.damaged) unremoved_.insert(id);
     }
     failing_since_.erase(id);
     spools_.erase(id);
   } else if (moves && !spool.draft) {
     error = WriteCursor(folder_, spool.index);
+    spool.is_cursor_unwritten = error.has_value();
   }
   if (error) {
     log_.Write(Severity::kAlarm, "spool_failed",
@@ -315,9 +317,12 @@ void Shelf::CutDown(Spool& spool) {
              fmt::format("Spool {} has been read, and cannot be cut down. Check the disk.", ToString(id)));
 }
 
-// A process can die between the cursor and the cut. The spool would then be read again in full, beside a later one.
+// What the disk has failed is tried again. And a process can die between the cursor and the cut: the spool would then
+// be read again in full, beside a later one.
 void Shelf::FinishReleases() {
+  std::erase_if(unremoved_, [&](SpoolId id) { return !RemoveFiles(folder_, id); });
   for (auto& [id, spool] : spools_) {
+    if (spool.is_cursor_unwritten) spool.is_cursor_unwritten = WriteCursor(folder_, spool.index).has_value();
     if (spool.index.is_leftover() && (spool.is_uncut || spool.index.label.epoch != Epoch{})) CutDown(spool);
   }
 }
@@ -336,6 +341,7 @@ void Shelf::LimitLeftovers() {
 Report Shelf::TakeReport() {
   Report report = std::exchange(report_, {.seen = report_.seen});
   report.incomplete = !loaded_;
+  report.has_remains = !unremoved_.empty();
   for (const auto& [id, spool] : spools_) report.spools.push_back(StatusOf(spool.index, spool.state()));
   return report;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/event_log.h"
 #include "spool/file.h"
 #include "spool/orders.h"
@@ -38,6 +40,7 @@ class Shelf {
     ConnectionId reader;
     uint32_t failed_block = 0;  // the last that an error kept from being read
     bool is_uncut = false;      // a leftover whose file the disk has failed to cut down
+    bool is_cursor_unwritten = false;
 
     State state() const { return !draft ? State::kOnDisk : draft->failures > 0 ? State::kInMemory : State::kWriting; }
   };
@@ -69,6 +72,7 @@ class Shelf {
   uint64_t inspections_ = 0;
   std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
   std::map<SpoolId, Spool> spools_;
+  std::set<SpoolId> unremoved_;  // They are released, and the disk has failed to remove their files.
   Report report_;
 };
 

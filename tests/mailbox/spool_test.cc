@@ -832,6 +832,26 @@ TEST_F(Spools, FailedReleaseThatCouldNotBeRemovedSpoilsNoLaterOne) {
   EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
 }
 
+TEST_F(Spools, ReleaseThatTheDiskHasFailedIsWrittenOnceItRecovers) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  const auto release_on_a_bad_disk = [&](size_t events) {
+    application->Receive();
+    Read(events);
+    a().folder.full = a().folder.unremovable = true;
+    Release();
+    Run(2s);
+    a().folder.full = a().folder.unremovable = false;
+    Run(2s);
+    RestartWith(sim::SpoolFolder(a().folder));
+  };
+  release_on_a_bad_disk(2);
+  EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
+  release_on_a_bad_disk(SIZE_MAX);
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
 TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
   const Bytes wal = Strand(Lines(5, std::string(70'000, 'x')));
   Lose();

@@ -11,3 +11,5 @@ Review: new. Found by a tester. Status: mended.
 **Test.** `test_a_cold_twin_that_has_missed_the_loss_of_the_state_stops_its_program`.
 
 **Cost.** Both programs run for those 3 s, the first with no associations. A sole program under `--cold-standby` is stopped if its `Resumed` takes longer.
+
+Attacked: a sole program, cold or not, went on serving after both gateways were killed and had lost their state.

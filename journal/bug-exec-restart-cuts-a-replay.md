@@ -12,3 +12,5 @@ An association that ended with nothing unread dropped its replay, with the same 
 **Test.** `test_a_replay_is_finished_and_kept_from_a_peer_that_restarts_during_it`.
 
 **Cost.** The program is shown such a restart or end only after the replay. If it does not play its part, that takes `--claim-within`.
+
+Attacked: 48 slow successors, of both styles and with peel-off, whose peer restarted up to three times or aborted at random moments of the replay. It held.

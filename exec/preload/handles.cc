@@ -170,6 +170,13 @@ std::optional<Handle> Find(int descriptor) {
   return handle.cookie != 0 && handle.slot().cookie == handle.cookie ? std::optional(handle) : std::nullopt;
 }
 
+bool HasSocket(bool inheritable) {
+  for (int descriptor = 0; commons && IsListed(descriptor); ++descriptor) {
+    if (Find(descriptor) && (!inheritable || (syscall(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) == 0)) return true;
+  }
+  return false;
+}
+
 // A child of vfork shares our memory but not our descriptors, so an entry is only ever replaced, and never cleared.
 void NoteCopy(int from, int to) {
   if (IsListed(from) && IsListed(to) && slot_of[from] != 0) slot_of[to] = slot_of[from].load();

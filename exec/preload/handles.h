@@ -25,6 +25,7 @@ bool HasSidecar();
 Commons& TheCommons();  // once there is a Handle
 
 std::optional<Handle> Find(int descriptor);
+bool HasSocket(bool inheritable);  // any at all, or any that outlasts an exec
 void NoteCopy(int from, int to);
 // For a descriptor that was inherited, or came from another process.
 void NoteIfOurs(int descriptor);

@@ -101,6 +101,8 @@ Result CountWaiting(const Handle& handle, void* count) {
   return size < 0 ? size : 0;
 }
 
+int AsMessageFlags(int file_flags) { return (file_flags & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0; }
+
 Result Unsupported(const char* sentence) {
   Complain(sentence);
   return -EINVAL;
@@ -219,6 +221,24 @@ ssize_t sendmsg(int fd, const msghdr* message, int flags) {
 }
 int sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags) {
   return HITLESS_ROUTE(sendmmsg, SendMany(handle, messages, count, flags), fd, messages, count, flags);
+}
+
+// With an offset of -1 these are readv and writev.
+ssize_t preadv2(int fd, const iovec* pieces, int count, off_t offset, int flags) {
+  return HITLESS_ROUTE(preadv2, offset != -1 ? -ESPIPE : ReceiveInto(handle, pieces, count, AsMessageFlags(flags)), fd,
+                       pieces, count, offset, flags);
+}
+ssize_t preadv64v2(int fd, const iovec* pieces, int count, off64_t offset, int flags) {
+  return HITLESS_ROUTE(preadv64v2, offset != -1 ? -ESPIPE : ReceiveInto(handle, pieces, count, AsMessageFlags(flags)),
+                       fd, pieces, count, offset, flags);
+}
+ssize_t pwritev2(int fd, const iovec* pieces, int count, off_t offset, int flags) {
+  return HITLESS_ROUTE(pwritev2, offset != -1 ? -ESPIPE : SendFrom(handle, pieces, count, AsMessageFlags(flags)), fd,
+                       pieces, count, offset, flags);
+}
+ssize_t pwritev64v2(int fd, const iovec* pieces, int count, off64_t offset, int flags) {
+  return HITLESS_ROUTE(pwritev64v2, offset != -1 ? -ESPIPE : SendFrom(handle, pieces, count, AsMessageFlags(flags)), fd,
+                       pieces, count, offset, flags);
 }
 
 // A program that gets EINVAL from these goes on with read and write.

@@ -56,12 +56,20 @@ int epoll_pwait(int epoll, epoll_event* events, int count, int timeout, const si
   EndWork();
   return HITLESS_NEXT(epoll_pwait)(epoll, events, count, timeout, mask);
 }
+int epoll_pwait2(int epoll, epoll_event* events, int count, const timespec* timeout, const sigset_t* mask) {
+  EndWork();
+  return HITLESS_NEXT(epoll_pwait2)(epoll, events, count, timeout, mask);
+}
 
-// What _FORTIFY_SOURCE makes of poll.
+// What _FORTIFY_SOURCE makes of poll and ppoll.
 [[noreturn]] void __chk_fail();
 int __poll_chk(pollfd* watches, nfds_t count, int timeout, size_t room) {
   if (count > room / sizeof *watches) __chk_fail();
   return OurPoll(watches, count, timeout);
+}
+int __ppoll_chk(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask, size_t room) {
+  if (count > room / sizeof *watches) __chk_fail();
+  return OurPpoll(watches, count, timeout, mask);
 }
 
 }  // extern "C"

@@ -80,6 +80,9 @@ struct Association : std::enable_shared_from_this<Association> {
     return std::ranges::any_of(waiting,
                                [](const client::Event& event) { return event.As<client::Message>() != nullptr; });
   }
+  size_t count_messages() const {
+    return std::ranges::count_if(waiting, [](const client::Event& event) { return event.As<client::Message>(); });
+  }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
   bool IsMeantBy(const IpAddress& ip) const { return Lists(ip) && !contested.contains(ip); }
@@ -132,6 +135,7 @@ struct Association : std::enable_shared_from_this<Association> {
   size_t records = 0;                // in some pipe
   std::vector<uint64_t> overtaking;  // events that are consumed once those are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
+  bool lost = false;                 // with the gateway's state, so no successor can get its messages
   Dues dues;
   Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.

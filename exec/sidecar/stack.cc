@@ -134,7 +134,9 @@ void Stack::Pump(Association& association, bool at_once) {
   const AssociationRef keep = association.shared_from_this();
   const auto may_go = [&] {
     if (association.state == Association::State::kDetached) return true;
-    const bool due = phase_ == Phase::kServing && !association.is_replaying();
+    // A program that waits for its turn is muted, so it cannot play its part in a replay.
+    const bool due =
+        (phase_ == Phase::kServing && !association.is_replaying()) || (phase_ == Phase::kWaiting && association.lost);
     return association.state == Association::State::kOpen && !association.is_next && (due || at_once);
   };
   while (!association.waiting.empty() && may_go()) {
@@ -258,7 +260,7 @@ void Stack::OnRead(Record& record) {
 
 // For a message that this program will not read.
 void Stack::GiveUp(Association& association, size_t message_size) {
-  if (association.unread == Association::Unread::kDiscarded) {
+  if (association.unread == Association::Unread::kDiscarded || association.lost) {
     ++counters_.unread_discarded;
     return;
   }
@@ -327,7 +329,13 @@ void Stack::RouteToAll(Socket& socket, const Write& write) {
     Congest(*each);
     return write.Fail(EAGAIN);
   }
-  for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
+  for (const auto& [id, each] : std::map(socket.associations)) {
+    if (write.receipt && !each->down && write.info.sinfo_stream >= each->up.outbound_streams) {
+      write.Fail(EINVAL);  // As on Linux, others may have it all the same.
+    } else {
+      OnWrite(socket, *each, write);
+    }
+  }
 }
 
 // A program that goes on writing cannot hold us here: this is more than its socket holds.
@@ -460,10 +468,7 @@ void Stack::Tick() {
   }
   if (phase_ != Phase::kSettling) CloseDropped();
   CountThreadsAtWork();  // It forgets those that have ended.
-  if (is_owner() && now_ >= resumed_by_) {
-    Log("This program has not been given the new state, and waits.");
-    OnDeposed(/*by_twin=*/false);
-  }
+  if (is_owner() && now_ >= resumed_by_) OnNotResumed();
   if (!is_owner()) return;
   uplink_->Retry();
   AskForMarks();

@@ -69,6 +69,13 @@ class Stack {
   // were inherited, and as much again of those whose sockets have gone with their process.
   static constexpr size_t kMostKept = 32 * kMiB;
 
+  // What becomes of the messages that the program has not read when it loses its place.
+  enum class Backlog {
+    kWithheld,  // They are its successor's.
+    kCutShort,  // It may still read those that are in its sockets.
+    kKept,      // The gateway has lost them, so ours may be the last copy.
+  };
+
   // A call that is answered when something has happened, or at the deadline.
   struct Waiter {
     enum class For { kListening, kTurn, kConnection, kEnd };
@@ -150,8 +157,11 @@ class Stack {
 
   // stack_succession.cc: from one program to the next.
   void OnResumed(const client::Resumed& resumed);
-  void OnDeposed(bool by_twin = true);
-  void Disown(bool for_successor);
+  void OnDeposed();
+  void OnLost();
+  void OnNotResumed();
+  void StepDown(Backlog backlog);
+  void Disown(Backlog backlog);
   void SilenceDisowned(Socket& socket);
   void BreakDisowned();  // tells the program that they are lost
   void NoteClaimed(const Socket& socket);

@@ -8,8 +8,6 @@ using State = Association::State;
 
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
-// So does Resumed follow Lost, unless a twin owns the next lineage. Nothing tells us of that.
-constexpr Duration kResumedWithin = 3s;
 constexpr Duration kLookForEnd = 200ms;
 constexpr uint16_t kRankOfChosenPort = UINT16_MAX;
 
@@ -85,11 +83,7 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::Answered& answered) { OnAnswered(answered); },
                  [&](const client::Writable&) { uplink_->Retry(); },
                  [&](const client::Resumed& resumed) { OnResumed(resumed); },
-                 [&](const client::Deposed&) { OnDeposed(); },
-                 [&](const client::Lost&) {
-                   Log("The gateway has lost its state, and with it all associations.");
-                   resumed_by_ = now_ + kResumedWithin;
-                 },
+                 [&](const client::Deposed&) { OnDeposed(); }, [&](const client::Lost&) { OnLost(); },
                  [&](const client::Refused& refused) { Log("{} refuses us: {}.", refused.endpoint, refused.reason); },
                  [&](const client::Reachability& news) {
                    news.reachable ? Log("The gateway can be reached again.")

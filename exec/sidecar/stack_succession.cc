@@ -17,12 +17,14 @@ constexpr Duration kLongestSettling = 3s;
 // A program that has been told to stop may say goodbye to its peers. It is then told that they are gone, so that it
 // does not wait for their answers.
 constexpr Duration kForGoodbyes = 50ms;
+// Resumed follows Lost at once, unless a twin owns the next lineage. Nothing tells us of that.
+constexpr Duration kResumedWithin = 3s;
 
 }  // namespace
 
 void Stack::OnResumed(const client::Resumed& resumed) {
   if (phase_ >= Phase::kDraining) return Leave();
-  if (is_owner()) OnDeposed(/*by_twin=*/false);
+  if (is_owner()) StepDown(Backlog::kKept);
   Will predecessors;
   if (!resumed.checkpoint.empty()) Decoder{resumed.checkpoint}(predecessors);
   predecessor_vanished_ = !predecessors.settled;
@@ -58,35 +60,58 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   for (const auto& [id, association] : std::map(unclaimed_)) OfferToListener(*association);
 }
 
-void Stack::OnDeposed(bool by_twin) {
+void Stack::OnDeposed() {
   if (phase_ >= Phase::kDraining) return Leave();
-  if (by_twin) Log("A twin has taken over. This program loses its associations, and waits.");
+  Log("A twin has taken over. This program loses its associations, and waits.");
+  StepDown(Backlog::kWithheld);
+}
+
+// The failed sends and the ends of the associations follow, so we step down only after those.
+void Stack::OnLost() {
+  Log("The gateway has lost its state, and with it all associations.");
+  for (const auto& [id, association] : associations_) association->lost = true;
+  resumed_by_ = now_ + kResumedWithin;
+}
+
+void Stack::OnNotResumed() {
+  Log("This program has not been given the new state, and waits.");
+  if (phase_ >= Phase::kDraining) return Leave();
+  StepDown(Backlog::kKept);
+  for (const auto& [id, association] : std::map(associations_.begin(), associations_.end())) Pump(*association);
+}
+
+void Stack::StepDown(Backlog backlog) {
   phase_ = Phase::kWaiting;
-  Disown(by_twin);
+  Disown(backlog);
   BreakDisowned();
 }
 
-// The associations are no longer ours. What the program has not read yet is its successor's, and it keeps no write for
-// its next turn.
-void Stack::Disown(bool for_successor) {
+// The associations are no longer ours, and the program keeps no write for its next turn.
+void Stack::Disown(Backlog backlog) {
   commons_.muted = true;
   uplink_->WriteOff();
   listening_.clear();
-  unclaimed_.clear();
   awaited_.clear();
   address_claims_ = {};
   bequeathed_ = 0;
   for (const auto& [id, association] : std::exchange(associations_, {})) {
-    association->forgotten = association->down = true;
-    association->waiting.clear();
     association->dues = {};
+    if (backlog == Backlog::kKept && association->has_messages()) {
+      associations_.emplace(id, association);
+      continue;
+    }
+    association->forgotten = association->down = true;
+    if (association->lost) counters_.unread_discarded += association->count_messages();
+    association->waiting.clear();
     disowned_.push_back(association);
   }
+  const auto is_gone = [&](const AssociationRef& each) { return !associations_.contains(each->up.association); };
+  std::erase_if(unclaimed_, [&](const auto& entry) { return is_gone(entry.second); });
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (!socket) continue;
-    socket->arrivals.clear();
-    if (for_successor) socket->pipe.Withhold();
-    SilenceDisowned(*socket);
+    std::erase_if(socket->arrivals, is_gone);
+    if (backlog == Backlog::kWithheld) socket->pipe.Withhold();
+    if (backlog != Backlog::kKept) SilenceDisowned(*socket);
   }
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kEnd; }, 0);
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, ENETDOWN);
@@ -101,6 +126,7 @@ void Stack::SilenceDisowned(Socket& socket) {
   socket.pipe.Silence([&](const Record& record) {
     if (record.role != Record::Role::kLive || !record.association->forgotten) return false;
     if (record.is_message()) socket.slot.cut_short = true;
+    if (record.is_unread() && record.association->lost) ++counters_.unread_discarded;
     if (record.header.ends_gracefully) ended.insert(record.association);
     return record.is_message() || record.header.ends_gracefully;
   });
@@ -453,16 +479,16 @@ void Stack::BeginSettling(bool cut_short) {
 }
 
 void Stack::Leave() {
-  const auto is_message = [](const client::Event& event) { return event.As<client::Message>() != nullptr; };
+  const auto is_handed_over = [](const Record& record) { return record.is_unread() && !record.association->lost; };
   for (const auto& [id, association] : associations_) {
-    counters_.unread_handed_over += std::ranges::count_if(association->waiting, is_message);
+    if (!association->lost) counters_.unread_handed_over += association->count_messages();
   }
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (socket) counters_.unread_handed_over += std::ranges::count_if(socket->pipe.records(), &Record::is_unread);
+    if (socket) counters_.unread_handed_over += std::ranges::count_if(socket->pipe.records(), is_handed_over);
   }
   const bool was_owner = is_owner();
   phase_ = Phase::kLeft;
-  Disown(was_owner);
+  Disown(was_owner ? Backlog::kWithheld : Backlog::kCutShort);
   uplink_.reset();
   phase_deadline_ = now_ + kForGoodbyes;
 }

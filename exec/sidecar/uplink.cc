@@ -59,7 +59,8 @@ std::optional<Transcript> TranscriptAfter(const Association& association, size_t
 
 void Uplink::Note(Association& association) {
   Dues& dues = association.dues;
-  if (association.up.association == 0) return;  // They will go to the association that takes its place.
+  if (association.up.association == 0) return;       // They will go to the association that takes its place.
+  if (association.lost && association.down) return;  // No gateway knows of it.
   const bool pressing = !dues.writes.empty() || dues.ending != Ending::kNone;
   urgent_ = urgent_ || (pressing && (full_.empty() || !full_.contains(association.shared_from_this())));
   if (!std::exchange(dues.listed, true)) listed_.push_back(association.shared_from_this());

@@ -1,0 +1,17 @@
+# Under `hitless exec`, a child with a clean environment read our header before each message
+
+Review: new. Found by a tester. Status: mended.
+
+**How it showed.** A server gave a socket to `dd`, with an environment of its own. `dd` read 76 bytes of header and then the message, and the successor was left that message again. So it was with `preadv2`.
+
+**Cause.** The child lacked the preloaded library, and the library lacked some calls. `pwritev2` aborted the association. After `epoll_pwait2` or a fortified `ppoll` a thread still counted as at work, so a planned restart took all of `--finish-within`.
+
+**Fix.** The library stands in front of those calls, and of `exec` and `posix_spawn`. It adds its variables to the environment of a child that may be left a socket, and leaves any other alone.
+
+**Also.** A write with `SCTP_SENDALL` succeeded though an association lacked its stream. It now fails with `EINVAL`, and as on Linux other associations may have it. With `--write-behind` it is still only notified.
+
+**What is left.** `system` and `popen` start their shell inside libc. After `clearenv` it lacks the library.
+
+**Tests.** `tests/exec_pair/test_other_calls.py`.
+
+**Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others.

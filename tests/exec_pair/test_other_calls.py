@@ -1,0 +1,127 @@
+"""Ways to a socket that few programs take."""
+
+import errno
+import struct
+
+import pytest
+from test_processes import compiled
+
+# It gives its association to `cat`, which echoes, by RUN.
+INETD = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, IPPROTO_SCTP), child;
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  int ours = accept4(door, 0, 0, SOCK_CLOEXEC);
+  char *cat[] = {"cat", "-", 0}, *own[] = {"LD_PRELOAD=libm.so.6", 0};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, ours, 0), posix_spawn_file_actions_adddup2(&actions, ours, 1);
+  clearenv();
+#define IN_CHILD(call) if (vfork() == 0) dup2(ours, 0), dup2(ours, 1), call, _exit(1)
+  RUN;
+  sleep(100);
+}
+"""
+CALLS = [
+    'IN_CHILD(execve("/bin/cat", cat, own))',
+    'IN_CHILD(execvpe("cat", cat, own))',
+    'IN_CHILD(fexecve(open("/bin/cat", O_RDONLY), cat, own))',
+    'IN_CHILD(execveat(AT_FDCWD, "/bin/cat", cat, own, 0))',
+    'IN_CHILD(execv("/bin/cat", cat))',
+    'IN_CHILD(execvp("cat", cat))',
+    'IN_CHILD(execl("/bin/cat", "cat", "-", NULL))',
+    'IN_CHILD(execle("/bin/cat", "cat", "-", NULL, own))',
+    'IN_CHILD(execlp("env", "env", "-i", "/bin/cat", NULL))',
+    'posix_spawn(&child, "/bin/cat", &actions, 0, cat, own)',
+    'posix_spawnp(&child, "cat", &actions, 0, cat, 0)',
+]
+# It echoes one message, and waits for the next by WAIT.
+WAITER = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <poll.h>
+#include <stdlib.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+int __ppoll_chk(struct pollfd*, nfds_t, const struct timespec*, const sigset_t*, size_t);
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  struct pollfd watch = {accept(door, 0, 0), POLLIN};
+  struct epoll_event event;
+  char text[200];
+  write(watch.fd, text, read(watch.fd, text, sizeof text));
+  WAIT, sleep(100);
+}
+"""
+
+
+@pytest.mark.parametrize("call", CALLS, ids=lambda call: call.removeprefix("IN_CHILD(").partition("(")[0])
+def test_a_child_with_an_environment_of_its_own_reads_and_writes_messages(run, peer, port, tmp_path, call):
+    program = run(compiled(tmp_path, INETD, f"-DRUN={call}"))
+    peer.send(peer.connect(port), b"hello")
+    assert peer.await_messages(1) == [b"hello"]
+    program.stop()
+    assert "messages_read=1" in program.log() and "unread" not in program.log()
+
+
+def test_a_childs_own_environment_is_added_to_only_if_it_is_left_a_socket(run):
+    text = """
+import subprocess
+door = listening()
+for left in [], [door.fileno()]:
+    say("child", *subprocess.check_output("/usr/bin/env", env={"A": "1", "LD_PRELOAD": "libm.so.6"}, pass_fds=left, text=True).split())
+"""
+    without, with_socket = run(text).await_saying("child", 2)
+    assert without == "A=1 LD_PRELOAD=libm.so.6"
+    assert with_socket.startswith("A=1 LD_PRELOAD=libm.so.6:/")
+
+
+def test_preadv2_and_pwritev2_pass_messages(run, peer, port):
+    text = """
+ours, room = listening().accept()[0], bytearray(200)
+size = os.preadv(ours.fileno(), [room], -1)
+os.pwritev(ours.fileno(), [room[:size]], -1)
+time.sleep(100)
+"""
+    run(text)
+    peer.send(peer.connect(port), b"hello")
+    assert peer.await_messages(1) == [b"hello"]
+
+
+@pytest.mark.parametrize(
+    "wait",
+    ["__ppoll_chk(&watch, 1, 0, 0, sizeof watch)", "epoll_pwait2(epoll_create(1), &event, 1, 0, 0)"],
+    ids=lambda wait: wait.partition("(")[0],
+)
+def test_a_program_that_waits_again_has_finished(run, peer, port, tmp_path, wait):
+    program = run(compiled(tmp_path, WAITER, f"-DWAIT={wait}"), "--finish-within", 1000)
+    peer.send(peer.connect(port), b"hello")
+    peer.await_messages(1)
+    program.stop()
+
+
+def test_a_write_to_all_fails_if_one_association_lacks_its_stream(run, peer, port):
+    text = f"""
+ours = listening(kind=socket.SOCK_SEQPACKET)
+_, sender = ours.recvfrom(100)
+try:
+    ours.sendmsg([b"to all"], [(socket.IPPROTO_SCTP, 2, {struct.pack("HHIIi", 65000, 64, 0, 0, 0)})])  # SCTP_SENDALL
+    say("error", 0)
+except OSError as error:
+    say("error", error.errno)
+ours.sendto(b"the end", sender)
+time.sleep(100)
+"""
+    program = run(text)
+    peer.send(peer.connect(port), b"go")
+    assert peer.await_last(b"the end") == [b"the end"]
+    assert program.said("error") == [str(errno.EINVAL)]

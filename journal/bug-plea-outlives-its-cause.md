@@ -16,3 +16,5 @@ And a standby that was paused between the arbiter's answer and its swap still se
 **Tests.** `PausedStandby.*`, `Pair.StandbyThatWakes*`, `Pair.StandbyThatWasPaused*` and `Pair.PleaSendsNoSwapToAnArbiterThatHasJustDied`. The drills are unchanged.
 
 **Cost.** A standby that relieves a primary it is in touch with takes one more round trip to the arbiter, and up to 150 ms more just after a pause of its own.
+
+Attacked again: the cases that broke it now pass on the real programs, and 30 more rounds of random pauses around an outage of the arbiter lost no message or association. In one, peers with long timers stalled for 3.4 s, which was not traced.

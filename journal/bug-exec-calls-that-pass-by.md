@@ -15,3 +15,5 @@ Review: new. Found by a tester. Status: mended.
 **Tests.** `tests/exec_pair/test_other_calls.py`.
 
 **Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others.
+
+Attacked: children with an empty environment or another `LD_PRELOAD`, by `execve` and `posix_spawnp`, some of which closed the socket. The association lived, and `cat` echoed on it.

@@ -14,3 +14,5 @@ The sidecar had all the others, and no machine had a spool. Nothing counted them
 **Tests.** `tests/exec_pair/test_last_copy.py`, and the mutant `exec-drops-the-last-copy`.
 
 **Cost.** A spool may have more messages that the program has read too. So may a twin that had taken over unheard of.
+
+Attacked: three stalled readers, of both styles, each with 1,500 messages unread when the state was lost, and a peer that came back from the same port. Each read all once and in order.

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import hitless
 import pytest
@@ -505,3 +506,39 @@ def test_finish_fails_while_an_exception_keeps_the_news_of_a_deposition(near, at
             assert first.communicate(timeout=TIMEOUT_S)[0] == "not owner\n"
         finally:
             first.kill()
+
+
+def _in_another_thread(call):
+    with ThreadPoolExecutor(1) as other:
+        other.submit(call).result()
+
+
+def _lose_a_batch(fetch, meanwhile):
+    def fail():
+        meanwhile()
+        raise Interrupt
+
+    with pytest.raises(Interrupt):
+        print(fetch(TIMEOUT_S), fail())
+
+
+@pytest.mark.parametrize("run", [_in_another_thread, lambda call: call()], ids=["another", "same"])
+def test_receive_does_not_take_a_batch_of_the_spool_for_read(near, attach, received, run):  # noqa: F811
+    application = attach(near.socket)
+    application.next(hitless.Spooled)
+    client, events = application.client, []
+    _lose_a_batch(client.read_spool, lambda: run(lambda: client.receive(0)))
+    with pytest.raises(hitless.InvalidRequest):
+        client.release_spool(TIMEOUT_S)
+    while batch := client.read_spool(TIMEOUT_S):
+        events += batch
+    assert [each.payload for each in events[1:]] == [each.payload for each in received]
+
+
+def test_a_commit_in_another_thread_does_not_take_a_batch_for_received(peer, application):
+    peer.send(b"first")
+    _lose_a_batch(application.client.receive, lambda: _in_another_thread(application.client.commit))
+    with pytest.raises(hitless.InvalidRequest):
+        _in_another_thread(application.client.commit)
+    assert application.next(hitless.Message).payload == b"first"
+    _in_another_thread(application.client.commit)

@@ -13,7 +13,7 @@ from itertools import chain
 from . import native
 
 _FATE = struct.Struct("=BQq")  # python_guard.cc: how, and at which code and instruction
-_INTACT, _UNWOUND, _FREED_WITH_A_TRACEBACK = range(3)
+_INTACT, _UNWOUND, _FREED_WITH_A_TRACEBACK, _NOT_YET_FREED = range(4)
 _FILLERS = {dis.opmap.get(name) for name in ("CACHE", "PRECALL")}
 # A program to whose frame something else refers, and that drops its batches unread, looks the same. It must get on.
 _MOST_TRACEBACKS = 16
@@ -68,6 +68,10 @@ def _has_caught_none(calls: list, code_id: int, instruction: int) -> bool:
     )
 
 
+def _comes_again(how: int, tracebacks: int) -> bool:
+    return how == _UNWOUND or (how == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS)
+
+
 class Handover:
     """Each method can be interrupted anywhere, and called again. None leaves a batch that can be given in a variable of
     its own, where a traceback would keep it."""
@@ -79,7 +83,7 @@ class Handover:
         self._calls = []  # of the application, when it was given the last batch
 
     def keep(self, events: list, tracebacks: int = 0) -> None:
-        fate, ready = bytearray(_FATE.size), [_Batch(events)]
+        fate, ready = bytearray(_FATE.pack(_NOT_YET_FREED, 0, 0)), [_Batch(events)]
         ready[0]._fate, ready[0]._guard = fate, native.guard(fate, gc.get_referrers)
         self._state = events, fate, ready, tracebacks
 
@@ -90,13 +94,22 @@ class Handover:
         """Decides whether the last batch was received. Returns whether there are events to give."""
         events, fate, ready, tracebacks = self._state
         how = self._judge(bytes(fate))  # Another thread may be taking an event.
-        if how == _UNWOUND or (how == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS):
+        if _comes_again(how, tracebacks):
             for event in events:
                 event.maybe_seen = True
             self.keep(events, tracebacks + (how == _FREED_WITH_A_TRACEBACK))
         elif not ready:
             self.forget()
         return self.may_have_events()
+
+    def owes_events(self) -> bool:
+        """What settle() would return. This decides nothing."""
+        _, fate, ready, tracebacks = self._state
+        return bool(self.counts or ready) or _comes_again(self._judge(bytes(fate)), tracebacks)
+
+    def is_in_doubt(self) -> bool:
+        """Whether an exception may yet destroy the last batch before an event has been taken from it."""
+        return self._state[1][:1] == bytes([_NOT_YET_FREED])
 
     def may_have_events(self) -> bool:
         return bool(self.counts) or self._state is not _NOTHING

@@ -12,3 +12,5 @@ Review: new. Found by a tester. Status: mended.
 **Cost.** Such a pair cannot be rolled until its disk has room or the application has read the spool. A script that exports to one file again and again must remove it first.
 
 **Left alone.** The pair may say "protected" meanwhile, because its present associations would survive. `HitlessSpoolFailed` fires, and `hitless status` lists the spool.
+
+Attacked: on real programs, `fleet roll`, `drain` and `reclaim` refused a gateway whose spool was only in memory, and a second export refused the file of the first. `reclaim --force` goes on, and names no risk.

@@ -11,3 +11,5 @@ Review: new. Found by a tester. Status: mended.
 **Tests.** `Roll.FailsIfASpare*`.
 
 **Cost.** A command that keeps a gateway away for `vacant_after_ms`, such as a reboot, fails the roll if a spare is idle. Have that command end with `hitless reclaim`, at the machine's own address.
+
+Attacked: on real programs, a roll failed when a spare replaced the stopped machine, and succeeded with a spare that held its side before.

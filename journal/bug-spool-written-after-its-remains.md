@@ -15,3 +15,5 @@ Review: new, found by reading. Status: mended.
 Attacked: a real gateway's folder of spools refused every rename and removal (`chattr +a`), and recovered while it ran, after a kill, and after a restart. Each time all messages came once.
 A release that the disk had failed was written only with the next one, so its messages came again after a restart, flagged, though the disk had long recovered. Each inspection now tries the cursor or the removal again (`*ReleaseThatTheDiskHasFailed*`).
 They still come again if the gateway stops while the disk refuses, as a real one showed, since nothing could record the release. So do those of a damaged spool that could not be set aside.
+
+Attacked: two real gateways whose folders refused every change during some releases, or all, and that were killed 3 s after those had recovered, repeated and lost nothing.

@@ -9,8 +9,10 @@ Review: new. Found by a tester. Status: partly mended.
 **Fix.** Before any swap that names the mate and is no mere renewal (an admission, a switchover, the strike of a WAL), the primary asks the arbiter, and waits for the answer.
 
 **Tests.** `FollowerReturns.JustAfterTheArbiterHasDied` and `Pair.SwitchoverSendsNoSwapToAnArbiterThatHasJustDied`. Two tests of the WAL that aim a fault at such a swap now let the question pass first.
+The new timing also showed that `Pair.LongPausesCutsAndLateLoopsEarnNoExtraTimeout` had passed by luck: in one phase of four, a node's own pause earned 2 ms. That is mended, and the test runs all four.
 
 **Cost.** Each of those swaps takes one more round trip to the arbiter.
 
 **Still open.** The arbiter can die between its answer and the swap, which is one round trip: `FollowerReturns.KnownBugAndTheArbiterDiesOverItsAdmission`. A standby's takeover has the same window, of about 10 ms.
+A tester found that an arbiter whose disk has just hung still answers the question, which is a read, so there the window is up to a second (7 runs of 9). Asking with a write would close that, but would double the time for which a hung WAL holds up traffic, and was not tried.
 For the admission, a follower could promise not to promote on an edition that it has not seen. That changes the protocol, and was not tried.

@@ -9,6 +9,8 @@ When the lineage later ended, the application was given 14,939 messages again, f
 
 **Fix.** A primary does so too, once its own WAL is whole, or with memory alone once it has a standby. One that has resumed a WAL does not, since its spool may have more.
 
-**Test.** `SpoolBesideAWalThatIsGivenUp.StaysUntilTheWalOfAStandbyThatIsPromotedFirstIsWhole`.
+**Test.** `SpoolBesideAWalThatIsGivenUp.*`.
+
+**Attacked.** No way was found to remove a spool that had the only copy. But the first fix left the spool to a node that was stopped before its WAL was whole, which is mended too. One that is killed in the instant between the two still keeps it until it is a standby again.
 
 **Cost.** None.

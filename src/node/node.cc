@@ -171,7 +171,7 @@ bool Node::IsWholeStandby() const { return role() == Role::kStandby && replica_-
 bool Node::ReplacesProvisionalSpools() const {
   if (!primary()) return IsWholeStandby() && !standby()->awaits_disk();
   const pair::Record& record = *context_.arbiter.record();
-  if (stopping() || record.reason == pair::Reason::kResumed) return false;
+  if (record.reason == pair::Reason::kResumed) return false;
   return wal() ? HasWholeWal() : !context_.config.pair.wal_always && record.standby;
 }
 

@@ -148,7 +148,9 @@ bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
 std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   NoteOwnPause();
   const Duration since_repeat = watch_.AwakeSince(std::max(repeated_at_[0], repeated_at_[1]));
-  adaptive_timeout_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
+  // A silence that ends as soon as we wake was our own pause, and no near miss.
+  const bool just_woke = watch_.AwakeSince(woke_at_) <= config_.heartbeat_interval;
+  adaptive_timeout_.OnSilence(watch_.now(), silence(), just_woke ? 0s : std::min(silence(), since_repeat));
   node_status.extra_timeout = extra_timeout();
   node_status.settings = Settings::Of(config_);
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)

@@ -120,6 +120,9 @@ std::unique_ptr<Kernel> Site::StartServing(const Config& config) {
   kernel->SetFence(kNever);
   const int host = config.service[Index(config.side)].front().address.octets.back();
   EXPECT_TRUE(Eventually([&] { return Has(MachineOf(config.side), host); }));
+  // A kernel thread adds an IPv6 address's route a moment later, and until then packets for it are dropped.
+  const std::string route = std::string(ipv4() ? "ip" : "ip -6") + " route show table local " + Address(host);
+  EXPECT_TRUE(Eventually([&] { return !MachineOf(config.side).Run(route).empty(); }));
   return kernel;
 }
 

@@ -741,6 +741,16 @@ class SpoolBesideAWalThatIsGivenUp : public WalBesideItsStandby {
     pair.RunFor(1s);
     pair.spools = {{.lineage = pair.node(Side::kA).status().reading.record->lineage, .provisional = true}};
   }
+
+  void PromoteBeforeAnySync() {
+    pair.sound_sync_takes = 5s;
+    pair.Start(Side::kB);
+    pair.RunFor(3s);
+    pair.Kill(Side::kA);
+    pair.RunFor(200ms);
+    ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+    EXPECT_EQ(pair.spools.size(), 1u);
+  }
 };
 
 TEST_F(SpoolBesideAWalThatIsGivenUp, StaysUntilTheStandInIsWhole) {
@@ -755,13 +765,14 @@ TEST_F(SpoolBesideAWalThatIsGivenUp, StaysUntilTheStandInIsWhole) {
 }
 
 TEST_F(SpoolBesideAWalThatIsGivenUp, StaysUntilTheWalOfAStandbyThatIsPromotedFirstIsWhole) {
-  pair.sound_sync_takes = 5s;
-  pair.Start(Side::kB);
-  pair.RunFor(3s);
-  pair.Kill(Side::kA);
-  pair.RunFor(200ms);
-  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  EXPECT_EQ(pair.spools.size(), 1u);
+  PromoteBeforeAnySync();
+  pair.RunFor(20s);
+  EXPECT_TRUE(pair.spools.empty());
+}
+
+TEST_F(SpoolBesideAWalThatIsGivenUp, GoesThoughThatNodeIsStoppedAtOnce) {
+  PromoteBeforeAnySync();
+  pair.Stop(Side::kB);
   pair.RunFor(20s);
   EXPECT_TRUE(pair.spools.empty());
 }

@@ -146,12 +146,10 @@ TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoExtraTimeout) {
   for (const Duration phase : {0ms, 1ms, 2ms, 3ms}) {
     Run(phase);
     b_->vouched_for = false;
-    PauseB(100ms);
-    Run(100ms);
+    Flip(b_->running, 100ms);
     Flip(b_->heard, 100ms);
     b_->vouched_for = true;
-    PauseB(100ms);
-    Run(100ms);
+    Flip(b_->running, 100ms);
     EXPECT_EQ(a_->mate.extra_timeout(), 0s);
     EXPECT_EQ(b_->mate.extra_timeout(), 0s);
   }

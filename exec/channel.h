@@ -21,7 +21,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000a;
+inline constexpr uint32_t kChannelVersion = 0x48580009;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -178,7 +178,6 @@ struct SocketSlot {
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
   std::atomic<uint32_t> offset;            // how much it has had of the next
-  std::atomic<uint64_t> last_begun;        // the serial of the last record of which it has had only a part
   std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun
   std::atomic<bool> cut_short;  // a message has been kept from the program, so its end of file would be a lie
   std::atomic<Trim> trim;

@@ -151,10 +151,7 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
       Remove(handle, header);
       TrimIfAsked(handle);
     }
-    if ((flags & MSG_PEEK) == 0 && !whole && size != 0) {
-      slot.offset = offset + size;
-      slot.last_begun = header.serial;
-    }
+    if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
     message.msg_flags = (whole ? MSG_EOR : 0) | (header.kind == Inbound::Kind::kNotification ? MSG_NOTIFICATION : 0);
     CopyAddress(header.from, message.msg_name, &message.msg_namelen);
     Describe(handle, header, whole && (flags & MSG_PEEK) == 0, message);

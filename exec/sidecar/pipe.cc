@@ -156,18 +156,6 @@ std::optional<Record> Pipe::TakeRead() {
   return record;
 }
 
-Record* Pipe::FindBegun() {
-  if (written_ == 0) return nullptr;
-  Record& oldest = records_.front();
-  return oldest.is_message() && oldest.header.serial <= slot_->last_begun ? &oldest : nullptr;
-}
-
-ByteView Pipe::PartHad(const Record& begun) const {
-  const size_t offset = slot_->offset;  // It is the next record's if this one has been read meanwhile.
-  const ByteView whole = begun.payload;
-  return slot_->last_read >= begun.header.serial ? whole : whole.first(std::min(offset, whole.size()));
-}
-
 std::deque<Record> Pipe::Recall(int programs_end) {
   Discard(programs_end);
   return TakeAll();

@@ -25,10 +25,8 @@ struct Record {
   uint64_t ahead = 0;  // takes the place of `sequence` in an answer that has passed earlier events of its association
   bool maybe_seen = false;
   int error = 0;
-  bool counts_as_read = false;  // though the program has had only a part of it
 
   bool is_message() const { return role == Role::kLive && header.kind == Inbound::Kind::kMessage; }
-  bool is_unread() const { return is_message() && !counts_as_read; }
 };
 
 // Our end of the Unix socket that stands for one SCTP socket. It keeps each record until the program has read it.
@@ -51,11 +49,6 @@ class Pipe {
   bool TakeBackBacklog(const std::function<void()>& settle);
   // The oldest record, if the program is done with it.
   std::optional<Record> TakeRead();
-  // The oldest record, if it is a message of which the program has had at least a part.
-  Record* FindBegun();
-  ByteView PartHad(const Record& begun) const;
-  // After a Recall, for the record that the program goes on with.
-  void KeepBegun() { slot_->last_begun = slot_->offset != 0 ? last_serial_ + 1 : 0; }
   // Takes all records back. Nobody may be reading.
   std::deque<Record> Recall(int programs_end);
   std::deque<Record> TakeAll();

@@ -98,8 +98,6 @@ Instant Stack::Turn() {
   const Instant release_due = ReleaseHeld();
   const Instant phase_due = StepPhase();
   FeedPipes();
-  for (Socket* const socket : unread_) SettleBegun(*socket);
-  traces_.clear();
 
   Instant due = std::min({next_tick_, release_due, phase_due});
   if (phase_ < Phase::kSettling) will_.last_reads = CountLastReads();
@@ -215,28 +213,11 @@ void Stack::SettleReads(Socket& socket) {
   if (!socket.pipe.has_unread()) unread_.erase(&socket);
 }
 
-// Once a part of a message has had an effect, no successor may begin that message again. Nor can one go on with it,
-// since it would take the rest for a whole message. A signaling message is acted on only whole.
-void Stack::SettleBegun(Socket& socket) {
-  Record* const begun = !traces_.empty() && phase_ < Phase::kSettling ? socket.pipe.FindBegun() : nullptr;
-  if (!begun || begun->counts_as_read) return;
-  Association& association = *begun->association;
-  if (association.carries_diameter || StandsAlone(association, begun->payload, begun->header.info)) return;
-  const ByteView part = socket.pipe.PartHad(*begun);
-  if (std::ranges::none_of(traces_, [&](const Trace& trace) { return trace.MayStemFrom(association, part); })) return;
-  ++association.records;
-  OnRead(*begun);
-  begun->counts_as_read = true;
-  begun->sequence = 0;
-}
-
 void Stack::OnRead(Record& record) {
   if (!record.association) return;
   Association& association = *record.association;
   if (record.role == Record::Role::kReplayed) last_activity_ = now_;
-  if (record.counts_as_read) {
-    last_activity_ = now_;
-  } else if (record.is_message()) {
+  if (record.is_message()) {
     ++counters_.messages_read;
     counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;
     last_reads_.Add(last_activity_ = now_);
@@ -289,7 +270,6 @@ bool Stack::ReadWrites(Socket& socket) {
   const Pipe::Reading reading = socket.pipe.Read(commons_, [&](Write write) {
     SettleReads(socket);
     last_activity_ = now_;
-    traces_.emplace_back(write);
     Route(socket, std::move(write));
   });
   if (reading == Pipe::Reading::kGarbled) {
@@ -374,9 +354,9 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     if (association.state == Association::State::kConnecting && !may_wait) write.receipt.reset();
     write.early = !write.receipt && !settings_.write_behind;
     const Protocol protocol = ProtocolOf(association, write.payload, write.info);
-    if (phase_ == Phase::kDraining && now_ >= patience_ends_ && !StandsAlone(association, write.payload, write.info)) {
-      ++association.late_parts;
-    }
+    const bool stands_alone = protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone ||
+                              IsSignaling(ntohl(write.info.sinfo_ppid));
+    if (phase_ == Phase::kDraining && now_ >= patience_ends_ && !stands_alone) ++association.late_parts;
     write.errand = ErrandOf(protocol, write.payload);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();
@@ -411,12 +391,6 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   const uint32_t identifier = ntohl(info.sinfo_ppid);
   if (identifier == 0 && association.transcript.protocol() != Protocol::kNone) return association.transcript.protocol();
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
-}
-
-// Whether it is a signaling message, and so no piece of a stream of bytes.
-bool Stack::StandsAlone(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const {
-  return ProtocolOf(association, payload, info) != Protocol::kNone ||
-         association.transcript.protocol() != Protocol::kNone || IsSignaling(ntohl(info.sinfo_ppid));
 }
 
 // The program may announce that to any of its peers.

@@ -13,7 +13,6 @@
 #include "sidecar/poller.h"
 #include "sidecar/program.h"
 #include "sidecar/settings.h"
-#include "sidecar/trace.h"
 #include "sidecar/uplink.h"
 
 namespace hitless::exec {
@@ -99,7 +98,6 @@ class Stack {
   void FeedPipes();
   void Feed(Socket& socket);
   void SettleReads(Socket& socket);
-  void SettleBegun(Socket& socket);
   void OnRead(Record& record);
   void GiveUp(Association& association, size_t message_size);
   void Skip(Association& association, uint64_t sequence);
@@ -112,7 +110,6 @@ class Stack {
   Socket* LastSocketOf(const Association& association) const;  // null unless it can still be told something
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
   Protocol ProtocolOf(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const;
-  bool StandsAlone(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const;
   bool ChangesState(const Association& association, const client::Event& event) const;
   void NoteProtocol(Association& association, const client::Message& message) const;
   void Congest(Association& association);
@@ -167,8 +164,6 @@ class Stack {
   void NoteClaimed(const Socket& socket);
   void Pause();
   uint32_t CountThreadsAtWork();
-  uint32_t CountHalfRead() const;
-  bool IsAtWork() { return CountThreadsAtWork() != 0 || CountHalfRead() != 0; }
   uint32_t CountLastReads();
   uint64_t CountStillOwed() const;
   void PassAnswers();
@@ -250,8 +245,7 @@ class Stack {
   bool has_replayed_ = false;  // anything, in this succession
   Instant stale_ports_end_ = kNever;
   LastReads last_reads_;
-  std::vector<Trace> traces_;  // of the writes that this turn has taken
-  size_t bequeathed_ = 0;      // bytes
+  size_t bequeathed_ = 0;  // bytes
 
   std::vector<std::unique_ptr<Socket>> sockets_;  // by slot
   std::vector<uint32_t> free_slots_;

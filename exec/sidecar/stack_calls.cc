@@ -348,7 +348,6 @@ void Stack::OnPeelOff(Socket& socket, Visit& visit) {
   };
   if (!records.empty() && is_its(records.front())) child->slot.offset = socket.slot.offset.exchange(0);
   for (Record& record : records) (is_its(record) ? *child : socket).pipe.Push(std::move(record));
-  for (Socket* const each : {&socket, child}) each->pipe.KeepBegun();
   feedable_.insert({&socket, child});
   FeedPipes();
   child->slot.ready.Answer(0);
@@ -427,7 +426,6 @@ void Stack::OnClosed(Socket& socket, Visit& visit) {
 // RFC 6458, 3.1.5 and 8.1.4. As on Linux, to leave data unread is to abort.
 std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
   Drain(socket);
-  SettleBegun(socket);
   // A handover keeps messages from the program, which might have read them before it closed.
   const auto leave = [&](Association& association, bool has_messages) {
     if (bequeath || (phase_ == Phase::kDraining && has_messages)) association.unread = Association::Unread::kToBeLeft;
@@ -458,7 +456,7 @@ std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
     if (pointless && !is_owner()) connecting_.erase(association->up.context);
   }
   for (Record& record : unread) {
-    if (record.is_unread() && is_owner()) GiveUp(*record.association, record.payload.size());
+    if (record.is_message() && is_owner()) GiveUp(*record.association, record.payload.size());
     record.role = Record::Role::kSilent;
     OnRead(record);
   }

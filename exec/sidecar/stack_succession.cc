@@ -126,7 +126,7 @@ void Stack::SilenceDisowned(Socket& socket) {
   socket.pipe.Silence([&](const Record& record) {
     if (record.role != Record::Role::kLive || !record.association->forgotten) return false;
     if (record.is_message()) socket.slot.cut_short = true;
-    if (record.is_unread() && record.association->lost) ++counters_.unread_discarded;
+    if (record.is_message() && record.association->lost) ++counters_.unread_discarded;
     if (record.header.ends_gracefully) ended.insert(record.association);
     return record.is_message() || record.header.ends_gracefully;
   });
@@ -240,19 +240,11 @@ uint32_t Stack::CountThreadsAtWork() {
   });
 }
 
-// The messages that count as read, and whose rest the program has yet to take.
-uint32_t Stack::CountHalfRead() const {
-  return std::ranges::count_if(unread_, [](Socket* socket) {
-    const Record* const begun = socket->pipe.FindBegun();
-    return begun && begun->counts_as_read;
-  });
-}
-
 // Time alone does not show that they have been acted on, unless the program has been given it for that.
 uint32_t Stack::CountLastReads() {
   const bool in_doubt = phase_ != Phase::kDraining && uplink_->unanswered().has_any();
   const auto open_requests = static_cast<uint32_t>(std::min<uint64_t>(uplink_->unanswered().requests(), UINT32_MAX));
-  return std::max({last_reads_.Count(in_doubt ? last_reads_.latest() : now_), open_requests, CountHalfRead()});
+  return std::max(last_reads_.Count(in_doubt ? last_reads_.latest() : now_), open_requests);
 }
 
 // The reads without an answer, on the associations that could still take one.
@@ -330,7 +322,7 @@ void Stack::CutOffCongested() {
 // seldom than `rest_for` could not be told from a finished one anyway, and is more likely a heartbeat.
 std::vector<AssociationRef> Stack::FindUnfinished() {
   std::vector<AssociationRef> unfinished;
-  const bool at_work = IsAtWork();
+  const bool at_work = CountThreadsAtWork() != 0;
   if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && !at_work)) return {};
   for (const auto& [id, association] : associations_) {
     const bool streams = association->late_parts * settings_.rest_for >= settings_.finish_within / 2;
@@ -366,7 +358,8 @@ Instant Stack::StepDraining() {
     if (now_ >= patience_ends_ || !unanswered.has_requests()) Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();
     last_activity_ = now_;
-  } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) && !IsAtWork()) {
+  } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) &&
+             CountThreadsAtWork() == 0) {
     BeginSettling(/*cut_short=*/false);
   } else if (now_ >= phase_deadline_) {
     OnTimeUp();
@@ -467,7 +460,6 @@ void Stack::BeginSettling(bool cut_short) {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket) Drain(*socket);
   }
-  for (Socket* const socket : unread_) SettleBegun(*socket);
   OrderAll();
   uplink_->client().OpenReserve();
   uplink_->Retry();
@@ -479,7 +471,7 @@ void Stack::BeginSettling(bool cut_short) {
 }
 
 void Stack::Leave() {
-  const auto is_handed_over = [](const Record& record) { return record.is_unread() && !record.association->lost; };
+  const auto is_handed_over = [](const Record& record) { return record.is_message() && !record.association->lost; };
   for (const auto& [id, association] : associations_) {
     if (!association->lost) counters_.unread_handed_over += association->count_messages();
   }

@@ -44,7 +44,7 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || rank_ != 0 || vacated_rank_) {
+      !blamed_.empty() || rank_ != 0) {
     Encoder{saved}(*this);
   }
   return saved;

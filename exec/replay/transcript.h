@@ -66,7 +66,6 @@ class Transcript {
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetAnswersReadThrough(uint64_t sequence) { answers_read_through_ = sequence; }
   void SetRank(uint16_t rank) { rank_ = rank; }
-  void SetVacatedRank(std::optional<uint16_t> rank) { vacated_rank_ = rank; }
 
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
@@ -79,8 +78,6 @@ class Transcript {
   uint64_t answers_read_through() const { return answers_read_through_; }
   // Which of the program's links to this peer it is, in the order in which the program asks for them.
   uint16_t rank() const { return rank_; }
-  // The highest of an older link that the program has ended and not opened again. This one may have replaced that.
-  std::optional<uint16_t> vacated_rank() const { return vacated_rank_; }
   // The peer has been told that some destination is out of reach, and not that it is back.
   bool leaves_doubts() const { return !doubted_.empty(); }
   const std::vector<Announced>& announced() const { return announced_; }
@@ -88,7 +85,7 @@ class Transcript {
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
-          Appended(self.blamed_), Appended(self.rank_), Appended(self.vacated_rank_));
+          Appended(self.blamed_), Appended(self.rank_));
   }
 
  private:
@@ -111,7 +108,6 @@ class Transcript {
   std::vector<Announced> announced_;
   std::vector<Step> blamed_;  // for an error that names no request, so they may yet be accepted; the latest first
   uint16_t rank_ = 0;
-  std::optional<uint16_t> vacated_rank_;
 };
 
 }  // namespace hitless::exec

@@ -336,7 +336,6 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     complaints_.Add("SCTP_ADDR_OVER and SCTP_SACK_IMMEDIATELY are not honoured: the gateway decides.");
   }
   if ((flags & (SCTP_ABORT | SCTP_EOF)) != 0) {
-    VacateRank(association);
     association.shut_down_here = true;
     dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
   } else if (Replayed(association, write)) {

@@ -134,10 +134,7 @@ class Stack {
   void OfferToListener(Association& association);
   void Claim(Association& association, Socket& socket);
   void Chain(Association& earlier, Association& association, Socket& socket);
-  std::vector<Association*> OtherLinksOf(const Association& link) const;
-  void TakeRank(Association& connecting);
-  void VacateRank(const Association& link);
-  void SetVacatedRank(Association& link, std::optional<uint16_t> rank);
+  uint16_t RankOf(const Association& connecting) const;
   bool AreRanksTelling(const Association& connecting) const;
   bool ClaimFor(Association& connecting);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);

@@ -38,8 +38,6 @@ bool Fits(const Association& connecting, const Association& candidate) {
   return same_port && candidate.SharesPeerWith(connecting) && (!candidate.is_ending() || candidate.has_messages());
 }
 
-bool HasRank(const Association& link) { return link.up.context != 0 && link.transcript.rank() != kRankOfChosenPort; }
-
 // The first of the socket's associations with the peer of that one, in the given state.
 Association* FindSibling(const Socket& socket, const Association& association, State state) {
   for (const auto& [id, each] : socket.associations) {
@@ -304,69 +302,34 @@ void Stack::Chain(Association& earlier, Association& association, Socket& socket
   association.last_used = now_;
 }
 
-// Those that the program has on other sockets to the same peer, from ports that it has not chosen.
-std::vector<Association*> Stack::OtherLinksOf(const Association& link) const {
-  std::vector<Association*> others;
-  const auto note = [&](Association& each) {
-    const bool is_other = each.socket && each.socket != link.socket && each.SharesPeerWith(link);
-    if (is_other && HasRank(each)) others.push_back(&each);
+// Links to one peer from ports that the program has not chosen differ only in the order in which it asks for them. One
+// that it opens anew takes the rank that has become free.
+uint16_t Stack::RankOf(const Association& connecting) const {
+  if (connecting.socket->port_is_chosen) return kRankOfChosenPort;
+  std::vector<bool> taken(associations_.size() + connecting_.size() + 1);
+  const auto note = [&](const Association& link) {
+    const bool is_other = link.socket && link.socket != connecting.socket && link.SharesPeerWith(connecting);
+    if (is_other && link.up.context != 0 && link.transcript.rank() < taken.size()) taken[link.transcript.rank()] = true;
   };
   for (const auto& [id, each] : associations_) note(*each);
   for (const auto& [context, each] : connecting_) note(*each);
-  return others;
-}
-
-// Such links differ only in the order in which the program asks for them. One that it opens anew takes the rank that
-// has become free.
-void Stack::TakeRank(Association& connecting) {
-  if (connecting.socket->port_is_chosen) return connecting.transcript.SetRank(kRankOfChosenPort);
-  const std::vector<Association*> others = OtherLinksOf(connecting);
-  std::vector<bool> taken(others.size() + 1);
-  for (const Association* const each : others) {
-    const bool is_over = each->is_ending() && phase_ != Phase::kReplaying;  // though its messages are still being read
-    if (!is_over && each->transcript.rank() < taken.size()) taken[each->transcript.rank()] = true;
-  }
-  const auto rank = static_cast<uint16_t>(std::find(taken.begin(), taken.end(), false) - taken.begin());
-  connecting.transcript.SetRank(rank);
-  for (Association* const each : others) {
-    if (each->transcript.vacated_rank() == rank) SetVacatedRank(*each, std::nullopt);
-  }
-}
-
-// The program ends a link that is up. It may open that anew, or may have done so just before, under another rank.
-void Stack::VacateRank(const Association& link) {
-  if (!is_owner() || !link.is_up() || link.is_ending() || !HasRank(link)) return;
-  const std::vector<Association*> others = OtherLinksOf(link);
-  // One that is still being connected has the number 0, which becomes the highest.
-  const auto youth = [](const Association* each) { return each->up.association - 1; };
-  const auto youngest = std::ranges::max_element(others, {}, youth);
-  if (youngest == others.end() || youth(*youngest) < youth(&link)) return;
-  SetVacatedRank(**youngest, std::max((*youngest)->transcript.vacated_rank().value_or(0), link.transcript.rank()));
-}
-
-void Stack::SetVacatedRank(Association& link, std::optional<uint16_t> rank) {
-  link.transcript.SetVacatedRank(rank);
-  link.dues.transcript_changed = true;
-  if (is_owner()) uplink_->Note(link);
+  return static_cast<uint16_t>(std::find(taken.begin(), taken.end(), false) - taken.begin());
 }
 
 // A link that was opened anew before the old one had ended has taken another rank. So ranks tell several links apart
-// only if every gap is of a link that the program has not ended itself, and every ended one's will be asked for.
+// only if those that the program had not ended have them without a gap, and every other one's will be asked for.
 bool Stack::AreRanksTelling(const Association& connecting) const {
   std::multiset<size_t> up;
   std::set<size_t> wanted, all;
-  bool is_any_vacated = false;
   for (const auto& [id, each] : associations_) {
     const uint16_t rank = each->transcript.rank();
     const bool counts = each->socket || (each->state == State::kUnclaimed && Fits(connecting, *each));
-    if (!counts || !HasRank(*each) || !each->SharesPeerWith(connecting)) continue;
-    is_any_vacated |= each->transcript.vacated_rank().has_value();
+    if (!counts || each->up.context == 0 || rank == kRankOfChosenPort || !each->SharesPeerWith(connecting)) continue;
     all.insert(rank);
     if (each->transcript.parting() == Parting{}) wanted.insert(rank);
     if (!each->is_ending()) up.insert(rank);
   }
-  if (up.size() < 2 || std::set(up.begin(), up.end()).size() < up.size() || all != wanted) return false;
-  return !is_any_vacated || *all.rbegin() < all.size();
+  return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *all.rbegin() < wanted.size();
 }
 
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.
@@ -379,17 +342,13 @@ bool Stack::ClaimFor(Association& connecting) {
   }
   if (fitting.empty()) return false;
   const std::vector<AssociationRef> of_any_rank = fitting;
-  const bool by_rank = !socket->port_is_chosen && AreRanksTelling(connecting);
+  const bool by_rank = fitting.size() > 1 && !socket->port_is_chosen && AreRanksTelling(connecting);
   const auto is_its_own = [&](const AssociationRef& each) {
     const uint16_t rank = each->transcript.rank();
     return by_rank ? rank == connecting.transcript.rank() : rank != kRankOfChosenPort;
   };
-  const auto is_from_peer = [](const AssociationRef& each) { return each->up.context == 0; };
-  if (!socket->port_is_chosen && std::ranges::any_of(fitting, is_its_own)) {
+  if (!socket->port_is_chosen && std::ranges::any_of(fitting, is_its_own))
     std::erase_if(fitting, std::not_fn(is_its_own));
-  } else if (by_rank && std::ranges::none_of(fitting, is_from_peer)) {
-    return false;  // That link was down.
-  }
   // Only one that has ended can be an earlier association of this socket's.
   const auto chosen = fitting.begin();
   if (socket->style == Socket::Style::kOneToMany) {
@@ -397,7 +356,7 @@ bool Stack::ClaimFor(Association& connecting) {
       Chain(**each, *each[1], *socket);
     }
   } else if ((*chosen)->down) {
-    const std::vector<AssociationRef>& among = by_rank || *chosen != fitting.back() ? fitting : of_any_rank;
+    const std::vector<AssociationRef>& among = *chosen != fitting.back() ? fitting : of_any_rank;
     HoldBack({std::ranges::find(among, *chosen) + 1, among.end()}, *chosen);
   }
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
@@ -480,10 +439,8 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
-    successor.dues.transcript_changed |= successor.transcript.rank() != old.transcript.rank() ||
-                                         successor.transcript.vacated_rank() != old.transcript.vacated_rank();
+    successor.dues.transcript_changed |= successor.transcript.rank() != old.transcript.rank();
     successor.transcript.SetRank(old.transcript.rank());
-    successor.transcript.SetVacatedRank(old.transcript.vacated_rank());
     successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     Attach(successor, *socket);

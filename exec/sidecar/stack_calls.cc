@@ -284,7 +284,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   socket.asked_at = now_;
   socket.slot.error = 0;
   Attach(*connecting, socket);
-  TakeRank(*connecting);
+  connecting->transcript.SetRank(RankOf(*connecting));
   client::Tuning& tuning = connecting->tuning;
   tuning.outbound_streams = connecting->up.outbound_streams;
   if (init.sinit_max_instreams != 0) tuning.inbound_streams = init.sinit_max_instreams;
@@ -451,7 +451,6 @@ std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
   for (const auto& [id, association] : socket.associations) ending.push_back(association);
   for (const AssociationRef& association : ending) {
     const bool pointless = association->state == Association::State::kConnecting && association->dues.writes.empty();
-    VacateRank(*association);
     Abandon(*association, abort || pointless ? Ending::kAbort : Ending::kShutdown);
     if (pointless && !is_owner()) connecting_.erase(association->up.context);
   }

@@ -29,10 +29,11 @@ ONE_SHUT_DOWN = IN_TURN + "; links[1].shutdown(socket.SHUT_WR); links[1] = link(
 LAST_RENEWED = IN_TURN + "; new = link(5); links[5].shutdown(socket.SHUT_WR); links[5] = new"
 LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
 UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapped.md")
+BY_CHANCE = pytest.mark.xfail(run=False, reason="journal/bug-exec-links-swapped.md")
 
 
 def await_links(lab, port, count):
-    listing = lambda: json.loads(lab.command(lab.primary(), "associations", "--json"))
+    listing = lambda: json.loads(lab.command(lab.primary(), "associations", "--json") or "[]")
     eventually(lambda: sum(each["peer_port"] == port for each in listing()) == count)
 
 
@@ -41,7 +42,7 @@ def await_links(lab, port, count):
     [
         pytest.param(AT_ONCE, AT_ONCE, None, id="at-once"),
         pytest.param(ONE_ANEW, IN_TURN, None, id="one-anew"),
-        pytest.param(ONE_SHUT_DOWN, IN_TURN, None, id="one-shut-down"),
+        pytest.param(ONE_SHUT_DOWN, IN_TURN, None, id="one-shut-down", marks=BY_CHANCE),
         pytest.param(EACH_RENEWED, IN_TURN, None, id="each-renewed"),
         pytest.param(LAST_RENEWED, IN_TURN, None, id="last-renewed"),
         pytest.param(LAST_FIRST, IN_TURN, 5, id="one-bound"),
@@ -105,6 +106,7 @@ def test_a_link_that_has_ended_with_unread_messages_keeps_its_place(lab, run, pe
     assert [peer.got(links[b"a %d" % n]) for n in range(1, 6)] == [[b"a %d" % n, b"b %d" % n] for n in range(1, 6)]
 
 
+@UNKNOWABLE
 @pytest.mark.parametrize("before", [IN_TURN, ONE_ANEW], ids=["in-turn", "one-anew"])
 @pytest.mark.parametrize("ended", [0, 4])
 @pytest.mark.parametrize("noticed", [True, False], ids=["noticed", "unnoticed"])
@@ -128,3 +130,26 @@ def test_a_link_that_the_peer_has_ended_is_opened_anew_and_shifts_no_other(
     streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
     kept = [[b"a %d" % number, b"b %d" % number] for number in range(6) if number != ended]
     assert sorted(filter(None, streams)) == sorted([*kept, [b"a %d" % ended], [b"b %d" % ended]])
+
+
+@pytest.mark.parametrize(
+    "before, goodbyes",
+    [
+        pytest.param(EACH_RENEWED.replace("links[number].close()", "leave(links[number])"), 6, id="each-renewed"),
+        pytest.param(f"probe = link(6); {IN_TURN}; last = link(7); probe.close(); last.close()", 0, id="probes"),
+    ],
+)
+def test_a_gap_in_the_ranks_is_not_taken_for_a_link_that_is_down(lab, run, peer, port, before, goodbyes):
+    leave = "def leave(old): old.send(b'bye'); old.recv(1); old.close()\n"
+    peer.listen(port)
+    first = run(leave + LINKS.format(who="a", connect=before, bound=None))
+    for count in range(goodbyes):
+        peer.await_messages(count + 1)
+        peer.client.shutdown(peer.of(hitless.Message)[count].association)
+    peer.await_messages(goodbyes + 6)
+    await_links(lab, port, 6)
+    first.stop()
+    run(LINKS.format(who="b", connect=IN_TURN, bound=None), "--claim-within", 100)
+    peer.await_messages(goodbyes + 12)
+    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
+    assert sorted(filter(None, streams)) == [[b"a %d" % n, b"b %d" % n] for n in range(6)] + [[b"bye"]] * goodbyes

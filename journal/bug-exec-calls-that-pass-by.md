@@ -1,6 +1,6 @@
 # Under `hitless exec`, a child with a clean environment read our header before each message
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a tester. Status: partly mended.
 
 **How it showed.** A server gave a socket to `dd`, with an environment of its own. `dd` read 76 bytes of header and then the message, and the successor was left that message again. So it was with `preadv2`.
 
@@ -10,9 +10,9 @@ Review: new. Found by a tester. Status: mended.
 
 **Also.** A write with `SCTP_SENDALL` succeeded though an association lacked its stream. It now fails with `EINVAL`, and as on Linux other associations may have it. With `--write-behind` it is still only notified.
 
-**What is left.** `system` and `popen` start their shell inside libc. After `clearenv` it lacks the library.
+**What is left.** `system` and `popen` start their shell inside libc. After `clearenv` it lacks the library. No mend was tried: the library would have to replace both, and `pclose`, or change the environment under other threads.
 
-**Tests.** `tests/exec_pair/test_other_calls.py`.
+**Tests.** `tests/exec_pair/test_other_calls.py`. `*after_clearenv*` is expected to fail.
 
 **Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others.
 

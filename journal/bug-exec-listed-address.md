@@ -13,6 +13,10 @@ An address that is only listed stops meaning its association once another peer o
 **What is left.** A peer that lists an address gets what is sent there while this `hitless exec` has not seen a rival beside it, as on Linux (RFC 5062, 2). It looks just like a multihomed peer whose path to that address is down,
 and whose messages must take the other path. Neither answers a heartbeat there, so even the gateway could not tell them apart.
 
-**Tests.** `tests/exec_pair/test_listed_addresses.py`. `*sent_to_an_absent_peer*` is expected to fail.
+**Tests.** `tests/exec_pair/test_listed_addresses.py`. `*sent_to_an_absent_peer*` and `*from_a_newcomer[successor-*]` are expected to fail.
 
-**Cost.** A `sendto` to an address that two peers only list opens a new association, or fails. So it does if a peer comes back from a new address, and lists the old one, while its old association is still unread.
+**Cost.** A `sendto` to an address that two peers only list opens a new association, or fails.
+
+Attacked: an association that had ended, with messages unread, still took an address from a peer that came later, and what was sent there did not arrive. It no longer does: `*from_a_newcomer*`.
+A late answer to the ended one can therefore go to a newcomer that lists its address, as to any absent peer.
+A successor that inherits both still takes the address away. It is not told whether they were ever up together, and if they were, the ended one's answers must not go to the other.

@@ -114,6 +114,18 @@ def test_a_backlog_that_no_successor_can_get_is_counted_as_discarded(lab, run, p
     assert f"unread_discarded={COUNT}" in program.log() and "unread_handed_over" not in program.log()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-exec-drops-the-last-copy.md")
+def test_a_successor_gets_the_backlog_that_the_gateway_has_lost(lab, run, peer, port):
+    program = run(READER % ("SOCK_SEQPACKET", False, COUNT))
+    leave_behind(lab, program, peer, port)
+    start_afresh(lab)
+    program.await_turn(2)
+    program.stop()
+    successor = run("ours = listening(kind=socket.SOCK_SEQPACKET); say('first', ours.recv(10).decode())")
+    peer.send(peer.connect(port), b"anew")
+    assert successor.await_saying("first") == ["0"]
+
+
 @pytest.mark.parametrize("accepts", [True, False], ids=["accepted", "not yet accepted"])
 def test_a_program_waits_with_its_backlog_if_a_twin_owns_the_next_lineage(lab, run, peer, port, accepts, tmp_path):
     counters = tmp_path / "counters"

@@ -4,6 +4,7 @@ import pytest
 from lab import eventually
 
 ONE, TWO, ALSO, PRIVATE = "192.0.2.21", "192.0.2.22", "192.0.2.23", "192.0.2.29"
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-exec-listed-address.md")
 # It says what it reads. It answers that where it came from, or at the address that follows an "@".
 ECHO = """
 ours = listening(kind=socket.SOCK_SEQPACKET)
@@ -75,6 +76,32 @@ def test_a_multihomed_peer_is_one_peer_at_each_of_its_addresses(run, listing):
     eventually(lambda: b"again@" + ONE.encode() in later.got)
 
 
+@pytest.mark.parametrize("address, lists", [(ALSO, []), (TWO, [ALSO])], ids=["its own", "listed"])
+@pytest.mark.parametrize("succeeded", [False, pytest.param(True, marks=OPEN)], ids=["same program", "successor"])
+def test_an_association_that_has_ended_takes_no_address_from_a_newcomer(run, listing, address, lists, succeeded):
+    """The program reads nothing. When it is told to, it writes to the newcomer's addresses."""
+    text = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+for line in sys.stdin:
+    for address in line.split():
+        try: ours.sendto(address.encode(), (address, PORT))
+        except OSError: pass
+"""
+    program = run(text)
+    earlier = listing(address, lists=lists).connect()
+    earlier.send(b"unread")
+    earlier.abort()
+    later = listing(ONE, has=[ALSO]).connect()
+    program.stdin.write(f"{ONE}\n".encode())
+    eventually(lambda: later.got)
+    if succeeded:
+        program.stop()
+        program = run(text)
+    program.stdin.write(f"{ONE} {ALSO} {ONE}\n".encode())
+    eventually(lambda: later.got.count(ONE.encode()) == 3)
+    assert [each.decode() for each in later.got] == [ONE, ONE, ALSO, ONE]
+
+
 @pytest.mark.parametrize("dialled", [TWO, ALSO])
 def test_a_successors_connect_is_not_given_a_peer_that_has_listed_its_address(run, listing, dialled):
     """The second peer answers from its first address, whichever is dialled."""
@@ -87,7 +114,7 @@ def test_a_successors_connect_is_not_given_a_peer_that_has_listed_its_address(ru
     assert [each.decode() for each in one.got + two.got] == [f"a {ONE}", f"b {ONE}", f"a {dialled}", f"b {dialled}"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-exec-listed-address.md")
+@OPEN
 def test_a_peer_does_not_get_what_is_sent_to_an_absent_peer_whose_address_it_lists(run, listing):
     run(ECHO)
     one, absent = listing(ONE, lists=[TWO]).connect(), listing(TWO)

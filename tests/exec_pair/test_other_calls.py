@@ -4,6 +4,7 @@ import errno
 import struct
 
 import pytest
+from lab import eventually
 from test_processes import compiled
 
 # It gives its association to `cat`, which echoes, by RUN.
@@ -12,6 +13,7 @@ INETD = r"""
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 int main(int count, char** words) {
@@ -71,6 +73,15 @@ def test_a_child_with_an_environment_of_its_own_reads_and_writes_messages(run, p
     assert peer.await_messages(1) == [b"hello"]
     program.stop()
     assert "messages_read=1" in program.log() and "unread" not in program.log()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-exec-calls-that-pass-by.md")
+@pytest.mark.parametrize("call", ['system("/bin/cat")', 'popen("/bin/cat <&9", "w")'], ids=["system", "popen"])
+def test_a_shell_that_libc_starts_after_clearenv_reads_messages(run, peer, port, tmp_path, call):
+    """Its `cat` copies what it reads to the program's output."""
+    program = run(compiled(tmp_path, INETD, f"-DRUN=dup2(ours, 0), dup2(ours, 9), {call}"))
+    peer.send(peer.connect(port), b"hello")
+    assert eventually(program.output) == b"hello"
 
 
 def test_a_childs_own_environment_is_added_to_only_if_it_is_left_a_socket(run):

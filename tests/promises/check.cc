@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <unordered_map>
@@ -25,6 +26,9 @@ struct Tenure {  // one spell of one process as the owner
   std::vector<std::pair<uint64_t, const Record*>> committed;
   uint64_t accepted = 0, kept = 0, spooled = 0;
   bool lost = false, last = false;
+  std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
+  int lineage = 0;              // a worker's, counted from the start of the run
+  std::pair<int, uint32_t> generation() const { return {lineage, resumed->hash}; }
 };
 struct Step {
   const Record* record;
@@ -88,6 +92,26 @@ void Find(const std::string& name, const Record& r, const std::string& detail = 
   if (!count++) time = r.time, conn = r.conn, text = "id=" + std::to_string(r.id) + " " + detail;
 }
 
+// A worker can be late to take its Resumed, so the tenures' numbers do not give their order. Generations do, but begin
+// anew with each lineage, which only the messages name. A tenure that has had none is of the latest lineage, unless it
+// is fresh although that one had commits by its generation.
+void SortByGeneration(std::vector<Tenure*>& order) {
+  std::map<uint16_t, int> by_tag;
+  int latest = 0;
+  bool is_tagged = false;
+  uint32_t has_commits_in = 0;  // its highest generation that did not begin fresh
+  for (Tenure* t : order) {
+    const bool fresh = t->resumed->flags & kFresh;
+    const bool begins = t->tag ? is_tagged && !by_tag.contains(*t->tag) : fresh && t->resumed->hash < has_commits_in;
+    if (begins) ++latest, is_tagged = false, has_commits_in = 0;
+    t->lineage = t->tag ? by_tag.try_emplace(*t->tag, latest).first->second : latest;
+    if (t->lineage != latest) continue;
+    is_tagged |= t->tag.has_value();
+    if (!fresh) has_commits_in = std::max(has_commits_in, t->resumed->hash);
+  }
+  std::ranges::stable_sort(order, {}, &Tenure::generation);
+}
+
 // What the application did in the end. Where it commits, only the commits count that are shown to have taken effect.
 std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::string& mode, const Log& wire) {
   const bool commits = mode != "plain";
@@ -97,6 +121,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
     bool reads_exact = false;
     for (const Record* r = log.begin(); r != log.end(); ++r) {
       const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
+      if (r->type == kReceive && !(r->flags & kFromSpool)) tenure->tag = r->name >> 48;
       if (r->type == kResumed) {
         tenure = &tenures[r->len], tenure->resumed = r, tenure->process = &log, open.clear(), shown();
         if (r->flags & kFresh) losses.push_back(r->time);
@@ -134,12 +159,12 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
   counts["tenures"] = tenures.size();
   std::vector<Tenure*> order;
   for (auto& [number, tenure] : tenures) order.push_back(&tenure);
-  if (mode == "worker") std::ranges::stable_sort(order, {}, [](const Tenure* t) { return t->resumed->hash; });
+  if (mode == "worker") SortByGeneration(order);
   // A tenure whose process and lineage ended together has no successor to show how far it got.
   const Tenure* next = nullptr;
   bool orphaned = false;
   for (Tenure* t : order | std::views::reverse) {
-    t->last = !next || (mode == "worker" && t->resumed->hash == order.back()->resumed->hash);
+    t->last = !next || (mode == "worker" && t->generation() == order.back()->generation());
     if (t->last || t->lost) {
       t->kept = -1;
     } else if (mode == "twin" && orphaned && !t->kept) {

@@ -13,4 +13,4 @@ Review: new. Found by a tester. Status: mended.
 
 **Left alone.** The pair may say "protected" meanwhile, because its present associations would survive. `HitlessSpoolFailed` fires, and `hitless status` lists the spool.
 
-Attacked: on real programs, `fleet roll`, `drain` and `reclaim` refused a gateway whose spool was only in memory, and a second export refused the file of the first. `reclaim --force` goes on, and names no risk.
+Attacked: on real programs, `fleet roll`, `drain` and `reclaim` refused a gateway whose spool was only in memory, and a second export refused the file of the first. `reclaim --force` went on, and named no risk; it [now refuses too](bug-idle-spare-hides-its-spool.md).

@@ -11,6 +11,11 @@ Review: new. Found by a tester. Status: the alert is mended; that the spool must
 **Fix.** The machine's own `/metrics` counts the spools of every pair but the one that it serves. It leaves out those that have been released, and a provisional one while the arbiter says that its lineage lives:
 every `reclaim` under load leaves one of those. `history` names the spare, and the guides say to start that one first. The application then gets every message.
 
+**One more,** also found by a tester. A displaced gateway whose disk refuses its spool stays until that is written, and has lost the address of its metrics. So 12,961 messages lay in its memory with no alert.
+The machine's own port now tells of that gateway's spools, which raises `HitlessSpoolFailed`. `reclaim --force` led to the same state without a word, and now refuses.
+On real processes, with 2,000 messages in such a spool, the earlier version was forced and showed nothing. This one refused, had the metric once it was displaced, and wrote them all when its disk had room.
+The tests are `LookoutTest.TellsOfTheSpoolsOfADisplacedGateway*` and `Reclaim.RelievesNoSpare*`, with a mutant. The cost is that such a spare cannot be relieved until its disk has room or the application has read the spool.
+
 **Left open.** A spare that comes too late has no address that an application knows. To hand its spool to the pair would take a new protocol, which we have not tried.
 The [runbook](../docs/runbook.md#hitlessspoolwaiting) has the operator copy the file to the standby. In a run that did so, the application got every message.
 

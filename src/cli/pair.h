@@ -49,4 +49,7 @@ struct Pair {
   void AwaitSelfTests();
 };
 
+// For `reclaim`. Makes the first node, a spare, the standby, and finds that it may go without a stall of more than 3 s.
+absl::Status RelieveSpare(Pair& pair, bool force);
+
 }  // namespace hitless::cli

@@ -17,20 +17,6 @@ absl::Status Refusal(const host::Config& config, std::string_view why) {
   return absl::FailedPreconditionError(fmt::format("Node {} was not given back: {}.", config.self().name, why));
 }
 
-// Makes the spare the standby, and finds that it may go without a stall of more than 3 s.
-absl::Status RelieveSpare(Pair& pair, bool force) {
-  const Node& holder = pair.nodes.front();
-  absl::Status risk = pair.CostOfStopping(holder).status();
-  if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
-  if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;
-  for (const Instant give_up = host::Now() + kSettleTimeout; !force; std::this_thread::sleep_for(50ms)) {
-    pair.Refresh();
-    risk = pair.CostOfStopping(holder).status();
-    if (risk.ok() || host::Now() > give_up) return risk;
-  }
-  return absl::OkStatus();
-}
-
 // With both holders dead, no primary is left to consent.
 absl::Status Seize(const host::Config& config) {
   const auto arbiter = host::arbiter::Connect(host::ArbiterPart(config));
@@ -58,6 +44,21 @@ absl::Status TakeBack(const host::Config& config, bool force) {
 }
 
 }  // namespace
+
+absl::Status RelieveSpare(Pair& pair, bool force) {
+  const Node& holder = pair.nodes.front();
+  // No application can reach a spare that has lost its side, so --force does not waive this.
+  if (absl::Status saved = holder.CheckSpoolsAreSaved(); !saved.ok()) return saved;
+  absl::Status risk = pair.CostOfStopping(holder).status();
+  if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
+  if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;
+  for (const Instant give_up = host::Now() + kSettleTimeout; !force; std::this_thread::sleep_for(50ms)) {
+    pair.Refresh();
+    risk = pair.CostOfStopping(holder).status();
+    if (risk.ok() || host::Now() > give_up) return risk;
+  }
+  return absl::OkStatus();
+}
 
 Outcome Reclaim(const host::Config& config, bool force, Format format) {
   if (!config.spares) return Refusal(config, "the pair has no [spares], so its sides never change hands");

@@ -28,7 +28,10 @@ absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals, host:
 
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   host::Daemon daemon(config, log);
-  if (lookout) daemon.WatchConfig(std::bind_front(&host::Lookout::OnReloaded, lookout));
+  if (lookout) {
+    daemon.WatchConfig(std::bind_front(&host::Lookout::OnReloaded, lookout));
+    daemon.WatchSpoolsWhileDisplaced(std::bind_front(&host::Lookout::OnSpoolsWhileDisplaced, lookout));
+  }
   if (absl::Status status = daemon.Run(signals); !status.ok()) return status;
   return daemon.displaced() ? Ending::kDisplaced : Ending::kStopped;
 }

@@ -23,6 +23,11 @@ class Daemon {
   // Before Run. It is called on the loop's thread, after each reload.
   void WatchConfig(std::function<void(const Config&)> watcher) { config_watcher_ = std::move(watcher); }
 
+  // Likewise, after each turn. A displaced gateway has lost the address of its own metrics, so another must tell of
+  // its spools.
+  using SpoolWatcher = std::function<void(std::span<const spool::Status>)>;
+  void WatchSpoolsWhileDisplaced(SpoolWatcher watcher) { spool_watcher_ = std::move(watcher); }
+
   // After Run: it ended unasked, because another machine holds the side.
   bool displaced() { return !gateway_.node().stopping(); }
 
@@ -64,6 +69,7 @@ class Daemon {
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Config config_;
   std::function<void(const Config&)> config_watcher_;
+  SpoolWatcher spool_watcher_;
   Log& log_;
   EventLoop loop_;
   Gateway gateway_;

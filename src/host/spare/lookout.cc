@@ -125,7 +125,12 @@ bool Lookout::PrepareClaim(Side side, const pair::Spare::Claim& claim) {
 void Lookout::SetServing(std::optional<pair::Spare::Place> place) {
   const std::lock_guard lock(mutex_);
   serving_ = place;
-  pairs_in_sight_ = 0;
+  pairs_in_sight_ = spools_in_memory_ = 0;
+}
+
+void Lookout::OnSpoolsWhileDisplaced(std::span<const spool::Status> spools) {
+  damaged_spools_ = std::ranges::count(spools, true, &spool::Status::damaged);
+  spools_in_memory_ = std::ranges::count(spools, spool::State::kInMemory, &spool::Status::state);
 }
 
 // The machine's own port has the readers of its first pair. It takes no command, so its key is never used.
@@ -157,7 +162,8 @@ std::string Lookout::SpoolMetrics() const {
   const std::optional<pair::Spare::Place> place = serving_;
   lock.unlock();
   std::optional<std::filesystem::path> served;
-  if (place) served = Seated(repertoire_.pairs()[place->pair], repertoire_.SeatAt(*place)).state_dir;
+  const size_t in_memory = place ? spools_in_memory_.load() : 0;
+  if (place && in_memory == 0) served = Seated(repertoire_.pairs()[place->pair], repertoire_.SeatAt(*place)).state_dir;
   std::string text =
       "# HELP hitless_spools What is left of ended lineages and has not been released\n"
       "# TYPE hitless_spools gauge\n";
@@ -165,7 +171,13 @@ std::string Lookout::SpoolMetrics() const {
     text += fmt::format("hitless_spools{{pair=\"{}\",node=\"{}\",state=\"on-disk\"}} {}\n", pair, repertoire_.name(),
                         count);
   }
-  return text;
+  if (in_memory == 0) return text;
+  return text + fmt::format(
+                    "hitless_spools{{pair=\"{0}\",node=\"{1}\",state=\"in-memory\"}} {2}\n"
+                    "# HELP hitless_spools_damaged Spools of which some part cannot be read\n"
+                    "# TYPE hitless_spools_damaged gauge\n"
+                    "hitless_spools_damaged{{pair=\"{0}\",node=\"{1}\"}} {3}\n",
+                    repertoire_.pairs()[place->pair].pair, repertoire_.name(), in_memory, damaged_spools_.load());
 }
 
 std::string Lookout::Metrics() const {

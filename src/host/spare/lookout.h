@@ -4,6 +4,7 @@
 #include "host/spare/repertoire.h"
 #include "host/spare/unserved_spools.h"
 #include "host/system/mutex.h"
+#include "spool/status.h"
 
 namespace hitless::host {
 
@@ -16,7 +17,8 @@ class Lookout {
   // Returns nothing once the descriptor from CatchSignals has any but SIGHUP.
   absl::StatusOr<std::optional<pair::Spare::Place>> AwaitSide(int signals);
   void SetServing(std::optional<pair::Spare::Place> place);
-  void OnReloaded(const Config& config);  // by the gateway that the machine runs
+  void OnReloaded(const Config& config);                               // by the gateway that the machine runs
+  void OnSpoolsWhileDisplaced(std::span<const spool::Status> spools);  // likewise
 
  private:
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
@@ -30,6 +32,9 @@ class Lookout {
   std::optional<pair::Spare::Place> serving_;
   UnservedSpools spools_;
   std::atomic<size_t> pairs_in_sight_ = 0;
+  // Of a displaced gateway, which stays until its disk has taken the first kind.
+  std::atomic<size_t> spools_in_memory_ = 0;
+  std::atomic<size_t> damaged_spools_ = 0;
   AdminServer admin_;
 };
 

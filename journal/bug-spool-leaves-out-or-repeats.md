@@ -39,6 +39,8 @@ It is no better with an owner that is within reach, and would tell the reader wh
 So such a word would only make the repeat rarer, and at the price of a loss: that commit's checkpoint is only in a process which is now the twin, and must throw its state away at the next `Resumed`. Nothing was built.
 An application that acts only on accepted commits has no repeat, since `AwaitAcceptance` says `kStateLost` for this one.
 
+**Open: the spool of a machine that was away repeats to a successor what was released meanwhile.** The messages are flagged and have their names. [One fix lost a message](bug-refused-release-succeeds.md), and another is left to try.
+
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.
 Attacked again: since only the last owner is told `exact`, the rig excused a message that was missing from a successor's spool. It now takes the gateways' word for which spools are exact, and finds such a planted loss.
 No loss was found from leaving out a last commit. But a planted defect that leaves it out of every node's copy passed the node and pair tests and 1,000 seeds, so `OfAnEarlierPrimaryLeavesASpoolWith...` now guards that.

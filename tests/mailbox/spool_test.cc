@@ -698,6 +698,44 @@ TEST_F(Spools, KnownBugReleaseThatOnlyAnAbsentMachineHasRecordedIsNotRepeated) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
 }
 
+// journal/bug-refused-release-succeeds.md
+TEST_F(Spools, KnownBugReleaseWhileAMachineWasAwayIsNotRepeatedFromItsSpool) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  ComeBack(wal, /*exact=*/false);
+  application->Receive();
+  Read(2);
+  Release();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
+}
+
+// A cursor passes over a block that cannot be read, so not all that lies before it has been given to anybody.
+TEST_F(Spools, LateSpoolGivesWhatAReleaseHasPassedUnreadInAnother) {
+  const std::string missed(70'000, 'x');
+  const Bytes wal = Strand({missed, std::string(70'000, 'y'), std::string(70'000, 'z')});
+  Lose();
+  ComeBack(wal, /*exact=*/false);
+  const auto flip = [&](std::string_view text) {
+    sim::SpoolFolder folder = a().folder;
+    for (auto& [name, file] : folder.files) {
+      if (const auto found = std::ranges::search(file, AsBytes(text))) found.front() ^= 1;
+    }
+    RestartWith(folder);
+  };
+  flip(missed);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", std::string(70'000, 'y')));
+  Release();
+  flip("y" + missed.substr(1));  // The disk has recovered.
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  Succeed();
+  application->Receive();
+  EXPECT_EQ(std::ranges::count(Read(), missed), 1);
+}
+
 TEST_F(Spools, LastReleaseThatOneMachineRefusesLeavesTheOtherSpoolAsItsRecord) {
   const Bytes wal = Strand({"one", "two"});
   Lose();

@@ -60,7 +60,7 @@ def leave_behind(lab, program, peer, port, shut_down=False):
     if shut_down:
         peer.client.shutdown(association)
         eventually(lambda: peer.of(hitless.Down))
-    eventually(lambda: lab.status("s")["counters"]["sctp"]["messages_received"] == COUNT)
+    eventually(lambda: (status := lab.status("s")) and status["counters"]["sctp"]["messages_received"] == COUNT)
     peer.send(peer.connect(port + 1), b"mark")
     program.await_saying("marked")
 
@@ -135,7 +135,7 @@ def test_a_program_waits_with_its_backlog_if_a_twin_owns_the_next_lineage(lab, r
     eventually(is_owner)
     program.send_signal(signal.SIGSTOP)
     start_afresh(lab)
-    twin = run("time.sleep(100)")
+    twin = run("time.sleep(100)", "--cold-standby")  # so that it cannot lose its place and then depose the program
     twin.await_turn()
     program.send_signal(signal.SIGCONT)
     eventually(lambda: not is_owner() or "A twin has taken over" in twin.log())  # A starved twin loses its place.

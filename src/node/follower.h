@@ -40,6 +40,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   }
   bool lacks_unreplicated() const { return urgent_ || feed_.acknowledged() < urgent_end_; }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
+  replication::Position snapshot_end() const { return snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
   bool wants_turn() const {

@@ -30,6 +30,8 @@ class MateFeed {
 
   // How far output may go. The mate has those facts, and knows of the syncs that took them to our disk.
   replication::LogIndex Holds() const;
+  // Whether its snapshot has something that the primary's WAL may lack. It cannot tell which part that is.
+  bool has_unsaved_snapshot() const { return saved_.position < follower_.snapshot_end(); }
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }

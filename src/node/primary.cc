@@ -32,6 +32,9 @@ constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 // With the gate shut for this long, timers would blame the peers for not answering what has not left.
 constexpr Duration kLongShut = 1s;
 
+// A standby that ends a stall must still do so soon, though its disk may be bad too.
+constexpr Duration kLongestWaitForStandIn = 1500ms;
+
 // By so many the queue shrinks. They are few at first, so that after a takeover the first commits do not wait for the
 // whole replay. They double with each turn, because the SACKs for those commits queue up behind it.
 constexpr size_t kFewestQueuedPacketsPerTurn = 128;
@@ -350,8 +353,19 @@ void Primary::GiveUpWal() {
     const sctp::Store& store = log_.replica().associations;
     log_.Record(sctp::Founded{store.secret(), store.next_id()});
     gap_ = {log_.latest()};
+    // A disk that is only late has not stopped the traffic, and peers with short timers would give up in this wait.
+    const bool has_stopped_traffic = wal_->progress().failed || wal_->progress().delay >= kLongShut;
+    if (has_stopped_traffic && mate_gates() && mate_->has_unsaved_snapshot())
+      gap_->awaits_stand_in_until = context_.watch.awake() + kLongestWaitForStandIn;
   }
   context_.environment.RevokeWal(context_.first_segment, context_.next_segment);
+}
+
+// A standby that has just joined must first write all that it holds. That can take longer than it may keep back an
+// acknowledgement, however sound its disk is, so it is we who wait.
+bool Primary::AwaitsWholeStandIn() const {
+  const bool mate_writes_one = context_.config.pair.wal_always && !context_.MateIgnoresDisks();
+  return gap_ && mate_writes_one && !mate_has_it_on_disk_ && context_.watch.awake() < gap_->awaits_stand_in_until;
 }
 
 // Output relies on this try alone. So if it is given up, it must be kept, and the next standby be told, as at first.
@@ -384,6 +398,7 @@ LogIndex Primary::Committed() const {
   if (const auto& gating = rules().gating_mate()) {
     committed = mate_ && mate_->incarnation() == *gating ? mate_->Holds() : LogIndex{};
     if (gap_ && committed < gap_->standby_told_at) return {};
+    if (AwaitsWholeStandIn()) return {};
   }
   return wal_ ? std::min(committed, wal_->Holds()) : committed;
 }

@@ -80,6 +80,7 @@ class Primary final : private sctp::PacketSink {
   struct Gap {
     replication::LogIndex standby_told_at;  // Nothing is revealed until it has acknowledged this.
     bool has_segments = true;
+    AwakeTime awaits_stand_in_until = kLongAgoAwake;
   };
 
   void Send(const sctp::Datagram& datagram) override {
@@ -113,6 +114,7 @@ class Primary final : private sctp::PacketSink {
   void MatchFollowersToRules();
   void StopWal(bool has_successor);
   void GiveUpWal();
+  bool AwaitsWholeStandIn() const;
   void RelyOnWal();
   void TendGap();
   bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }

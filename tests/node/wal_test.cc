@@ -1061,6 +1061,117 @@ TEST_P(StandbyThatEndsAStall, AndIsLostAtOnceLeavesItAllToTheNextWalBeforeItIsSa
   EXPECT_EQ(pair.spooled_messages, tsn);
 }
 
+// A lone primary with a backlog has a bad disk, and the standby that joins it must write that backlog too.
+class StandbyThatJoinsABacklog : public WalBesideItsStandby {
+ protected:
+  StandbyThatJoinsABacklog() {
+    pair.sound_disk = Side::kB;
+    pair.Kill(Side::kB);
+    Receive(200);
+  }
+  void FillDisk() {
+    pair.disk_full = true;
+    Receive(10);
+  }
+  void Receive(int messages) {
+    for (int i = 0; i < messages; ++i)
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+    pair.RunFor(1s);
+  }
+  bool JoinEndsStallWithin(Duration limit) {
+    const size_t before = pair.sacks;
+    pair.Start(Side::kB);
+    for (; limit > 0s && pair.sacks == before; limit -= 8ms) pair.RunFor(8ms);
+    return pair.sacks > before;
+  }
+  size_t SpooledByStandbyOnceBothDie() {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.Start(Side::kB);
+    pair.RunFor(20s);
+    return pair.spooled_messages;
+  }
+};
+
+TEST_F(StandbyThatJoinsABacklog, HasItOnItsDiskBeforeAnythingIsSacked) {
+  FillDisk();
+  pair.sound_kib_takes = 1ms;
+  ASSERT_TRUE(JoinEndsStallWithin(600ms));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, HasItOnItsDiskThoughItsFirstTryIsGivenUp) {
+  FillDisk();
+  pair.sound_kib_takes = 3ms;
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, EndsTheStallThoughItsDiskHangs) {
+  FillDisk();
+  pair.disk_stalls = Side::kB;
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(IsSackedWithin(120ms)) << round;
+}
+
+TEST_F(StandbyThatJoinsABacklog, EndsTheStallThoughItsDiskIsFull) {
+  FillDisk();
+  pair.sound_disk.reset();
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(IsSackedWithin(120ms)) << round;
+}
+
+TEST_F(StandbyThatJoinsABacklog, EndsTheStallAtOnceIfItWritesNoStandIn) {
+  for (const Side side : kSides) pair.Kill(side);
+  pair.wal_always = false;
+  pair.Start(Side::kA);
+  ASSERT_TRUE(IsSackedWithin(20s));
+  FillDisk();
+  EXPECT_TRUE(JoinEndsStallWithin(300ms));
+}
+
+TEST_F(StandbyThatJoinsABacklog, HasItOnItsDiskIfThePrimarysHasHungForLong) {
+  pair.disk_stalls = Side::kA;
+  Receive(10);
+  pair.sound_kib_takes = 1ms;
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, IsNotWaitedForIfThePrimarysDiskIsOnlyLate) {
+  pair.disk_stalls = Side::kA;
+  ASSERT_FALSE(IsSackedWithin(50ms));
+  pair.sound_kib_takes = 20ms;
+  EXPECT_TRUE(JoinEndsStallWithin(600ms));
+}
+
+TEST_F(StandbyThatJoinsABacklog, AndLeavesMeanwhileHoldsUpNothingOnceThePrimaryHasRoom) {
+  FillDisk();
+  pair.sound_kib_takes = 20ms;
+  ASSERT_FALSE(JoinEndsStallWithin(600ms));
+  const size_t before = pair.sacks;
+  pair.Kill(Side::kB);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.sacks, before);
+  pair.disk_full = false;
+  EXPECT_TRUE(IsSackedWithin(3s));
+}
+
+// journal/bug-stand-in-begins-with-a-backlog.md
+TEST_F(StandbyThatJoinsABacklog, KnownBugThatTakesSecondsToWriteLosesNothing) {
+  FillDisk();
+  pair.sound_kib_takes = 20ms;
+  ASSERT_TRUE(JoinEndsStallWithin(3s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, KnownBugBesideALateDiskLosesNothing) {
+  pair.disk_stalls = Side::kA;
+  ASSERT_FALSE(IsSackedWithin(50ms));
+  pair.sound_kib_takes = 1ms;
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
 TEST_F(WalWithoutArbiter, KnownBugThatHangsStopsNothing) {
   pair.disk_hangs = true;
   EXPECT_TRUE(IsSackedWithin(5s));

@@ -132,6 +132,38 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
+    # The standby ends the stall of a lone primary, and both die while it may still be writing the backlog.
+    "joins-a-backlog": Scenario(
+        [
+            "backlog 40; double; off standby; until wal primary; disk primary full; logs primary wal_awaited; "
+            f"wait 0.3; mark; on standby; logs primary wal_given_up; wait {length}; off primary standby; "
+            "on primary; disk primary emptied; on standby; read"
+            for length in (0.12, 0.25, 1)
+        ],
+        seconds=0,
+        slow_disk=(2, 100),
+        config=COLD,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
+    # Each admission has the WAL given up, and carrier peers bear a stall of 1.3 s at most.
+    "slow-disks-rejoin": Scenario(
+        [
+            "backlog 150; "
+            + "kill standby; until protected; wait 2; " * 3
+            + "kill primary; until protected; wait 2; " * 2
+            + "read"
+        ],
+        seconds=0,
+        slow_disk=(25, 100),
+        profiles=("carrier", "tuned"),
+        rate=2000,
+        churners=0,
+        disk_mb=4000,
+        gap=(2, 2),
+        quiet=8,
+    ),
     "slow-disks-both": Scenario(
         [
             "nothing 8",

@@ -23,3 +23,5 @@ With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 
 The first failure was not reproduced exactly. Its worst message was the last before the peer's first timeout, which points rather to a stall of the disk or of the peer's timers after that.
 
 Attacked: at first the samples waited for the latest COOKIE ACK to *any* peer, and perished behind it. After lost INITs and a slow sync, a power cut then stalled `tuned` peers for up to 3.1 s. They now wait for their own (`*DoNotWaitForAnother*`), and the same three runs stalled for 0.6 to 0.9 s.
+
+Attacked: with syncs of 25 ms, 14,355 associations met 19 kills, power cuts and pauses. None that had opened was lost, and the worst stall was 1.1 s. With syncs of 130 ms, takeovers cost [closing ones](bug-closes-that-meet-a-dead-path.md) about as often as before the correction.

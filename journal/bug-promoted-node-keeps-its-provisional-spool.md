@@ -13,4 +13,6 @@ When the lineage later ended, the application was given 14,939 messages again, f
 
 **Attacked.** No way was found to remove a spool that had the only copy. But the first fix left the spool to a node that was stopped before its WAL was whole, which is mended too. One that is killed in the instant between the two still keeps it until it is a standby again.
 
+Attacked: in eight stops of such a node, with its power cut, its disk full or broken, or the arbiter away, the spool stayed until the WAL was whole.
+
 **Cost.** None.

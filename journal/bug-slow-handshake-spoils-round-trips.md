@@ -40,3 +40,5 @@ The second run lost one association that had got its samples before the fault. I
 We took them to have perished while the lease had lapsed, so late samples are now [corrected and sent](bug-late-samples-lengthen-the-timeout.md) (`Stalls.RoundTripSamples*`). Seed 3 then passed, but seed 2 still lost two.
 Heartbeats that came a few milliseconds later did get their samples, after 165 ms. In the first run one peer got only one of the two packets. So the fence probably closed between their release and their sending, which was not proven.
 A second copy that waits for the heartbeat's own commit should cure that, and was not tried: `test_promises_are_kept[slow-handshakes-2]`.
+
+Attacked: the samples without that rule withstood [the same runs](bug-late-samples-lengthen-the-timeout.md) as their correction.

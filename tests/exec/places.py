@@ -26,12 +26,14 @@ def eventually(condition, timeout_s=TIMEOUT_S):
 
 
 @contextlib.contextmanager
-def cable_unplugged():
-    """For the guest's SCTP alone."""
-    rule = "add table inet cut; add chain inet cut in { type filter hook input priority 0; }; add rule inet cut in meta l4proto sctp drop"
+def aborts_lost():
+    """The guest's. It also answers with one whatever the gateway sends to an association that it has closed."""
+    rule = "add table inet cut; add chain inet cut in { type filter hook input priority 0; }; add rule inet cut in meta l4proto sctp @th,96,8 6 drop"
     subprocess.run(["/usr/sbin/nft", rule], check=True)
-    yield
-    subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
 
 
 class Running(subprocess.Popen):

@@ -9,7 +9,7 @@ import pytest
 import sockets
 from places import *
 
-_ports = itertools.count(40000, 2)
+_ports = itertools.count(25000, 2)  # below the ephemeral ones, which a connection to a program may have taken
 NGAP = 60
 NG_SETUP, NG_SETUP_RESPONSE, NG_SETUP_FAILURE = b"\x00\x15\x00 request", b"\x20\x15\x00 response", b"\x40\x15\x00 no"
 END = "MSG_EOR"
@@ -198,10 +198,10 @@ def test_a_peers_restart_keeps_the_socket(linux, program):
     peer, ours = visit(linux, port, port), door.accept()
     peer.send(b"before")
     assert texts(ours, 2) == ["up", "before"]
-    with cable_unplugged():
+    with aborts_lost():
         peer.linger(0)
         peer.close()
-    peer = visit(linux, port, port)
+        peer = visit(linux, port, port)
     peer.send(b"after")
     assert texts(ours, 2) == ["restart", "after"]
     ours.send(b"answer")
@@ -214,12 +214,12 @@ def test_a_successor_answers_a_peer_that_has_restarted(linux, program, while_awa
     listen(first, port, "many")
     peer = visit(linux, port, port)
     peer.send(b"before")
-    with cable_unplugged():
+    with aborts_lost():
         peer.linger(0)
         peer.close()
-    if while_away:
-        crash(first)
-    peer = visit(linux, port, port)
+        if while_away:
+            crash(first)
+        peer = visit(linux, port, port)
     if not while_away:
         crash(first)
     peer.send(b"after")
@@ -239,10 +239,10 @@ def test_a_successor_that_connects_gets_the_unread_messages_and_then_the_restart
     peer = visit(linux, port, port)
     for _ in range(restarts):
         peer.send(b"before")
-        with cable_unplugged():
+        with aborts_lost():
             peer.linger(0)
             peer.close()
-        peer = visit(linux, port, port)
+            peer = visit(linux, port, port)
     crash(first)
     ours = program("--claim-within", 100).machine.socket(events=["association"])
     ours.call("bind", ("0.0.0.0", port))
@@ -257,10 +257,10 @@ def test_a_successor_can_peel_off_what_it_has_connected_though_the_peer_has_rest
     listen(first, port, "many")
     peer = visit(linux, port, port)
     peer.send(b"before")
-    with cable_unplugged():
+    with aborts_lost():
         peer.linger(0)
         peer.close()
-    peer = visit(linux, port, port)
+        peer = visit(linux, port, port)
     peer.send(b"after")
     crash(first)
     door = program().machine.socket("many", events=["association"])

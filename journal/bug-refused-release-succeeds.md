@@ -33,3 +33,5 @@ With a spool on each machine and 25 pauses, real twins both acted on 23 of 2,400
 **Cost.** A release that meets a deposition or the loss of one machine waits for the other answers, and no spool is opened meanwhile. An owner's release can fail because a deposed twin has opened the spool.
 A cursor, `ReleaseSpool` and `SpoolOpened` gain 16 bytes for each other spool, which earlier versions ignore. The last release of two machines' spools takes one more round trip and synced write, for which the tests' `Release` now allows.
 If it is cut short, one more `Spooled` comes, with nothing to read.
+
+Attacked: with a spool on each machine, twins that were paused or killed some 80 times lost and repeated nothing in nine runs. But what was released while one machine was away came again from its spool, though the successor reached both.

@@ -12,7 +12,9 @@ The same case is now protected after 11.6 s.
 **What failed.** At first only the time between two trials was counted as shared silence, which left 52 s. It still counts, for a primary of c223497. With the loan, it cleared a standby whose missed peer came and went.
 So a standby that cannot probe now listens to its mate, and begins the count again if the peer has answered that.
 
-**Tests.** `HeldDownStandby.*`, `StandbysAddress.GoesBackOnce*` and `Comparison.VerdictOnADeadPeerEnds*`.
+The loan also doubled the wait for the next trial, as a tester found. After four short outages of the missed peer, the pair said "unprotected" for 55 s after the repair, where it had taken 7 s. Only the first such loan doubles it now.
+
+**Tests.** `StandbysAddress.DoesNotWaitLonger*`, `HeldDownStandby.*`, `StandbysAddress.GoesBackOnce*` and `Comparison.VerdictOnADeadPeerEnds*`.
 
 **Cost.** The 10 s stay. c223497 was quicker because it forgot a verdict at any shared silence, and so said "protected" behind a broken port.
 A peer that returns may find the standby's address dead for up to a second, until the primary has heard it. If it returns after the verdict has ended, the standby must be convicted anew. With a real peer that was off for 14 s,

@@ -52,8 +52,10 @@ void HoldDown::Step(const NodeStatus& mate, bool needs_mate, bool does_better) {
     if (watch_.AwakeSince(entered_at_) >= kFirstWait) wait_ = kFirstWait;  // A new verdict would have come by now.
   } else if (state_ == State::kWithheld) {
     const bool has_no_cause = they_have_died && !fitness.coverage.half_works;
-    if (!needs_mate && !has_no_cause && watch_.AwakeSince(entered_at_) < wait_) return;
-    wait_ = std::min(2 * wait_, kLongestWait);
+    const bool is_due = needs_mate || watch_.AwakeSince(entered_at_) >= wait_;
+    if (!is_due && !has_no_cause) return;
+    // Peers that come and go must not lengthen the wait again and again.
+    if (is_due || wait_ == kFirstWait) wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kOnTrial);
   } else if (misses_peers && !needs_mate && (HasSettled() || IsTrialOver(fitness))) {
     Enter(State::kWithheld);

@@ -106,6 +106,21 @@ TEST_F(StandbysAddress, GoesBackOnceThePeersThatItMissesAreDeadAndUntilTheyRetur
   EXPECT_EQ(Stays(), 1ms);
 }
 
+TEST_F(StandbysAddress, DoesNotWaitLongerEachTimeThatThePeersWhichItMissesComeAndGo) {
+  MissSomePeers();
+  for (int outage = 0; outage < 4; ++outage) {
+    does_better_ = false;
+    standby_.fitness.reach = Reach::kUntested;  // It cannot probe without its address.
+    Stays();
+    standby_.fitness.reach = Reach::kAnswered;
+    for (int step = 0; step < 1000; ++step) Step();
+    does_better_ = true;
+    Stays();
+  }
+  ASSERT_TRUE(hold_down_.withholds());
+  EXPECT_EQ(Stays(), 7s);
+}
+
 TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied) {
   standby_.fitness.coverage.half_works = true;
   MissSomePeers();

@@ -1,6 +1,6 @@
 # A spare's spool raised no alert, and reaches no application
 
-Review: new. Found by a tester. Status: the alert is mended; that the spool must be carried to the pair by hand is open.
+Review: new. Found by a tester. Status: partly mended.
 
 **How it showed.** A site was shut down in order while a spare was the primary, and the spares were started last, as the guide said. The pair made a cold start.
 11,941 SACKed messages then lay in the spare's spool, and nothing said so.

@@ -82,6 +82,7 @@ struct Place {
 
 Place PresentPlace() {
   PyObject* const frame = PyEval_GetFrame();
+  if (!frame) return {};
   PyObject* const instruction = PyObject_GetAttrString(frame, "f_lasti");
   if (!instruction) {
     PyErr_Clear();
@@ -97,7 +98,7 @@ Place PresentPlace() {
 void Record(PyObject* fate, PyObject* get_referrers) {
   if (PyByteArray_Size(fate) == 0) return;
   const Fate present = PresentFate(get_referrers);
-  const Place place = present == kFreedWithATraceback ? PresentPlace() : Place{};
+  const Place place = present == kUnwound ? Place{} : PresentPlace();
   const auto size = static_cast<size_t>(PyByteArray_Size(fate));
   if (size > 0) *PyByteArray_AsString(fate) = present;
   if (size > sizeof place) std::memcpy(PyByteArray_AsString(fate) + 1, &place, sizeof place);

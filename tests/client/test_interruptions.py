@@ -542,3 +542,27 @@ def test_a_commit_in_another_thread_does_not_take_a_batch_for_received(peer, app
         _in_another_thread(application.client.commit)
     assert application.next(hitless.Message).payload == b"first"
     _in_another_thread(application.client.commit)
+
+
+def _commit_no_progress(client):
+    client.commit_progress([])
+
+
+def _commit_in_vain(client):
+    with pytest.raises(hitless.InvalidRequest):
+        client.commit(checkpoint=bytes(1 << 24))
+
+
+@pytest.mark.parametrize("call", [_commit_no_progress, _commit_in_vain])
+def test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received(near, peer, attach, call):
+    application = attach(near.socket, auto_commit=False, per_association=call is _commit_no_progress)
+    application.next(hitless.Up)
+    peer.send(b"first")
+    _lose_a_batch(application.client.receive, lambda: call(application.client))
+    assert [(each.payload, each.maybe_seen) for each in application.client.receive(0)] == [(b"first", True)]
+
+
+def test_a_batch_that_was_committed_untouched_does_not_come_again(peer, application):
+    peer.send(b"first")
+    _lose_a_batch(application.client.receive, application.client.commit)
+    assert application.client.receive(0) == []

@@ -8,7 +8,10 @@ import dis
 import gc
 import struct
 import sys
+import weakref
+from inspect import CO_COROUTINE
 from itertools import chain
+from types import FrameType
 
 from . import native
 
@@ -17,6 +20,7 @@ _INTACT, _UNWOUND, _FREED_WITH_A_TRACEBACK, _NOT_YET_FREED = range(4)
 _FILLERS = {dis.opmap.get(name) for name in ("CACHE", "PRECALL")}
 # A program to whose frame something else refers, and that drops its batches unread, looks the same. It must get on.
 _MOST_TRACEBACKS = 16
+_MOST_VAIN_SEARCHES = 16  # Each walks the heap, and a program that queues its batches would pay for one at each.
 _NOTHING = [], b"", [], 0
 
 
@@ -35,7 +39,7 @@ def _taking(method):
 
 
 class _Batch(list):
-    __slots__ = "_fate", "_guard"
+    __slots__ = "_fate", "_guard", "__weakref__"
 
     __iter__, __reversed__ = _looping(list.__iter__), _looping(list.__reversed__)
     __getitem__, pop, copy = _taking(list.__getitem__), _taking(list.pop), _taking(list.copy)
@@ -68,6 +72,29 @@ def _has_caught_none(calls: list, code_id: int, instruction: int) -> bool:
     )
 
 
+def _may_free_an_exception(calls: list, code_id: int, instruction: int) -> bool:
+    """A traceback that has passed a coroutine, or was handed to another thread, need not refer to the frame that frees
+    it. So this is true at the end of an `except` clause, and in any code that was not among those calls, or is the
+    event loop that runs them."""
+    coroutines = [depth for depth, (code, _) in enumerate(calls) if code.co_flags & CO_COROUTINE]
+    for code, _ in calls[: coroutines[-1] + 1] if coroutines else calls:
+        if id(code) == code_id:
+            names = [dis.opname[each] for each in code.co_code[: instruction + 1 : 2] if each != dis.EXTENDED_ARG]
+            unbinds_its_name = names[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and names[-1].startswith("STORE_")
+            return names[-1:] == ["POP_EXCEPT"] or unbinds_its_name
+    return True
+
+
+def _is_held_only_by_ended_calls(reference: weakref.ref) -> bool:
+    """As when a task or a future keeps an exception. Since Python 3.11 the collector names no frame that can go on."""
+    batch = reference()
+    if batch is None or sys.version_info < (3, 11):
+        return False
+    holders = gc.get_referrers(batch)
+    others = sys.getrefcount(batch) - 2  # our variable, and the argument
+    return 0 < others == len(holders) and all(type(each) is FrameType for each in holders) and bool(batch._fate)
+
+
 def _comes_again(how: int, tracebacks: int) -> bool:
     return how == _UNWOUND or (how == _FREED_WITH_A_TRACEBACK and tracebacks < _MOST_TRACEBACKS)
 
@@ -81,6 +108,8 @@ class Handover:
         # The events; their batch's fate; that batch, until it is given; how many were freed with a traceback.
         self._state = _NOTHING
         self._calls = []  # of the application, when it was given the last batch
+        self._given = None  # a weak reference to that batch
+        self._vain_searches = 0
 
     def keep(self, events: list, tracebacks: int = 0) -> None:
         fate, ready = bytearray(_FATE.pack(_NOT_YET_FREED, 0, 0)), [_Batch(events)]
@@ -90,10 +119,18 @@ class Handover:
     def forget(self) -> None:
         self._state = _NOTHING
 
-    def settle(self) -> bool:
+    def settle(self, only_if_sure: bool = False) -> bool:
         """Decides whether the last batch was received. Returns whether there are events to give."""
         events, fate, ready, tracebacks = self._state
         how = self._judge(bytes(fate))  # Another thread may be taking an event.
+        if how == _NOT_YET_FREED and not ready and self._vain_searches < _MOST_VAIN_SEARCHES:
+            if _is_held_only_by_ended_calls(self._given):
+                how = _FREED_WITH_A_TRACEBACK
+            else:
+                self._vain_searches += 1
+                how = self._judge(bytes(fate))
+        if how == _NOT_YET_FREED and only_if_sure:
+            return bool(self.counts or ready)
         if _comes_again(how, tracebacks):
             for event in events:
                 event.maybe_seen = True
@@ -121,10 +158,13 @@ class Handover:
 
     def give(self) -> list:
         self._calls = _calls_under_way(sys._getframe(1).f_back)
+        self._given = weakref.ref(self._state[2][0])
         return self._state[2].pop()
 
     def _judge(self, fate: bytes) -> int:
         if not fate:
             return _INTACT
         how, code, instruction = _FATE.unpack(fate)
+        if how == _INTACT and _may_free_an_exception(self._calls, code, instruction):
+            how = _FREED_WITH_A_TRACEBACK
         return _INTACT if how == _FREED_WITH_A_TRACEBACK and _has_caught_none(self._calls, code, instruction) else how

@@ -1,0 +1,13 @@
+# In Python, a commit that did not cover a batch took it for received
+
+Review: new. Found by a tester. Status: mended.
+
+**How it showed.** A program received a batch, and called `commit_progress()` for earlier events before it read the batch. `QueueFull` from that call destroyed the batch, which never came again: 182 of 301 messages.
+
+**Cause.** Every commit began by deciding that a batch which was still held had been received.
+
+**Fix.** Only a `commit()` or a `release_spool()` that has succeeded decides that. The same program now loses none.
+
+**Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`.
+
+**Cost.** `fileno()` stays readable while such a batch is untouched, until the next `receive()`.

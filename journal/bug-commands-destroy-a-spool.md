@@ -11,6 +11,6 @@ Review: new. Found by a tester. Status: mended.
 
 **Cost.** Such a pair cannot be rolled until its disk has room or the application has read the spool. A script that exports to one file again and again must remove it first.
 
-**Left alone.** The pair may say "protected" meanwhile, because its present associations would survive. `HitlessSpoolFailed` fires, and `hitless status` lists the spool.
+The pair also [said "protected"](bug-protected-with-an-unsaved-spool.md) meanwhile.
 
 Attacked: on real programs, `fleet roll`, `drain` and `reclaim` refused a gateway whose spool was only in memory, and a second export refused the file of the first. `reclaim --force` went on, and named no risk; it [now refuses too](bug-idle-spare-hides-its-spool.md).

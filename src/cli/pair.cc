@@ -71,7 +71,8 @@ bool Node::has_flaw_as_primary() const {
 
 bool Node::has_only_flaws_of_its_equipment() const {
   const auto is_equipment = [](const Json& flaw) {
-    return flaw == "primary-disk" || flaw == "primary-fence" || flaw == "primary-bfd" || flaw == "primary-route";
+    return flaw == "primary-disk" || flaw == "primary-fence" || flaw == "primary-bfd" || flaw == "primary-route" ||
+           flaw == "unsaved-spool";
   };
   return has_only_flaws() && std::ranges::all_of(status->at("flaws"), is_equipment);
 }

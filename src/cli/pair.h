@@ -25,7 +25,8 @@ struct Node {
   bool protected_pair() const { return status.ok() && status->at("protected"); }
   // The standby is in sync, but one of the two has not shown that it could serve.
   bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
-  // Of a primary. The second are mended by stopping it, and its standby would not miss them.
+  // Of a primary. The second are mended by stopping it, and its standby would not miss them. An unsaved spool
+  // counts among those, because it forbids only the stopping of the machine that has it.
   bool has_flaw_as_primary() const;
   bool has_only_flaws_of_its_equipment() const;
   absl::Status CheckSpoolsAreSaved() const;

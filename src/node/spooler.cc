@@ -50,6 +50,10 @@ bool Spooler::has_only_copy() const {
   return std::ranges::any_of(unsafe_, [](const auto& entry) { return entry.second.source == Source::kMemory; });
 }
 
+bool Spooler::has_unsaved_spool() const {
+  return has_only_copy() && std::ranges::count(spools_, spool::State::kInMemory, &spool::Status::state) > 0;
+}
+
 void Spooler::OnWholeCopy(const Lineage& lineage) {
   std::erase_if(spools_, [&](const spool::Status& spool) {
     const bool replaced = spool.provisional && spool.lineage == lineage && spool.state == spool::State::kOnDisk;

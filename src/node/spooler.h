@@ -38,6 +38,8 @@ class Spooler {
   bool all_safe() const { return unsafe_.empty(); }
   // Something that is not safe yet is in no WAL either.
   bool has_only_copy() const;
+  // The same, and the disk has failed a spool. One that is merely being written does not count.
+  bool has_unsaved_spool() const;
   // What an attempt writes again, after one that failed, does not count.
   uint64_t bytes_written() const { return bytes_written_; }
 

@@ -28,6 +28,7 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "a router does not answer the standby's pings, or has not taken its route to the primary's address",
     "a router does not answer the primary's pings, or has not taken its route to the standby's address",
     "the standby has another ports.sctp_udp than the primary, so peers would not reach an adopted address",
+    "a disk has failed a spool, which is only in that machine's memory",
 };
 
 }  // namespace

@@ -99,6 +99,7 @@ enum class Flaw : uint8_t {
   kStandbyRoute,
   kPrimaryRoute,
   kUdpPort,
+  kUnsavedSpool,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
@@ -106,7 +107,8 @@ inline constexpr std::array kFlawNames = {
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
     "limits",        "standby-bfd",         "primary-bfd",        "quiet-time",
-    "unconfirmed",   "standby-route",       "primary-route",      "udp-port"};
+    "unconfirmed",   "standby-route",       "primary-route",      "udp-port",
+    "unsaved-spool"};
 
 class Flaws {
  public:

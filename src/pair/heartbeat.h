@@ -55,9 +55,10 @@ struct NodeStatus {
   uint64_t failsafe_through = 0;  // nor on this edition, which a renewal that is under way may yet make
   bool stopping = false;          // so it is to be given nothing to keep
   Settings settings;
-  bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
-  bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
-  uint64_t other_store = 0;     // see ArbiterMove
+  bool doubts_standby = false;     // a primary that is in trouble with its standby, or has no connection to it
+  bool has_whole_wal = false;      // a primary whose disk has all that it has revealed
+  uint64_t other_store = 0;        // see ArbiterMove
+  bool has_unsaved_spool = false;  // see node::Spooler
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -73,7 +74,7 @@ struct NodeStatus {
           Appended(self.fitness.keeps_quiet), Appended(self.fitness.equipment.lacks_route),
           Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
-          Appended(self.fitness.equipment.unknown_addresses));
+          Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool));
   }
 };
 

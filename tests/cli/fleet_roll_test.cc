@@ -13,6 +13,13 @@ using testing::HasSubstr;
 class Roll : public host::LoopbackPair {
  protected:
   absl::Status Run(bool force = false) {
+    return Serve([&](FleetMember& member) {
+      return RollPair(member,
+                      {.command = "touch " + (commands_.path() / "{node}").string(), .settle_s = 0, .force = force});
+    });
+  }
+
+  absl::Status Serve(const std::function<absl::Status(FleetMember&)>& command) {
     FleetMember member{.name = "test"};
     std::list<host::AdminServer> servers;
     for (const Side side : kSides) {
@@ -30,8 +37,7 @@ class Roll : public host::LoopbackPair {
       member.addresses.push_back(self.management);
       member.pair.nodes.push_back({self.name, host::AdminClient::ForQueries(self.management, config.ports.admin)});
     }
-    return RollPair(member,
-                    {.command = "touch " + (commands_.path() / "{node}").string(), .settle_s = 0, .force = force});
+    return command(member);
   }
 
   bool HadCommand(const std::string& node) const { return std::filesystem::exists(commands_.path() / node); }
@@ -89,6 +95,22 @@ TEST_F(Roll, StopsNoGatewayWhoseSpoolIsOnlyInMemoryEvenIfForced) {
       ASSERT_THAT(Run(force).ToString(), HasSubstr("only in its memory"));
       ASSERT_FALSE(HadCommand(node));
     }
+  }
+}
+
+TEST_F(Roll, UnsavedSpoolForbidsStoppingOnlyTheMachineThatHasIt) {
+  for (const std::string holder : {"a", "b"}) {
+    amend_ = [holder](Json& status) {
+      status["protected"] = false;
+      status["flaws"] = status["all_flaws"] = Json::array({"unsaved-spool"});
+      if (status["node"] == holder) status["spools"].push_back({{"state", "in-memory"}});
+    };
+    const absl::Status served = Serve([&](FleetMember& member) {
+      member.pair.Refresh();
+      for (const Node& node : member.pair.nodes) EXPECT_EQ(member.pair.CostOfStopping(node).ok(), node.name != holder);
+      return absl::OkStatus();
+    });
+    EXPECT_EQ(served, absl::OkStatus());
   }
 }
 

@@ -1,0 +1,68 @@
+// A pair is not protected while the only copy of an ended lineage's messages is in one machine's memory.
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+class UnsavedSpool : public ::testing::Test {
+ protected:
+  // A drops B, and then comes back empty. So B's stale copy is the last, and B begins to spool it.
+  void SetUp() override {
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kA).value();
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
+    pair.RunFor(1s);
+    pair.paused = Side::kB;
+    pair.RunFor(1s);
+    pair.Kill(Side::kA);
+    pair.wal(Side::kA).clear();
+    pair.paused.reset();
+    pair.Start(Side::kA);
+    pair.RunFor(10s);
+    ASSERT_GT(pair.spooled_messages, 0);
+  }
+
+  void Report(spool::State state) {
+    spool::Report report{.spools = {{.state = state}}, .seen = {1}};
+    if (state == spool::State::kOnDisk) report.safe = {report.seen};
+    pair.OnSpoolReport(Side::kB, report);
+    pair.RunFor(100ms);
+  }
+
+  void ExpectProtected(bool expected) {
+    for (const Side side : kSides) {
+      const Status status = pair.node(side).status();
+      EXPECT_TRUE(status.in_sync);
+      EXPECT_EQ(status.is_protected, expected) << status.why_unprotected;
+    }
+  }
+
+  Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }
+
+  fuzz::SmallPair pair;
+};
+
+TEST_F(UnsavedSpool, IsAFlawOnBothNodesFromTheFailedWriteUntilItIsOnTheDisk) {
+  Report(spool::State::kWriting);
+  ExpectProtected(true);
+  Report(spool::State::kInMemory);
+  ExpectProtected(false);
+  Report(spool::State::kOnDisk);
+  ExpectProtected(true);
+}
+
+TEST_F(UnsavedSpool, StopsNoSwitchoverEitherWay) {
+  Report(spool::State::kInMemory);
+  for (int turn = 0; turn < 2; ++turn) {
+    const Side former = primary();
+    ASSERT_EQ(pair.Switchover(former), std::nullopt);
+    pair.RunFor(3s);
+    EXPECT_EQ(primary(), Other(former));
+    ExpectProtected(false);
+  }
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -86,15 +86,18 @@ void Shelf::On(const Inspect&) {
   } else if (!loaded_) {
     loaded_ = Load(*names);
   }
-  std::erase_if(spools_, [&](const auto& entry) {
-    const bool removed = names && !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
-    if (removed) log_.Write(Severity::kWarning, "spool_removed", Describe(entry.second.index) + " was removed unread.");
-    return removed;
-  });
+  std::erase_if(spools_, [&](const auto& entry) { return NoteIfRemoved(entry.second, names); });
   for (auto& [id, spool] : spools_) {
     if (spool.draft && spool.draft->rest > 0) --spool.draft->rest;
   }
   FinishReleases();
+}
+
+// The operator removes a spool's file without asking the gateway.
+bool Shelf::NoteIfRemoved(const Spool& spool, const std::optional<std::vector<std::string>>& names) {
+  if (!names || spool.draft || std::ranges::count(*names, FileName(spool.index.label.id)) > 0) return false;
+  log_.Write(Severity::kWarning, "spool_removed", Describe(spool.index) + " was removed unread.");
+  return true;
 }
 
 // If the disk fails this, the spool stays and it is tried again.
@@ -243,6 +246,10 @@ void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
     WatchedFolder folder(folder_);
     std::optional<mailbox::SpoolBlock> block =
         spool.draft ? spool.draft->extract->Block(next->first) : ReadBlock(folder, index.label.id, next->second.offset);
+    if (!block && NoteIfRemoved(spool, folder_.List())) {
+      spools_.erase(read.handle.id);
+      return AppendRecord(answer, frame::SpoolGone{read.handle});
+    }
     if (folder.failed() && MayPass(index.label.id)) {
       spool.failed_block = next->first;
       return AppendRecord(answer, frame::SpoolGone{read.handle});

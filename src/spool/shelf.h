@@ -55,6 +55,7 @@ class Shelf {
   void OnWriteFailed(Spool& spool, const std::string& why);
   void DropDraft(Spool& spool);
   void NoteIfSafe(Consignment consignment);
+  bool NoteIfRemoved(const Spool& spool, const std::optional<std::vector<std::string>>& names);
   void NoteDamage(Spool& spool);
   bool KeepFragments(Spool& spool);  // false if it has none, or no sound file
   void CutDown(Spool& spool);

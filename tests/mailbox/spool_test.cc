@@ -964,6 +964,20 @@ TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   EXPECT_THAT(a().spools(), IsEmpty());
 }
 
+TEST_F(Spools, OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  ASSERT_EQ(spool::RemoveFiles(a().folder, a().spools().at(0).id), std::nullopt);
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kNoSpool);
+  EXPECT_THAT(a().spools(), IsEmpty());
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(a().alarms, IsEmpty());
+}
+
 TEST_F(Spools, ErrorThatPassesIsNoDamageWhileReadingOrAtTheStart) {
   const Bytes wal = Strand({"one"});
   Lose();

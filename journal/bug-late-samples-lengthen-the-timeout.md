@@ -12,7 +12,7 @@ gave it a large variance. Its RTO rose to as much as 1.4 s. usrsctp's first time
 **Fix.** The samples leave with the turn of their own COOKIE ACK, since they reveal nothing later. If they have waited for over 100 ms all the same, the time in them is moved forward by about as much (`DiscountWait`). After a second they are dropped.
 At first all late ones were dropped, as in the runs below, but that [cost associations](bug-slow-handshake-spoils-round-trips.md).
 
-**Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*`, `DiscountWait.*`, and with usrsctp `LateSamples.*`.
+**Tests.** `RoundTripSamples.WaitForNoCommit*`, `*DoNotOvertake*`, `*ArePerishable*`, `DiscountWait.*`, `SamplesThatWaitForTheLease.*`, and with usrsctp `LateSamples.*`.
 With one sync in eight taking 450 ms in the first 1.5 s, the drill failed in 12 runs of 30 before, and in none of 40 after. With slow syncs throughout it still failed in 2 of 40.
 
 **What failed.** The earlier turn alone: 6 of 39 such runs failed, against 8 of 39. A peer with quick failover may send its heartbeat while the COOKIE ACK still waits.

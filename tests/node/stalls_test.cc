@@ -73,30 +73,45 @@ TEST_F(Stalls, HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
 }
 
 // journal/bug-slow-handshake-spoils-round-trips.md
-TEST_F(Stalls, RoundTripSamplesThatWaitForTheLeaseArriveWithoutThatWait) {
-  pair.Form();
-  const uint32_t tag = pair.Open(Side::kB).value();
-  pair.RunFor(20ms);
-  std::vector<uint32_t> times;  // in microseconds
-  pair.on_packet = [&](Side, const sim::Packet& packet) {
-    for (const sim::Chunk& chunk : packet.chunks) {
-      if (chunk.type == ChunkType::kHeartbeatAck && chunk.value.at(27) == 2)
-        times.push_back(sim::Reader(ByteView(chunk.value).subspan(8)).U32());
+class SamplesThatWaitForTheLease : public Stalls {
+ protected:
+  // The times in those that reach the peer, in microseconds.
+  std::vector<uint32_t> TimesAfter(Duration wait) {
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kB).value();
+    pair.RunFor(20ms);
+    pair.paused = Side::kB;
+    pair.arbiter_away = true;
+    pair.RunFor(50ms);
+    Bytes info = sim::Writer{}.U16(1).U16(40).U32(7).U32(1).U32(0).U32(0).U32(0x0210'0000).U32(0x0a00'0001).bytes;
+    info.resize(40);
+    sent.clear();
+    pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
+    pair.RunFor(wait);
+    EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 0u);
+    pair.paused.reset();
+    pair.arbiter_away = false;
+    pair.RunFor(500ms);
+    std::vector<uint32_t> times;
+    for (const sim::Packet& packet : sent) {
+      for (const sim::Chunk& chunk : packet.chunks) {
+        if (chunk.type == ChunkType::kHeartbeatAck && chunk.value.at(27) == 2)
+          times.push_back(sim::Reader(ByteView(chunk.value).subspan(8)).U32());
+      }
     }
-  };
-  pair.paused = Side::kB;
-  pair.arbiter_away = true;
-  pair.RunFor(50ms);
-  Bytes info = sim::Writer{}.U16(1).U16(40).U32(7).U32(1).U32(0).U32(0).U32(0x0210'0000).U32(0x0a00'0001).bytes;
-  info.resize(40);
-  pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
-  pair.RunFor(200ms);
-  ASSERT_TRUE(times.empty());
-  pair.paused.reset();
-  pair.arbiter_away = false;
-  pair.RunFor(500ms);
+    return times;
+  }
+};
+
+TEST_F(SamplesThatWaitForTheLease, ArriveWithoutThatWait) {
+  const std::vector<uint32_t> times = TimesAfter(200ms);
   ASSERT_EQ(times.size(), 60u);
   EXPECT_GE(times.front(), 170'000u);
+}
+
+TEST_F(SamplesThatWaitForTheLease, AreDroppedAfterASecond) {
+  EXPECT_EQ(TimesAfter(1s).size(), 0u);
+  EXPECT_GT(Count(ChunkType::kHeartbeatAck), 0u);  // The true answer waited with them, and has left.
 }
 
 class StandbysReturn : public Stalls {

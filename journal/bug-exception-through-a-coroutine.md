@@ -15,3 +15,5 @@ If it is still alive at the next call, the collector is asked who holds it. It c
 
 **Open.** A program that queues its batches untouched would pay for a search at each, so a client stops searching after 16 in vain (`*after_many_were_queued`). Python 3.10 never searches, since it names the frame of a waiting coroutine as a holder too.
 Nothing cheaper tells a queue from a kept exception: either holds one reference.
+
+Attacked: fifteen programs that take their events, through threads, queues, tasks, generators and `fileno()`, lost and repeated nothing under Python 3.10 to 3.13.

@@ -21,3 +21,5 @@ Attacked again: that rule swapped the others if the peer had ended the last link
 **An attempt that failed.** A link that the peer has ended still shifts all later ones. 86587bbf took a gap in the ranks for a link that is down, unless the youngest link's checkpoint noted that the program had left it.
 A tester showed that this gave wrong or missing links where age had been right, so it was undone. Three such cases were reproduced:
 each link was renewed and the peer ended the old one; the youngest link was closed, and its note with it (both `test_a_gap_in_the_ranks*`); the successor asked only for the links that were still up.
+
+Attacked: the undoing is whole. The code that ranks and claims links is as it was before 86587bbf.

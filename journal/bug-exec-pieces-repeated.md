@@ -17,3 +17,5 @@ Such a program makes the same calls as a relay that rewrites its pieces.
 To go on at the offset would lose nothing, but a successor that reads a header first would take the rest for a message.
 
 **Tests.** `test_a_relay_*forwards_no_piece*` in `tests/exec_pair/test_pieces.py` are expected to fail. Two others there fail with the second attempt: `*[unrelated-write]` and `*leaves_a_begun_message*`.
+
+Attacked: the undoing is whole. Nothing of the second attempt is left in the code, and the tests of the other fixes in bbe5d3f1 still pass.

@@ -19,3 +19,5 @@ The loan also doubled the wait for the next trial, as a tester found. After four
 **Cost.** The 10 s stay. c223497 was quicker because it forgot a verdict at any shared silence, and so said "protected" behind a broken port.
 A peer that returns may find the standby's address dead for up to a second, until the primary has heard it. If it returns after the verdict has ended, the standby must be convicted anew. With a real peer that was off for 14 s,
 that took 2.4 s from its return, and 0.5 s from its new association. Under a primary of c223497 the verdict still ends only in a trial.
+
+Attacked: after four to ten outages of the missed peer, of 1.8 to 4 s each, the pair was protected 4 to 7 s after the repair, in seven runs.

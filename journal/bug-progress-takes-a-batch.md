@@ -6,8 +6,10 @@ Review: new. Found by a tester. Status: mended.
 
 **Cause.** Every commit began by deciding that a batch which was still held had been received.
 
-**Fix.** Only a `commit()` or a `release_spool()` that has succeeded decides that. The same program now loses none.
+**Fix.** Only a `commit()` or a `release_spool()` that has succeeded decides that, or one that is refused because the tenure or the reading is over. The same program now loses none.
 
-**Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`.
+**What failed.** At first no refusal decided. A tester showed that `NotOwner` then destroyed the batch with `Deposed` again and again, and that `fileno()` stayed readable after `NoSpool`.
+
+**Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`, and `*refused_for_good*`.
 
 **Cost.** `fileno()` stays readable while such a batch is untouched, until the next `receive()`.

@@ -566,3 +566,27 @@ def test_a_batch_that_was_committed_untouched_does_not_come_again(peer, applicat
     peer.send(b"first")
     _lose_a_batch(application.client.receive, application.client.commit)
     assert application.client.receive(0) == []
+
+
+def _refuse(monkeypatch, call, error):
+    [status] = [status for status, each in hitless.client._ERRORS.items() if each is error]
+    monkeypatch.setattr(hitless.native, call, lambda *_: status)
+
+
+def test_a_commit_that_is_refused_for_good_does_not_repeat_the_batch(peer, application, monkeypatch):
+    peer.send(b"first")
+    _refuse(monkeypatch, "commit", hitless.NotOwner)
+    with pytest.raises(hitless.NotOwner):
+        print(application.client.receive(TIMEOUT_S), application.client.commit())
+    assert application.client.receive(0) == []
+
+
+def test_a_release_that_is_refused_for_good_does_not_repeat_the_batch(
+    near, attach, received, monkeypatch
+):  # noqa: F811
+    application = attach(near.socket)
+    application.next(hitless.Spooled)
+    _refuse(monkeypatch, "release_spool", hitless.NoSpool)
+    with pytest.raises(hitless.NoSpool):
+        print(application.client.read_spool(TIMEOUT_S), application.client.release_spool())
+    assert not application.client._spooled.may_have_events()  # That would keep fileno() readable.

@@ -9,14 +9,15 @@ namespace hitless::exec {
 
 // A peer may list any address in its handshake: another's (RFC 5062, 2), or a private one that many hosts have. So an
 // address that it has only listed stops meaning its association once another peer has as good a claim. An
-// association that has ended may still lose an address, but takes none from a newcomer.
+// association that has ended takes from a newcomer only an address that it has proven, where an answer may be due.
 class AddressClaims {
  public:
   // Calls `on_lost` for each association that loses an address by this one's coming.
   void Add(const AssociationRef& association, const std::function<void(Association&)>& on_lost) {
     const auto contest = [&](Association& claimant, const Association& rival, const IpAddress& ip) {
       const Claim claim = ClaimOf(claimant, ip);
-      if (rival.down || claim == Claim::kProven || ClaimOf(rival, ip) < claim) return;
+      const Claim rivals = ClaimOf(rival, ip);
+      if (claim == Claim::kProven || rivals < claim || (rival.down && rivals != Claim::kProven)) return;
       if (claimant.contested.insert(ip).second) on_lost(claimant);
     };
     for (const IpAddress& ip : association->peers) {

@@ -76,7 +76,9 @@ def test_a_multihomed_peer_is_one_peer_at_each_of_its_addresses(run, listing):
     eventually(lambda: b"again@" + ONE.encode() in later.got)
 
 
-@pytest.mark.parametrize("address, lists", [(ALSO, []), (TWO, [ALSO])], ids=["its own", "listed"])
+@pytest.mark.parametrize(
+    "address, lists", [pytest.param(ALSO, [], marks=OPEN), (TWO, [ALSO])], ids=["its own", "listed"]
+)
 @pytest.mark.parametrize("succeeded", [False, pytest.param(True, marks=OPEN)], ids=["same program", "successor"])
 def test_an_association_that_has_ended_takes_no_address_from_a_newcomer(run, listing, address, lists, succeeded):
     """The program reads nothing. When it is told to, it writes to the newcomer's addresses."""
@@ -100,6 +102,27 @@ for line in sys.stdin:
     program.stdin.write(f"{ONE} {ALSO} {ONE}\n".encode())
     eventually(lambda: later.got.count(ONE.encode()) == 3)
     assert [each.decode() for each in later.got] == [ONE, ONE, ALSO, ONE]
+
+
+def test_the_answer_to_an_aborted_peer_does_not_go_to_a_newcomer_that_lists_its_address(run, listing):
+    program = run(
+        """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+sys.stdin.readline()
+while True:
+    message, address = ours.recvfrom(100)
+    try: ours.sendto(message, socket.MSG_DONTWAIT, address)
+    except OSError: pass
+"""
+    )
+    earlier = listing(TWO).connect()
+    earlier.send(b"earlier")
+    earlier.abort()
+    later = listing(ONE, lists=[TWO]).connect()
+    later.send(b"later")
+    program.stdin.write(b"\n")
+    eventually(lambda: b"later" in later.got)
+    assert later.got == [b"later"]
 
 
 @pytest.mark.parametrize("dialled", [TWO, ALSO])

@@ -143,6 +143,9 @@ class Examination {
     // The WAL grows to twice what is held, and its successor is written before it is removed.
     const uint64_t held = status.value("inbound_bytes", uint64_t{0}) + status.value("outbound_bytes", uint64_t{0});
     const uint64_t needed = 3 * held + config_.node.wal_slack;
+    const bool is_unfit =
+        self().Is("primary") && std::ranges::count(status.value("all_flaws", Json::array()), Json("primary-disk")) > 0;
+    if (is_unfit && room >= needed) return Note("disk", Verdict::kFailed, "it is failing, or too slow for the WAL");
     Expect("disk", room >= needed, SizeText(room) + " free for the WAL", Verdict::kFailed,
            fmt::format("{} has {} free, and the WAL may need {}", config_.state_dir.string(), SizeText(room),
                        SizeText(needed)));

@@ -41,6 +41,7 @@ absl::Status CheckThatPeersWillFindIt(const host::Config& config, const Pair& pa
 Outcome Drain(const host::Config& config, bool force, Format format) {
   Pair pair = Pair::Around(config);
   const Node& self = pair.nodes.front();
+  if (self.Is("standby") && !force) pair.AwaitVerdictOnDisk();
   if (!self.status.ok()) return self.status.status();
 
   if (self.Is("primary")) pair.AwaitSelfTests();

@@ -106,6 +106,18 @@ void Pair::AwaitSelfTests() {
   }
 }
 
+void Pair::AwaitVerdictOnDisk() {
+  const auto is_on_trial = [](const Node& node) {
+    return node.Is("primary") && node.protected_pair() &&
+           (node.status->value("wal_given_up", false) || node.status->value("wal", "") == "filling");
+  };
+  const Instant give_up = host::Now() + kSelfTestTimeout;
+  while (std::ranges::any_of(nodes, is_on_trial) && host::Now() < give_up) {
+    std::this_thread::sleep_for(kSelfTestPoll);
+    Refresh();
+  }
+}
+
 absl::StatusOr<const Node*> Pair::Primary() const {
   const Node* primary = nullptr;
   std::vector<std::string> others;

@@ -48,6 +48,8 @@ struct Pair {
   absl::StatusOr<Json> SwitchOver(bool force);
   // A new standby takes a moment to show that it could serve. Returns when the pair has no flaw, or has one for good.
   void AwaitSelfTests();
+  // A disk that the primary has given up once is no flaw until its next try fails too.
+  void AwaitVerdictOnDisk();
 };
 
 // For `reclaim`. Makes the first node, a spare, the standby, and finds that it may go without a stall of more than 3 s.

@@ -291,6 +291,7 @@ void Node::SpeakToMateAndArbiter() {
   node_status.stopping = stopping();
   node_status.has_whole_wal = HasWholeWal();
   node_status.has_unsaved_spool = spooler_.has_unsaved_spool();
+  node_status.wal_keeps_failing = primary() && context_.membership.primary()->wal_keeps_failing();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

@@ -59,6 +59,7 @@ struct NodeStatus {
   bool has_whole_wal = false;      // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;        // see ArbiterMove
   bool has_unsaved_spool = false;  // see node::Spooler
+  bool wal_keeps_failing = false;  // from a primary: see WalDuty
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -74,7 +75,8 @@ struct NodeStatus {
           Appended(self.fitness.keeps_quiet), Appended(self.fitness.equipment.lacks_route),
           Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
-          Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool));
+          Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
+          Appended(self.wal_keeps_failing));
   }
 };
 

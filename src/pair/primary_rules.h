@@ -35,6 +35,7 @@ class PrimaryRules {
   bool swap_may_let_mate_promote() const { return gating_.SwapMayLetMatePromote(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
+  bool wal_keeps_failing() const { return wal_.keeps_failing(); }
   bool wal_given_up() const { return wal_.given_up(); }
   // The WAL that the record names is not written. It is marked as such, and output waits for that.
   bool wal_revoked() const { return wal_.revoked(); }

@@ -11,6 +11,8 @@ namespace {
 constexpr int kLaggingFraction = 10;
 // Of sound service. Otherwise a few hiccups in a year would make each later one cost the longest rest.
 constexpr Duration kForgetsDiskAfter = 60s;
+// Times slow_wal. A disk that is too slow for the load may well finish the snapshot before it is given up again.
+constexpr int kTryLasts = 3;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ void WalDuty::Step(const Progress& progress, bool has_standby, bool mate_in_doub
   if (named_id() != id_) OnVoided();
   // A try that hangs stops output for good if the arbiter fails or is reset meanwhile. So none is made while syncs are
   // known to be slow, if the arbiter is away already or one has failed before.
-  const bool failed_again = has_standby && given_up() && rest_ > Doubled(0s);
+  const bool failed_again = has_standby && given_up_again();
+  if (failed_again) failing_at_ = context_.watch.awake();
   if ((revoked_ || failed_again) && (progress.erasing_wal || progress.disk_is_slow))
     rests_until_ = std::max(rests_until_, context_.watch.awake() + Doubled(0s));
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
@@ -36,6 +39,13 @@ void WalDuty::Step(const Progress& progress, bool has_standby, bool mate_in_doub
   context_.log.Write(
       Severity::kAlarm, "wal_awaited",
       "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
+}
+
+bool WalDuty::given_up_again() const { return given_up() && rest_ > Doubled(0s); }
+
+bool WalDuty::keeps_failing() const {
+  if (context_.config.wal_optional) return false;
+  return given_up_again() || context_.watch.awake() < failing_at_ + kTryLasts * context_.config.slow_wal;
 }
 
 void WalDuty::OnVoided() {

@@ -28,6 +28,8 @@ class WalDuty {
   bool revoked() const { return revoked_; }
   // And not yet to be tried again.
   bool given_up() const { return context_.watch.awake() < rests_until_; }
+  // It could not carry the load alone: it has been given up again, and no try has lasted since. Once is a hiccup.
+  bool keeps_failing() const;
   bool CanSpare(bool has_standby) const {
     return !indispensable_ &&
            ((has_standby && !mate_relies_on_it()) || (context_.config.wal_optional && !context_.config.single));
@@ -38,6 +40,7 @@ class WalDuty {
  private:
   enum class Disk { kGood, kToBeStruck, kAwaited };
 
+  bool given_up_again() const;
   void OnVoided();
   void GiveUp();
   Disk Judge(const std::optional<WalProgress>& wal, bool has_standby);
@@ -54,6 +57,7 @@ class WalDuty {
   bool indispensable_ = false;
   bool begun_ = false;  // Once it has been wanted beside a standby, the WAL is written until it is void or revoked.
   AwakeTime given_up_at_ = context_.watch.awake();
+  AwakeTime failing_at_ = kLongAgoAwake;
   Duration rest_{};
   AwakeTime rests_until_ = kLongAgoAwake;
 };

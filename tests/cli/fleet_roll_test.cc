@@ -85,6 +85,19 @@ TEST_F(Roll, FailsIfASpareReplacesTheFirstMachineDuringTheSecondsTurn) {
   EXPECT_THAT(Run().ToString(), HasSubstr("node b has passed to c"));
 }
 
+TEST_F(Roll, AwaitsTheVerdictOnADiskThatWasGivenUpOnce) {
+  int asked = 0;
+  amend_ = [&](Json& status) {
+    if (status["node"] != "a") return;
+    status["wal_given_up"] = true;
+    if (++asked == 1) return;
+    status["protected"] = false;
+    status["why_unprotected"] = "the primary's disk";
+  };
+  EXPECT_THAT(Run().ToString(), HasSubstr("the primary's disk"));
+  EXPECT_FALSE(HadCommand("b"));
+}
+
 TEST_F(Roll, StopsNoGatewayWhoseSpoolIsOnlyInMemoryEvenIfForced) {
   for (const std::string node : {"b", "a"}) {
     amend_ = [node](Json& status) {

@@ -118,6 +118,70 @@ TEST_F(Verdict, DiskThatHangsIsAFlaw) {
   ExpectProtected(false);
 }
 
+class VerdictOnDisk : public Verdict {
+ protected:
+  void FormWithBadDiskOnA() {
+    pair.wal_always = true;
+    pair.sound_disk = Side::kB;
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    pair.RunFor(2s);
+    ExpectProtected(true);
+  }
+  void RunUnderLoad(Duration duration, std::optional<bool> is_protected = std::nullopt) {
+    for (; duration > 0s && !HasFailure(); duration -= 20ms) {
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+      pair.RunFor(20ms);
+      if (is_protected) ExpectProtected(*is_protected);
+    }
+  }
+  // Too slow for the load, but not for the self-test.
+  void SlowDown() {
+    pair.sync_takes = 150ms;
+    RunUnderLoad(3s);
+    ASSERT_GE(give_ups(), 2u);
+    ASSERT_FALSE(pair.node(Side::kA).status().disk_unfit);
+  }
+  uint64_t give_ups() { return pair.node(Side::kA).counters().wal_give_ups; }
+};
+
+TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpIsAFlawEvenDuringItsTriesAndMovesNoRole) {
+  FormWithBadDiskOnA();
+  SlowDown();
+  RunUnderLoad(8s, false);
+  for (const Side side : kSides) EXPECT_TRUE(pair.node(side).status().flaws.Has(pair::Flaw::kPrimaryDisk));
+  EXPECT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  pair.sync_takes = 1ms;
+  RunUnderLoad(10s);
+  ExpectProtected(true);
+}
+
+TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpAllowsASwitchover) {
+  FormWithBadDiskOnA();
+  SlowDown();
+  ExpectProtected(false);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(2s);
+  EXPECT_TRUE(IsSacked(Side::kB));
+  ExpectProtected(true);
+}
+
+TEST_F(VerdictOnDisk, ThatIsGivenUpOnceIsNoFlaw) {
+  FormWithBadDiskOnA();
+  pair.disk_hangs = true;
+  RunUnderLoad(800ms, true);
+  pair.disk_hangs = false;
+  RunUnderLoad(3s, true);
+  EXPECT_EQ(give_ups(), 1u);
+}
+
+TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlaw) {
+  pair.configure = [](pair::Config& config) { config.wal_optional = true; };
+  FormWithBadDiskOnA();
+  SlowDown();
+  RunUnderLoad(3s, true);
+}
+
 TEST_F(Verdict, NamesTheFlawsWhateverElseIsWrong) {
   pair.Form();
   pair.disk_full = pair.arbiter_away = true;

@@ -460,7 +460,10 @@ class Site:
         return max(poll[4] for poll in self.polls[-5000:])
 
     def protected(self):
-        return sorted(s["role"] for s in list(self.status.values()) if s.get("protected")) == ["primary", "standby"]
+        def counts(status):
+            return status.get("protected") or tuple(status.get("flaws") or [None]) == self.s.standing_flaws
+
+        return sorted(s["role"] for s in list(self.status.values()) if counts(s)) == ["primary", "standby"]
 
     def whole(self):
         steady = self.s.associations // self.s.peers * self.s.peers

@@ -42,6 +42,7 @@ class Scenario:
     disk_mb: int = 2000
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
+    standing_flaws: tuple = ()  # A pair that has no others is waited for, and judged, as if it were protected.
     slow_arbiter: tuple = ()  # likewise
     quiet: float = 4  # the run has drained when nothing has moved for this long
     linger: float = 0  # after that, until the next heartbeat tells an idle `quick` peer of a lost association

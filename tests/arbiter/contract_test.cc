@@ -117,6 +117,20 @@ TEST_P(ArbiterTest, HistoryHasTheStartOfEachOfTheLatestEpochs) {
   EXPECT_GE(history.front().at, began);
 }
 
+TEST_P(ArbiterTest, HistoryHasOnlyTheEpochsOfThePresentCluster) {
+  pair::Reading reading = empty_;
+  for (uint32_t epoch = 1; epoch <= 3; ++epoch) reading = Swap(reading, epoch);
+  // The second new cluster begins with the very epoch that it replaces.
+  for (const uint32_t cluster_id : {1, 2}) {
+    pair::Record first = RecordOfEpoch(1);
+    first.lineage.cluster_id = cluster_id;
+    reading = Must(TrySwap(*arbiter_, reading, first));
+    const std::vector<EpochStart> history = Must(arbiter_->History());
+    ASSERT_EQ(history.size(), 1);
+    EXPECT_EQ(history.back().record, first);
+  }
+}
+
 TEST_P(ArbiterTest, AnotherPairOfTheSameNameIsToldSo) {
   Swap(empty_, 1);
   Config config = server_->ConfigFor("pair");

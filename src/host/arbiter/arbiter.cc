@@ -14,6 +14,10 @@ namespace {
 // Of reads and of swaps, counted apart, so that no number of stuck reads can keep a swap out.
 constexpr int kMaxWaiting = 32;
 
+bool AreOfOneCluster(const pair::Record& a, const pair::Record& b) {
+  return a.lineage.cluster_id == b.lineage.cluster_id;
+}
+
 class JsonArbiter : public Arbiter {
  public:
   JsonArbiter(Machines machines, std::unique_ptr<Store> store)
@@ -41,10 +45,14 @@ class JsonArbiter : public Arbiter {
   absl::StatusOr<std::vector<EpochStart>> History() override {
     const auto entries = store_->History();
     if (!entries.ok()) return entries.status();
+    const auto present = Read();
+    if (!present.ok()) return present.status();
     std::vector<EpochStart> history;
     for (const std::string& entry : *entries) {
       const auto named = RecordFromJson(entry);
       if (!named.ok()) return named.status();
+      // A restored store has the entries of a cluster that is gone, and epochs compare only within one.
+      if (present->record && !AreOfOneCluster(*present->record, named->record)) continue;
       history.push_back({named->written_at, named->record});
     }
     std::sort(history.begin(), history.end(),
@@ -56,7 +64,7 @@ class JsonArbiter : public Arbiter {
   arbiter::Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
-    if (!expected.record || expected.record->epoch != record.epoch) {
+    if (!expected.record || expected.record->epoch != record.epoch || !AreOfOneCluster(*expected.record, record)) {
       named.record.former.reset();  // The history has no use for it, and a datagram little room.
       swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};
     }

@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 #include "cli/pair.h"
@@ -28,13 +29,22 @@ std::vector<std::string> PeerRow(const Json& peer) {
           SizeText(peer.at("outbound_bytes"))};
 }
 
+// A gateway that starts with another file cannot refuse it, as a reload does.
+bool HasLostItsName(const Json& block, const Json& peers) {
+  return !IpAddress::Parse(Text(block.at("peer"))) &&
+         absl::c_none_of(peers, [&](const Json& peer) { return peer.at("name") == block.at("peer"); });
+}
+
 void PrintPeers(const Json& list) {
   Table table = {
       {"PEER", "STATE", "UP FOR", "ASSOCIATIONS", "FAILED", "RECEIVED", "SENT", "RESENT", "INBOUND", "OUTBOUND"}};
   for (const Json& peer : list.at("peers")) table.push_back(PeerRow(peer));
   PrintTable(table);
   if (list.at("unlisted") != 0) fmt::print("\nAnd {} more without a name.\n", Text(list.at("unlisted")));
-  for (const Json& block : list.at("blocks")) fmt::print("\nBlocked: {}\n", TargetText(block));
+  for (const Json& block : list.at("blocks")) {
+    const bool idle = HasLostItsName(block, list.at("peers"));
+    fmt::print("\n{}: {}\n", idle ? "This block does nothing, as no peer has that name" : "Blocked", TargetText(block));
+  }
   for (const Json& source : list.at("throttled_strangers"))
     fmt::print("\nFlooded with packets of no association from {}.\n", Text(source));
 }

@@ -54,6 +54,40 @@ def test_a_peer_is_counted_blocked_and_reset_by_name_through_a_takeover(make_sit
     assert "blocked" in survivor.text("peers")
 
 
+def _lone_gateway_with_names(make_site):
+    site = make_site()
+    _lone_gateway(site, "192.0.2.1/24", "10.9.0.1/24", _NAMES + '[peer.north]\naddresses = ["192.0.2.7", "192.0.2.8"]')
+    return site.a
+
+
+def _rename_east(gateway):
+    gateway.config.write_text(gateway.config.read_text().replace("[peer.east]", "[peer.orient]"))
+
+
+def test_a_reload_does_not_lift_a_block(make_site):
+    gateway = _lone_gateway_with_names(make_site)
+    gateway.ask("block", "--peer", "east")
+    _rename_east(gateway)
+    assert "would lift the block on east" in gateway.ask("reload", expect=1)["error"]
+    assert _peers(gateway)["east"]["state"] == "blocked"
+    assert "Blocked: --peer east" in gateway.text("peers")
+
+    gateway.ask("block", "--peer", PEER)
+    gateway.ask("unblock", "--peer", "east")
+    gateway.ask("reload")
+    assert _peers(gateway)["orient"]["state"] == "blocked"
+
+
+def test_a_named_peer_is_blocked_once_all_its_addresses_are(make_site):
+    gateway = _lone_gateway_with_names(make_site)
+    gateway.ask("block", "--peer", "192.0.2.128")
+    gateway.ask("block", "--peer", "192.0.2.7")
+    gateway.ask("block", "--peer", "192.0.2.8", "--peer-port", 2905)
+    assert {peer["state"] for peer in _peers(gateway).values()} == {"down"}
+    gateway.ask("block", "--peer", "192.0.2.8")
+    assert [name for name, peer in _peers(gateway).items() if peer["state"] == "blocked"] == ["north"]
+
+
 _EAVESDROPPER = """
 import socket, struct
 tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))

@@ -24,6 +24,14 @@ PeerList::Peer PeerOf(const sctp::Selector& whole, const sctp::PeerAccount* acco
           .counters = account ? account->counters : sctp::PeerCounters{}};
 }
 
+// Whether each of its addresses has a block of its own. Nobody blocks a whole network one by one.
+bool IsBlockedByAddress(const sctp::NamedPeer& named, const sctp::Directives& directives) {
+  return !named.addresses.empty() && absl::c_all_of(named.addresses, [&](const IpNetwork& network) {
+    return network == IpNetwork::Parse(network.address.ToString()) &&
+           absl::c_linear_search(directives.blocks, sctp::Selector{.address = network.address});
+  });
+}
+
 std::string_view StateOf(const PeerList::Peer& peer, const Census::Peer& links) {
   if (peer.blocked) return "blocked";
   return links.up == 0 ? "down" : links.on_last_path > 0 ? "last-path" : "up";
@@ -83,6 +91,7 @@ PeerList PeerList::Of(Daemon& daemon) {
   PeerList list{.blocks = store.directives().blocks};
   for (const sctp::NamedPeer& named : daemon.config().node.sctp.peers) {
     list.peers.push_back(PeerOf({.name = named.name}, store.accounts().Find(named.name), store.directives()));
+    list.peers.back().blocked |= IsBlockedByAddress(named, store.directives());
   }
   list.unlisted = store.accounts().unnamed().size();
   for (const auto& [address, account] : store.accounts().unnamed()) {

@@ -1,0 +1,15 @@
+# A reload that renamed a peer lifted its block
+
+Found by a tester. Status: mended.
+
+**How it showed.** After `block --peer eight`, the peer was renamed and the file reloaded. Its associations came back, while `peers` still listed the block. A named peer that was blocked by its address showed as `down`, which raises `HitlessPeerDown`.
+
+**Cause.** A block holds a name, which is compared with the present configuration. The list of peers looked only for a block of that same name.
+
+**Fix.** `reload` refuses to drop a name that a block uses. A named peer is `blocked` if each of its addresses is.
+
+**Test.** `test_a_reload_does_not_lift_a_block` and `test_a_named_peer_is_blocked_once_all_its_addresses_are`, in `tests/operations/test_peers.py`.
+
+**Cost.** Renaming a blocked peer takes two more commands.
+
+**Limit.** A gateway that starts with the changed file gets the blocks only later, and refusing then would cost the pair its standby. `peers` says that such a block does nothing.

@@ -183,6 +183,8 @@ groups:
         expr: |
           sum by (pair) (increase(hitless_sctp_associations_failed_total[5m]))
             > 5 + 0.05 * max by (pair) (max_over_time(hitless_associations[5m]))
+          or
+          max by (pair) (changes(hitless_lineage[5m])) > 0 and max by (pair) (max_over_time(hitless_associations[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Many associations of {{ $labels.pair }} have failed."

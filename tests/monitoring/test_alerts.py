@@ -55,6 +55,7 @@ _HARMLESS = {
         "a hitless_catch_ups_total": later(1, 2),
     },
     "a spool that its application reads": {'a hitless_spools.*"on-disk"': later(0, 1, for_seconds=20)},
+    "a cold start of an idle pair": {". hitless_lineage": later(1, 3), ". hitless_associations{": steady(0)},
     "an election in etcd": {". hitless_(arbiter_reachable|protected)": later(1, 0, for_seconds=5)},
     "a busy pair with a little loss and one peer gone": {
         ". hitless_associations": steady(2000),
@@ -85,6 +86,11 @@ def test_nothing_fires_on(case, scrapes, tmp_path):
 def test_a_disk_that_is_not_tried_again_is_still_given_up(scrapes, tmp_path):
     series = promtool.series_of(scrapes, {"a hitless_wal_given_up": steady(1)})
     _expect_firing(tmp_path, series, ["HitlessWalGivenUp"])
+
+
+def test_a_cold_start_counts_as_failing_associations(scrapes, tmp_path):
+    series = promtool.series_of(scrapes, {". hitless_lineage": later(1, 3), ". hitless_associations{": later(175, 0)})
+    _expect_firing(tmp_path, series, ["HitlessAssociationsFailing"])
 
 
 def test_one_idle_spare_is_enough(scrapes, tmp_path):

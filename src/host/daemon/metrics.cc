@@ -69,9 +69,14 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.OneOf("wal_state", "The state of the WAL", "state", kWalStateNames, status.wal);
   scrape.Gauge("fenced", "Whether the kernel's fence is in place", report.fenced);
   scrape.Gauge("maintenance", "Whether this machine is in maintenance", report.maintenance.has_value());
+  const std::optional<pair::Record>& record = status.reading.record;
+  if (record) {
+    // No counter can say this, since the process that lost the associations may be gone. A double holds 53 bits.
+    scrape.Gauge("lineage", "A number that changes when every association is lost at once",
+                 record->lineage.number() % (uint64_t{1} << 53));
+  }
   if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.
 
-  const std::optional<pair::Record>& record = status.reading.record;
   scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
   scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
   for (size_t flaw = 0; flaw < pair::kFlawNames.size(); ++flaw) {

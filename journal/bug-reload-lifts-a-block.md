@@ -1,6 +1,6 @@
 # A reload that renamed a peer lifted its block
 
-Found by a tester. Status: mended.
+Found by a tester. Status: partly mended.
 
 **How it showed.** After `block --peer eight`, the peer was renamed and the file reloaded. Its associations came back, while `peers` still listed the block. A named peer that was blocked by its address showed as `down`, which raises `HitlessPeerDown`.
 
@@ -12,4 +12,4 @@ Found by a tester. Status: mended.
 
 **Cost.** Renaming a blocked peer takes two more commands.
 
-**Limit.** A gateway that starts with the changed file gets the blocks only later, and refusing then would cost the pair its standby. `peers` says that such a block does nothing.
+**Still open.** A gateway that starts with the changed file gets the blocks only later, and refusing then would cost the pair its standby. `peers` says that such a block does nothing. A fix would store the addresses with the block, which changes the log's format, and has not been tried. `test_a_block_outlasts_a_restart_with_another_name` is expected to fail.

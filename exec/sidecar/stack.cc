@@ -81,6 +81,7 @@ void Stack::OnPipe(uint32_t index, uint32_t events) {
 
 Instant Stack::Turn() {
   now_ = Now();
+  if (phase_ == Phase::kDraining) DiscountOwnPause();
   // Writes before reads: whatever the program had read when it wrote is then in the same commit.
   absl::erase_if(backed_up_, [&](Socket* socket) {
     if (IsBackedUp(*socket)) return false;

@@ -168,6 +168,7 @@ class Stack {
   void CutOffCongested();
   std::vector<AssociationRef> FindUnfinished();
   void OnTimeUp();
+  void DiscountOwnPause();
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);
@@ -228,6 +229,8 @@ class Stack {
   Phase phase_ = Phase::kWaiting;
   Instant phase_deadline_ = kNever;
   Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
+  Instant drained_at_ = kNever;     // the last turn while kDraining
+  Duration discounted_ = 0s;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;

@@ -19,6 +19,7 @@ constexpr Duration kLongestSettling = 3s;
 constexpr Duration kForGoodbyes = 50ms;
 // Resumed follows Lost at once, unless a twin owns the next lineage. Nothing tells us of that.
 constexpr Duration kResumedWithin = 3s;
+constexpr Duration kForOwnPauses = 10s;  // in one handover
 
 }  // namespace
 
@@ -344,6 +345,16 @@ void Stack::OnTimeUp() {
   BeginSettling(/*cut_short=*/true);
 }
 
+// While we were not running, the program may not have been either. That is neither its silence nor its time to finish.
+void Stack::DiscountOwnPause() {
+  const Duration excess = now_ - std::exchange(drained_at_, now_) - std::max<Duration>(settings_.rest_for / 2, 10ms);
+  const Duration pause = std::clamp<Duration>(excess, 0s, kForOwnPauses - discounted_);
+  discounted_ += pause;
+  patience_ends_ += pause;
+  phase_deadline_ += pause;
+  last_activity_ = std::min(now_, last_activity_ + pause);
+}
+
 // A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
 // waits for a slow peer needs the reserve, which a backlog would use up. Writes behind have that for their last commit.
 // A relay goes on beside a slow peer, since it still needs its answers, and its backlog is taken back.
@@ -440,6 +451,7 @@ void Stack::HandOver() {
   if (!is_owner()) return Leave();
   Log("Handing over, once the program has finished what it has read.");
   phase_ = Phase::kDraining;
+  drained_at_ = now_;
   patience_ends_ = now_ + settings_.finish_within / 2;
   phase_deadline_ = now_ + settings_.finish_within + settings_.rest_for;
 }

@@ -335,6 +335,20 @@ def test_a_planned_restart_gives_an_event_loop_its_time_for_a_request_that_it_ha
     assert peer.await_messages(1) == [b"request"]
 
 
+def test_a_stall_of_the_machine_does_not_use_up_the_time_that_a_program_has_to_finish(run, peer, port):
+    first = run(ECHO % "sys.stdin.readline()", "--finish-within", 4)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.terminate()
+    eventually(lambda: "Handing over" in first.log())
+    first.send_signal(signal.SIGSTOP)
+    time.sleep(4.2)
+    first.send_signal(signal.SIGCONT)
+    time.sleep(0.2)
+    first.tell()
+    assert peer.await_messages(1) == [b"request"]
+
+
 def test_a_planned_restart_does_not_take_a_program_that_waits_for_its_sidecar_for_idle(run, peer, port):
     text = """
 ours = listening().accept()[0]

@@ -20,6 +20,17 @@ Two other sources of chance went with it:
 
 **Cost.** `make test` has one more phase, and finds no new fuzz input unless the code changes. Long runs by hand still draw new ones.
 
+**Later.** Another tester checked two changes, and ran the suites while pausing all their processes for 0.2 to 2.5 s at random.
+
+- The tests of a peer's restart now lose only its ABORTs. Of five planted bugs the old and the new ones catch the same four, case for case, and each case catches one.
+- The cold twin in `test_last_copy.py` is as strict: it fails if the program never steps down, or drops its backlog then.
+- `test_a_cold_twin_that_has_missed*` had been made to try ten times, which is no way. It runs once again, on a gateway that gives a twin a second's silence, the most there is.
+  It now bears a pause of the twin of 0.6 s, and still fails without its fix.
+- `Etcd.SilenceDrawsInOnlyAMajorityAtFirst` and the kernel tests' `Eventually` took a pause for their time. The limits are the same.
+- Three tests of a planned restart showed [a real bug](bug-exec-stall-in-a-handover.md).
+- Not mended: `NoPacketIsLostToABriefLapse*` fails if a stall of 90 ms falls into its lapses of 10 ms, which are then not brief.
+  Such pauses show nothing of the tests with a Linux guest, which panics at a SIGCONT.
+
 **Left as they are.** A longer `suspect_after_ms` would steady the drills on a host that freezes, but it would change a fault test's timing.
 `m3ua` and `exec_relays` run alone, so no core is better than another for their guest. The simulator's seeds give other runs after any change, and
 what fails then is a bug.

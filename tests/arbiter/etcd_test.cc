@@ -74,14 +74,19 @@ TEST(Etcd, PasswordIsNeverSentInClearUnasked) {
 }
 
 TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {
-  std::atomic<int> asked = 0;
+  const auto sleep_in_steps = [](Duration left) {  // A stall of the host uses up only one.
+    for (; left > 0s; left -= 10ms) std::this_thread::sleep_for(10ms);
+  };
+  std::atomic<int> asked = 0, asked_early = 0;
   EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}});
-  cluster.Ask(
-      1ms, [&](EtcdMember&, EtcdMember::Done) { ++asked; }, [](auto) {});
-  std::this_thread::sleep_for(250ms);
-  EXPECT_EQ(asked, 2);
-  std::this_thread::sleep_for(500ms);
+  const Instant early = Now() + 250ms;
+  const auto count = [&, early](EtcdMember&, EtcdMember::Done) { ++asked, asked_early += Now() <= early; };
+  cluster.Ask(1ms, count, [](auto) {});
+  sleep_in_steps(250ms);
+  EXPECT_GE(asked, 2);
+  sleep_in_steps(500ms);
   EXPECT_EQ(asked, 3);
+  EXPECT_LE(asked_early, 2);
 }
 
 TEST(Etcd, PatientPairAsksOneMemberAtFirst) {

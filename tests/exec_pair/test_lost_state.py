@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import TIMEOUT_S
 
 
 @pytest.fixture
@@ -15,23 +15,16 @@ def gateway(lab):
 
 
 def test_a_cold_twin_that_has_missed_the_loss_of_the_state_stops_its_program(lab, run):
-    """If the second is starved for 100 ms, the first rightly takes its place. Then the case has not come about."""
     start = lambda: run("door = listening(); say('listening'); time.sleep(100)", "--cold-standby")
-    for _ in range(10):
-        first = start()
-        first.await_saying("listening")
-        first.send_signal(signal.SIGSTOP)
-        lab.kill("q")
-        shutil.rmtree(lab.folder / "q/state")
-        lab.start("q")
-        second = start()
-        second.await_saying("listening")
-        first.send_signal(signal.SIGCONT)
-        eventually(lambda: first.poll() is not None or second.poll() is not None)
-        ended = first.poll() is not None, second.poll() is not None
-        if "A twin has taken over" not in second.log():
-            break
-        second.wait(TIMEOUT_S)
-        first.stop()
-    assert ended == (True, False)
+    first = start()
+    first.await_saying("listening")
+    first.send_signal(signal.SIGSTOP)
+    lab.kill("q")
+    shutil.rmtree(lab.folder / "q/state")
+    lab.start("q")
+    second = start()
+    second.await_saying("listening")
+    first.send_signal(signal.SIGCONT)
+    first.wait(TIMEOUT_S)
     assert "has lost its state" in first.log()
+    assert second.poll() is None

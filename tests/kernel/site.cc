@@ -194,9 +194,13 @@ int Site::Count(const FileDescriptor& socket, int expected, Duration timeout) {
   return count;
 }
 
+// A stall of the host uses up a second at most.
 bool Site::Eventually(const std::function<bool()>& condition) {
-  for (const Instant deadline = Now() + 3s; Now() < deadline; std::this_thread::sleep_for(1ms)) {
+  for (Duration left = 3s; left > 0s;) {
+    const Instant began = Now();
     if (condition()) return true;
+    std::this_thread::sleep_for(1ms);
+    left -= std::min<Duration>(Now() - began, 1s);
   }
   return false;
 }

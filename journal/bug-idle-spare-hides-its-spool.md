@@ -22,3 +22,5 @@ The [runbook](../docs/runbook.md#hitlessspoolwaiting) has the operator copy the 
 **Tests.** `SpoolsOfASpare.*`, `test_idle_spare_tells_prometheus_of_its_spool`, and a mutant. The scenario `late-spare` still fails.
 
 **Cost.** Each scrape lists a folder for each pair that the machine has served, and reads the first frame of each spool.
+
+Attacked: a spare whose disk had failed a spool refused `reclaim --force`, showed the spool once it was displaced, and wrote it later. One whose first write hangs is reclaimed, and shows nothing.

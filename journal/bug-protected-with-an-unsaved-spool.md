@@ -16,3 +16,5 @@ A spool whose WAL is still on the disk does not count. The flaw only changes the
 `fleet roll` does not begin on such a pair, and a routed pair does not repeat its route trials.
 
 **Left alone.** The first attempt to write a spool is no flaw, or the verdict would flicker with every spool. A mate of an earlier version neither tells of the flaw [nor reports it](bug-earlier-standby-says-protected.md).
+
+Attacked: on real programs, both nodes kept the flaw through a switchover and a restart of the other machine, and dropped it once the spool was read. A first write that hangs raises none, and `drain` then consents.

@@ -11,3 +11,5 @@ Review: new. Found by a tester. Status: mended.
 **Test.** `Spools.OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged`.
 
 **Cost.** One listing of the folder for each block that cannot be read, on the spool's thread.
+
+Attacked: on real programs, spools that were removed just before and during a read raised no `spool_damaged`, and the mate's copy was read in full if it was left.

@@ -20,3 +20,5 @@ Peers with carrier timers bear 1.3 s. As it is now, the same faults (`slow-disks
 **Still open.** A backlog that takes longer to write is not waited for: `*KnownBugThatTakesSecondsToWriteLosesNothing`. Nor is any if the primary's disk is only late: `*KnownBugBesideALateDiskLosesNothing`.
 To write only what the WAL lacks, the standby would have to be told which messages those are. That was not tried.
 By reading, a standby that has not just joined has a shorter gap of the same kind, if what the WAL lacks takes it over 37 ms to write.
+
+Attacked: with 150 MB unread on disks of 40 MB/s, no single failure stalled traffic for over 0.5 s, and a standby of c223497 was not waited for. A power cut of one machine or both, a stop of both and a forced switchover during the wait lost no message.

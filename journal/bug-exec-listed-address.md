@@ -20,3 +20,5 @@ and whose messages must take the other path. Neither answers a heartbeat there, 
 Attacked: an association that had ended, with messages unread, still took an address from a peer that came later, and what was sent there did not arrive. It no longer does if it had only listed that address: `*from_a_newcomer*`.
 Its own address it keeps (`*its own]`, expected to fail). To give that up was tried, and a tester then saw the answer to its unread request go to the newcomer (`*answer_to_an_aborted_peer*`).
 A successor that inherits both still takes the address away. It is not told whether they were ever up together, and if they were, the ended one's answers must not go to the other.
+
+Attacked: no answer to an aborted peer's unread request went to a newcomer in 18 cases, with multihomed peers, two newcomers, the peer's return, and a successor after a stop or a kill.

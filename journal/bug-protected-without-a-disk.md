@@ -16,4 +16,5 @@ The flaw is only reported: it bears on no switchover, and on nothing that a stop
 So the rig's `slow-disks-rejoin` and `slow-disks-both` now accept that one flaw. As with any flaw, a routed site repeats no trial of its routes meanwhile.
 
 **Still open.** One give-up is taken for a hiccup, or every late sync would be an alarm: `VerdictOnDisk.ThatIsGivenUpOnceIsNoFlaw`. So `status` is wrong until the second, 0.9 s later if the disk hangs.
+`VerdictOnDisk.KnownBugThatStaysTooSlowIsAFlawFromItsFirstGiveUp` is expected to fail.
 A standby's disk is judged without load, so a drain of the primary can still leave the traffic on one that is too slow.

@@ -175,6 +175,15 @@ TEST_F(VerdictOnDisk, ThatIsGivenUpOnceIsNoFlaw) {
   EXPECT_EQ(give_ups(), 1u);
 }
 
+TEST_F(VerdictOnDisk, KnownBugThatStaysTooSlowIsAFlawFromItsFirstGiveUp) {
+  FormWithBadDiskOnA();
+  pair.sync_takes = 150ms;
+  for (int i = 0; i < 100 && give_ups() == 0; ++i) RunUnderLoad(20ms);
+  ASSERT_EQ(give_ups(), 1u);
+  RunUnderLoad(200ms);  // Its heartbeats would have told the standby by now.
+  ExpectProtected(false);
+}
+
 TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlaw) {
   pair.configure = [](pair::Config& config) { config.wal_optional = true; };
   FormWithBadDiskOnA();

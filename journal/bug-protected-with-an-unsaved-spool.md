@@ -15,6 +15,6 @@ A spool whose WAL is still on the disk does not count. The flaw only changes the
 **Cost.** The heartbeat gains a byte at its end, which c223497 ignores. `HitlessUnfit` fires beside `HitlessSpoolFailed`. Meanwhile `switchover` and a drain of the primary take 4 s longer, since they wait for flaws to pass.
 `fleet roll` does not begin on such a pair, and a routed pair does not repeat its route trials.
 
-**Left alone.** The first attempt to write a spool is no flaw, or the verdict would flicker with every spool. A mate of an earlier version neither tells of the flaw [nor reports it](bug-earlier-standby-says-protected.md).
+**Left alone.** The first attempt to write a spool is no flaw, or the verdict would flicker with every spool, unless it [hangs](bug-spool-whose-write-hangs.md). A mate of an earlier version neither tells of the flaw [nor reports it](bug-earlier-standby-says-protected.md).
 
-Attacked: on real programs, both nodes kept the flaw through a switchover and a restart of the other machine, and dropped it once the spool was read. A first write that hangs raises none, and `drain` then consents.
+Attacked: on real programs, both nodes kept the flaw through a switchover and a restart of the other machine, and dropped it once the spool was read. A first write that hangs raised none, and `drain` then consented; that is mended.

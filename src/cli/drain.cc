@@ -41,6 +41,7 @@ absl::Status CheckThatPeersWillFindIt(const host::Config& config, const Pair& pa
 Outcome Drain(const host::Config& config, bool force, Format format) {
   Pair pair = Pair::Around(config);
   const Node& self = pair.nodes.front();
+  pair.AwaitSavedSpools(self).IgnoreError();  // The cost of stopping has the verdict.
   if (self.Is("standby") && !force) pair.AwaitVerdictOnDisk();
   if (!self.status.ok()) return self.status.status();
 

@@ -69,8 +69,9 @@ class PairRoll {
   absl::Status Restart(size_t index) {
     const Node& node = nodes()[index];
     // A fleet with exposed peers is always rolled with --force, so that must not waive a loss.
-    const absl::Status saved = node.CheckSpoolsAreSaved();
-    if (!saved.ok()) return Explain(node.name + " was not stopped", saved);
+    absl::Status ready = member_.pair.AwaitSavedSpools(node);
+    if (ready.ok()) ready = Protection();  // It may have ended during that wait.
+    if (!ready.ok()) return Explain(node.name + " was not stopped", ready);
     const absl::Status safe = options_.force ? absl::OkStatus() : member_.pair.CostOfStopping(node).status();
     if (!safe.ok()) return Explain(node.name + " was not stopped (see --force)", safe);
 

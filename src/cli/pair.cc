@@ -14,6 +14,8 @@ constexpr Duration kSwitchoverTimeout = pair::kSwitchoverTimeout + kPromisedStal
 constexpr Duration kSwitchoverPoll = 5ms;
 constexpr Duration kSelfTestTimeout = 1s + kPromisedStall;  // The peers have that long to confirm an address.
 constexpr Duration kSelfTestPoll = 25ms;
+constexpr Duration kSpoolTimeout = 30s;
+constexpr Duration kSpoolPoll = 50ms;
 
 // The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.
 bool IsStatus(const Json& json) {
@@ -77,10 +79,16 @@ bool Node::has_only_flaws_of_its_equipment() const {
   return has_only_flaws() && std::ranges::all_of(status->at("flaws"), is_equipment);
 }
 
+bool Node::has_spool(std::string_view state) const {
+  const auto is_in_state = [&](const Json& spool) { return spool.at("state") == state; };
+  return status.ok() && std::ranges::any_of(status->value("spools", Json::array()), is_in_state);
+}
+
 absl::Status Node::CheckSpoolsAreSaved() const {
-  const auto is_unsaved = [](const Json& spool) { return spool.at("state") == "in-memory"; };
-  if (!status.ok() || std::ranges::none_of(status->value("spools", Json::array()), is_unsaved)) return absl::OkStatus();
-  return absl::DataLossError("its disk has failed a spool, which is only in its memory");
+  if (has_spool("in-memory")) return absl::DataLossError("its disk has failed a spool, which is only in its memory");
+  // An earlier version does not say whether a WAL has what it is writing.
+  if (!status.ok() || !status->value("spool_only_in_memory", has_spool("writing"))) return absl::OkStatus();
+  return absl::DataLossError("it is still writing a spool, which is only in its memory");
 }
 
 Pair Pair::Around(const host::Config& config) {
@@ -115,6 +123,16 @@ void Pair::AwaitVerdictOnDisk() {
   while (std::ranges::any_of(nodes, is_on_trial) && host::Now() < give_up) {
     std::this_thread::sleep_for(kSelfTestPoll);
     Refresh();
+  }
+}
+
+absl::Status Pair::AwaitSavedSpools(const Node& node) {
+  for (const Instant give_up = host::Now() + kSpoolTimeout;;) {
+    const absl::Status saved = node.CheckSpoolsAreSaved();
+    if (saved.ok() || node.has_spool("in-memory") || host::Now() > give_up) return saved;
+    std::this_thread::sleep_for(kSpoolPoll);
+    Refresh();
+    if (!node.status.ok()) return saved;  // Its silence does not show that it has finished.
   }
 }
 

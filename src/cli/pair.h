@@ -29,6 +29,7 @@ struct Node {
   // counts among those, because it forbids only the stopping of the machine that has it.
   bool has_flaw_as_primary() const;
   bool has_only_flaws_of_its_equipment() const;
+  bool has_spool(std::string_view state) const;
   absl::Status CheckSpoolsAreSaved() const;
 };
 
@@ -50,6 +51,8 @@ struct Pair {
   void AwaitSelfTests();
   // A disk that the primary has given up once is no flaw until its next try fails too.
   void AwaitVerdictOnDisk();
+  // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
+  absl::Status AwaitSavedSpools(const Node& node);
 };
 
 // For `reclaim`. Makes the first node, a spare, the standby, and finds that it may go without a stall of more than 3 s.

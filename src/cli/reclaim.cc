@@ -48,7 +48,7 @@ absl::Status TakeBack(const host::Config& config, bool force) {
 absl::Status RelieveSpare(Pair& pair, bool force) {
   const Node& holder = pair.nodes.front();
   // No application can reach a spare that has lost its side, so --force does not waive this.
-  if (absl::Status saved = holder.CheckSpoolsAreSaved(); !saved.ok()) return saved;
+  if (absl::Status saved = pair.AwaitSavedSpools(holder); !saved.ok()) return saved;
   absl::Status risk = pair.CostOfStopping(holder).status();
   if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
   if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;

@@ -90,6 +90,8 @@ void PrintMemoryAlone(const Node& node) {
 }
 
 void PrintSpools(const Node& node) {
+  if (!node.CheckSpoolsAreSaved().ok())
+    PrintRow("UNSAVED", node.name + " has a spool only in its memory: do not stop it");
   for (const Json& spool : node.status.value_or(Json::object()).value("spools", Json::array())) {
     PrintRow("SPOOL", fmt::format("{} has {} messages and {} sends for {}, {}{}", node.name, Text(spool.at("messages")),
                                   Text(spool.at("sends")), Text(spool.at("application")), Text(spool.at("state")),

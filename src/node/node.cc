@@ -318,9 +318,9 @@ std::optional<std::string> Node::HandBack(Instant now) {
 
 bool Node::MayLeave() const { return context_.membership.may_leave() && spooler_.all_safe(); }
 
-std::span<const spool::Status> Node::spools_while_displaced() const {
+std::vector<spool::Status> Node::spools_while_displaced() const {
   if (!context_.membership.may_leave()) return {};
-  return spooler_.spools();
+  return spooler_.Describe();
 }
 
 void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) {

@@ -11,6 +11,7 @@ Spooler::Spooler(Context& context) : context_(context) {}
 
 void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source) {
   EndTurn();  // The shelf must have read its folder first.
+  if (!has_only_copy()) awaited_since_ = context_.watch.awake();
   last_ = last_.next();
   Consignment& consignment = unsafe_[last_];
   consignment.source = source;
@@ -29,6 +30,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
 }
 
 void Spooler::OnReport(const spool::Report& report) {
+  awaited_since_ = context_.watch.awake();
   has_remains_ = report.has_remains;
   spools_.clear();
   leftovers_.clear();
@@ -50,8 +52,26 @@ bool Spooler::has_only_copy() const {
   return std::ranges::any_of(unsafe_, [](const auto& entry) { return entry.second.source == Source::kMemory; });
 }
 
+bool Spooler::hangs() const { return has_only_copy() && context_.watch.awake() >= awaited_since_ + kHangsAfter; }
+
 bool Spooler::has_unsaved_spool() const {
-  return has_only_copy() && std::ranges::count(spools_, spool::State::kInMemory, &spool::Status::state) > 0;
+  return hangs() ||
+         (has_only_copy() && std::ranges::count(spools_, spool::State::kInMemory, &spool::Status::state) > 0);
+}
+
+std::vector<spool::Status> Spooler::Describe() const {
+  std::vector<spool::Status> spools = spools_;
+  if (!hangs()) return spools;
+  for (spool::Status& spool : spools) {
+    if (spool.state == spool::State::kWriting) spool.state = spool::State::kInMemory;
+  }
+  // The shelf has not come to these, so nothing but their lineage is known.
+  for (const auto& [number, consignment] : unsafe_) {
+    if (number <= listed_) continue;
+    for (const Lineage& lineage : consignment.lineages)
+      spools.push_back({.lineage = lineage, .state = spool::State::kInMemory});
+  }
+  return spools;
 }
 
 void Spooler::OnWholeCopy(const Lineage& lineage) {

@@ -20,6 +20,9 @@ class Spooler {
 
   enum class Source { kWal, kMemory };
 
+  // The shelf reports after each step of 4 MiB. A disk that merely stalls must not make the verdict flicker.
+  static constexpr Duration kHangsAfter = 10s;
+
   explicit Spooler(Context& context);
 
   // Takes the WAL's segments before `end_of_wal` too.
@@ -33,12 +36,13 @@ class Spooler {
 
   // `held` is the lineage of the copies that the node itself still has, if it has any.
   mailbox::SpoolListing List(const std::string& application, std::optional<Lineage> held) const;
-  const std::vector<spool::Status>& spools() const { return spools_; }
+  // For the operator. A write that hangs is shown like one that has failed.
+  std::vector<spool::Status> Describe() const;
   size_t bytes_in_memory() const;
   bool all_safe() const { return unsafe_.empty(); }
   // Something that is not safe yet is in no WAL either.
   bool has_only_copy() const;
-  // The same, and the disk has failed a spool. One that is merely being written does not count.
+  // The same, and the disk has failed a spool, or hangs. One that is merely being written does not count.
   bool has_unsaved_spool() const;
   // What an attempt writes again, after one that failed, does not count.
   uint64_t bytes_written() const { return bytes_written_; }
@@ -52,6 +56,8 @@ class Spooler {
     uint64_t end_segment = 0;
   };
 
+  bool hangs() const;
+
   Context& context_;
   std::map<spool::Consignment, Consignment> unsafe_;
   spool::Consignment last_;
@@ -63,6 +69,7 @@ class Spooler {
   std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe
   uint64_t bytes_written_ = 0;
   AwakeTime inspected_at_ = kLongAgoAwake;
+  AwakeTime awaited_since_ = kLongAgoAwake;  // the shelf's next report, while there is an only copy
 };
 
 }  // namespace hitless::node

@@ -111,6 +111,19 @@ TEST_F(Roll, StopsNoGatewayWhoseSpoolIsOnlyInMemoryEvenIfForced) {
   }
 }
 
+TEST_F(Roll, WaitsForASpoolThatIsBeingWrittenAndStopsNoGatewayWhoseWriteHangs) {
+  for (const bool hangs : {true, false}) {
+    amend_ = [hangs, asked = 0](Json& status) mutable {
+      if (status["node"] != "b") return;
+      const bool is_early = ++asked <= 2;
+      status["spool_only_in_memory"] = is_early || hangs;
+      if (!is_early) status["spools"].push_back({{"state", hangs ? "in-memory" : "on-disk"}});
+    };
+    ASSERT_EQ(Run(/*force=*/true).ok(), !hangs);
+    ASSERT_EQ(HadCommand("b"), !hangs);
+  }
+}
+
 TEST_F(Roll, UnsavedSpoolForbidsStoppingOnlyTheMachineThatHasIt) {
   for (const std::string holder : {"a", "b"}) {
     amend_ = [holder](Json& status) {

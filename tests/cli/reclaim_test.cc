@@ -15,5 +15,12 @@ TEST(Reclaim, RelievesNoSpareWhoseSpoolIsOnlyInMemoryEvenIfForced) {
   EXPECT_THAT(relieve("in-memory").ToString(), testing::HasSubstr("only in its memory"));
 }
 
+TEST(Reclaim, RelievesNoSpareThatFallsSilentWhileItWritesTheOnlyCopy) {
+  const Json status = {{"role", "standby"}, {"spool_only_in_memory", true}};
+  Pair pair{{{"b", host::AdminClient::ForQueries(IpAddress::Parse("127.0.0.1").value(), 0), status}}};
+  EXPECT_THAT(pair.CostOfStopping(pair.nodes.front()).status().ToString(), testing::HasSubstr("only in its memory"));
+  EXPECT_THAT(RelieveSpare(pair, /*force=*/true).ToString(), testing::HasSubstr("only in its memory"));
+}
+
 }  // namespace
 }  // namespace hitless::cli

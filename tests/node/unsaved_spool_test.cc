@@ -53,6 +53,30 @@ TEST_F(UnsavedSpool, IsAFlawOnBothNodesFromTheFailedWriteUntilItIsOnTheDisk) {
   ExpectProtected(true);
 }
 
+TEST_F(UnsavedSpool, IsShownThoughTheShelfHasNeverReportedIt) {
+  EXPECT_TRUE(pair.node(Side::kB).status().spool_only_in_memory);
+  pair.RunFor(Spooler::kHangsAfter);
+  ExpectProtected(false);
+  const Status status = pair.node(Side::kB).status();
+  ASSERT_EQ(status.spools.size(), 1);
+  EXPECT_EQ(status.spools[0].state, spool::State::kInMemory);
+}
+
+TEST_F(UnsavedSpool, IsAFlawWhileItsWriteHangsButNotWhileThatIsSlow) {
+  for (int step = 0; step < 3; ++step) {
+    Report(spool::State::kWriting);
+    pair.RunFor(Spooler::kHangsAfter - 1s);
+    ExpectProtected(true);
+    EXPECT_TRUE(pair.node(Side::kB).status().spool_only_in_memory);
+  }
+  pair.RunFor(2s);
+  ExpectProtected(false);
+  EXPECT_EQ(pair.node(Side::kB).status().spools.at(0).state, spool::State::kInMemory);
+  Report(spool::State::kOnDisk);
+  ExpectProtected(true);
+  EXPECT_FALSE(pair.node(Side::kB).status().spool_only_in_memory);
+}
+
 TEST_F(UnsavedSpool, StopsNoSwitchoverEitherWay) {
   Report(spool::State::kInMemory);
   for (int turn = 0; turn < 2; ++turn) {

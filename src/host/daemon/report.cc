@@ -145,6 +145,7 @@ std::string Report::ToJson() const {
       {"replication_lag_bytes", status.replication_lag_bytes},
       {"applications", Applications(status)},
       {"spools", Spools(status)},
+      {"spool_only_in_memory", status.spool_only_in_memory},
       {"loop",
        {{"realtime", realtime},
         {"turns", loop.turns},

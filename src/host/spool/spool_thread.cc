@@ -10,7 +10,10 @@ SpoolThread::SpoolThread(std::filesystem::path folder, EventLog& log, std::funct
 
 void SpoolThread::Work(std::span<Job> jobs) {
   for (Job& job : jobs) {
-    if (job) shelf_.Execute(*std::move(job));
+    if (!job) continue;
+    const bool adds_spools = std::holds_alternative<spool::Keep>(*job);
+    shelf_.Execute(*std::move(job));
+    if (adds_spools) report_(shelf_.TakeReport());  // Their first write may hang.
   }
   shelf_.Step();
   report_(shelf_.TakeReport());

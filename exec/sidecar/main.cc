@@ -128,6 +128,7 @@ class Supervisor {
   }
 
   void Steer(const std::string& library) {
+    StopIfDue();
     NoteOrphans();
     Reattach();
     const bool wanted = !settings_.cold_standby || stack_->is_owner();
@@ -144,8 +145,17 @@ class Supervisor {
     if (Now() >= kill_at_) program_.Signal(SIGKILL);
   }
 
-  // The program is told last, so that the peers see nothing of how it takes its leave.
+  // No successor gets what the gateway has lost. So all goes on for a while as if the stop had not been asked for.
   void Stop() {
+    if (stop_by_ == kNever && stack_->IsOnLastCopies()) Log("The program first reads what the gateway has lost.");
+    stop_by_ = std::min(stop_by_, Now() + settings_.claim_within / 2);
+    StopIfDue();
+  }
+
+  // The program is told last, so that the peers see nothing of how it takes its leave.
+  void StopIfDue() {
+    if (stop_by_ == kNever || (Now() < stop_by_ && stack_->IsOnLastCopies())) return;
+    stop_by_ = kNever;
     stopping_ = owes_signal_ = true;
     stack_->HandOver();
   }
@@ -184,6 +194,7 @@ class Supervisor {
   std::vector<Visit> early_visits_;  // for the next stack
   bool stopping_ = false;
   bool owes_signal_ = false;
+  Instant stop_by_ = kNever;
   Instant kill_at_ = kNever;
   Instant publish_at_ = kLongAgo;
 };

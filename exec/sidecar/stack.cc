@@ -222,6 +222,7 @@ void Stack::OnRead(Record& record) {
     ++counters_.messages_read;
     counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;
     last_reads_.Add(last_activity_ = now_);
+    if (association.lost) last_copy_read_ = now_;
     const sctp_sndrcvinfo& info = record.header.info;
     const Protocol protocol = ProtocolOf(association, record.payload, info);
     const Errand errand = ErrandOf(protocol, record.payload);

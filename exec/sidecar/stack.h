@@ -58,6 +58,8 @@ class Stack {
 
   // All the sockets have gone with the processes that used them. What lives on may be no more than a wrapper script.
   bool IsOrphaned() const;
+  // The program has yet to read messages that the gateway has lost, or may still be acting on one.
+  bool IsOnLastCopies() const;
 
   Phase phase() const { return phase_; }
   bool is_owner() const { return phase_ != Phase::kWaiting && phase_ != Phase::kLeft; }
@@ -245,6 +247,7 @@ class Stack {
   bool has_replayed_ = false;  // anything, in this succession
   Instant stale_ports_end_ = kNever;
   LastReads last_reads_;
+  Instant last_copy_read_ = kLongAgo;
   size_t bequeathed_ = 0;  // bytes
 
   std::vector<std::unique_ptr<Socket>> sockets_;  // by slot

@@ -445,6 +445,17 @@ void Stack::EndQuiet(Association& association) {
   }
 }
 
+bool Stack::IsOnLastCopies() const {
+  if (phase_ >= Phase::kDraining) return false;
+  const auto keeps_one = [](const auto& entry) { return entry.second->lost && entry.second->has_messages(); };
+  const auto is_one = [](const Record& record) { return record.is_message() && record.association->lost; };
+  const auto holds_one = [&](const auto& socket) {
+    return socket && std::ranges::any_of(socket->pipe.records(), is_one);
+  };
+  return now_ < last_copy_read_ + settings_.finish_within || std::ranges::any_of(associations_, keeps_one) ||
+         std::ranges::any_of(sockets_, holds_one);
+}
+
 void Stack::HandOver() {
   now_ = Now();
   if (phase_ >= Phase::kDraining) return;

@@ -114,6 +114,24 @@ def test_a_backlog_that_no_successor_can_get_is_counted_as_discarded(lab, run, p
     assert f"unread_discarded={COUNT}" in program.log() and "unread_handed_over" not in program.log()
 
 
+@pytest.mark.parametrize(
+    "kind, accepts",
+    [("SOCK_STREAM", True), ("SOCK_STREAM", False), ("SOCK_SEQPACKET", False)],
+    ids=["accepted", "not yet accepted", "one-to-many"],
+)
+def test_a_planned_restart_waits_for_the_backlog_that_the_gateway_has_lost(lab, run, peer, port, kind, accepts):
+    program = run(READER % (kind, accepts, COUNT), "--claim-within", 1000)
+    leave_behind(lab, program, peer, port)
+    start_afresh(lab)
+    program.await_turn(2)
+    program.terminate()
+    eventually(lambda: "first reads" in program.log() or program.poll() is not None)
+    assert "unread" not in program.log()
+    program.tell()
+    program.wait(the_lab.TIMEOUT_S)
+    assert f"messages_read={COUNT + 1}" in program.log() and "unread" not in program.log()
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-exec-drops-the-last-copy.md")
 def test_a_successor_gets_the_backlog_that_the_gateway_has_lost(lab, run, peer, port):
     program = run(READER % ("SOCK_SEQPACKET", False, COUNT))

@@ -1,6 +1,6 @@
 # Under `hitless exec`, a child with a clean environment read our header before each message
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** A server gave a socket to `dd`, with an environment of its own. `dd` read 76 bytes of header and then the message, and the successor was left that message again. So it was with `preadv2`.
 
@@ -10,10 +10,11 @@ Review: new. Found by a tester. Status: partly mended.
 
 **Also.** A write with `SCTP_SENDALL` succeeded though an association lacked its stream. It now fails with `EINVAL`, and as on Linux other associations may have it. With `--write-behind` it is still only notified.
 
-**What is left.** `system` and `popen` start their shell inside libc. After `clearenv` it lacks the library. No mend was tried: the library would have to replace both, and `pclose`, or change the environment under other threads.
+**`system` and `popen`** start their shell inside libc, so after `clearenv` it still lacked the library. Such a shell is now told to read a file in memory, which sets the variables and runs the command in a second shell. On the command line any user could have seen the token.
+Without `/proc`, two free descriptors or leave to write so small a file, the call is passed on unchanged.
 
-**Tests.** `tests/exec_pair/test_other_calls.py`. `*after_clearenv*` is expected to fail.
+**Tests.** `tests/exec_pair/test_other_calls.py`. The mutant `exec-leaves-the-shell-bare`.
 
-**Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others.
+**Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others. That shell starts twice, and inherits the file's descriptor.
 
 Attacked: children with an empty environment or another `LD_PRELOAD`, by `execve` and `posix_spawnp`, some of which closed the socket. The association lived, and `cat` echoed on it.

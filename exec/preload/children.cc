@@ -1,10 +1,14 @@
 // The calls of libc that run another program. One that is left an SCTP socket needs this library to read it, whatever
-// environment it is given. They may be made in a child of vfork, so nothing here allocates.
+// environment it is given. They may be made in a child of vfork, so only `system` and `popen` allocate.
 #include <spawn.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <climits>
 #include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
+#include <string>
 #include <string_view>
 
 #include "preload/handles.h"
@@ -31,7 +35,7 @@ char our_assignments[kSidecarVariables.size()][160];
 
 // Calls `run` with that environment, and with what it lacks of ours if the program may be left a socket. The actions of
 // a spawn cannot be read, and may pass any descriptor on.
-int WithOurEnvironment(char* const* environment, auto&& run, bool has_actions = false) {
+auto WithOurEnvironment(char* const* environment, auto&& run, bool has_actions = false) {
   size_t count = 0;
   while (environment && environment[count]) ++count;
   const std::span given(environment, count);
@@ -69,6 +73,36 @@ int ExecuteList(decltype(&execve) execute, const char* file, const char* first, 
   words[0] = const_cast<char*>(first);
   for (size_t i = 1; i <= count; ++i) words[i] = va_arg(rest, char*);
   return execute(file, words, has_environment ? va_arg(rest, char**) : environ);
+}
+
+std::string Quoted(std::string_view word) {
+  std::string quoted = "'";
+  for (const char each : word) each == '\'' ? quoted += "'\\''" : quoted += each;
+  return quoted + "'";
+}
+
+// A file that a child inherits, above the descriptors that a shell's command can name. Invalid if there can be none.
+Owned FileWith(std::string_view text) {
+  constexpr int kLowest = 10;
+  if (rlimit limit; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < text.size()) return {};
+  const Owned file(memfd_create("hitless-exec-shell", MFD_CLOEXEC));
+  if (syscall(SYS_write, file.get(), text.data(), text.size()) != std::ssize(text)) return {};
+  return Owned(syscall(SYS_fcntl, file.get(), F_DUPFD, kLowest));
+}
+
+// libc starts this shell by itself, with the program's environment. If that lacks ours, the shell adds it and gives way
+// to a second one. It reads how from a file, since any user could see the token on its command line.
+auto WithOurShell(const char* command, auto&& run) {
+  char* const* const given = environ;
+  return WithOurEnvironment(given, [&](char* const* whole) {
+    if (whole == given || !command) return run(command);
+    while (!std::string_view(*whole).starts_with(kPreloadPrefix)) ++whole;  // Ours begin there.
+    std::string script = "export";
+    for (; *whole; ++whole) script += " " + Quoted(*whole);
+    const Owned file = FileWith(script + "\nexec /bin/sh -c -- " + Quoted(command) + " sh\n");
+    const std::string path = "/proc/self/fd/" + std::to_string(file.get());
+    return run(access(path.c_str(), R_OK) == 0 ? (". " + path).c_str() : command);
+  });
 }
 
 }  // namespace
@@ -127,6 +161,11 @@ int posix_spawnp(pid_t* child, const char* file, const posix_spawn_file_actions_
     return HITLESS_NEXT(posix_spawnp)(child, file, actions, attributes, words, whole);
   };
   return WithOurEnvironment(environment, run, actions != nullptr);
+}
+
+int system(const char* command) { return WithOurShell(command, HITLESS_NEXT(system)); }
+FILE* popen(const char* command, const char* mode) {
+  return WithOurShell(command, [&](const char* whole) { return HITLESS_NEXT(popen)(whole, mode); });
 }
 
 }  // extern "C"

@@ -75,13 +75,28 @@ def test_a_child_with_an_environment_of_its_own_reads_and_writes_messages(run, p
     assert "messages_read=1" in program.log() and "unread" not in program.log()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-exec-calls-that-pass-by.md")
 @pytest.mark.parametrize("call", ['system("/bin/cat")', 'popen("/bin/cat <&9", "w")'], ids=["system", "popen"])
 def test_a_shell_that_libc_starts_after_clearenv_reads_messages(run, peer, port, tmp_path, call):
     """Its `cat` copies what it reads to the program's output."""
     program = run(compiled(tmp_path, INETD, f"-DRUN=dup2(ours, 0), dup2(ours, 9), {call}"))
     peer.send(peer.connect(port), b"hello")
     assert eventually(program.output) == b"hello"
+
+
+@pytest.mark.parametrize("left", [True, False], ids=["left a socket", "left none"])
+def test_system_keeps_its_meaning_after_clearenv(run, left):
+    text = f"""
+import ctypes
+door = listening(); door.set_inheritable({left}); libc = ctypes.CDLL(None); libc.clearenv()
+before = os.listdir("/proc/self/fd")
+status = os.system("echo shell $0 $# 'a  b' ${{HITLESS_EXEC_TOKEN:+token}} # it's over\\nexit 7")
+say("then", status >> 8, os.system("kill -9 $$"), libc.system(None), libc.getenv(b"LD_PRELOAD"))
+say("closed", os.listdir("/proc/self/fd") == before)
+"""
+    program = run(text)
+    assert program.await_saying("closed") == ["True"]
+    assert program.said("shell") == ["sh 0 a  b" + " token" * left]
+    assert program.said("then") == ["7 9 1 0"]
 
 
 def test_a_childs_own_environment_is_added_to_only_if_it_is_left_a_socket(run):

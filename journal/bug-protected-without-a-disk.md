@@ -18,3 +18,6 @@ So the rig's `slow-disks-rejoin` and `slow-disks-both` now accept that one flaw.
 **Still open.** One give-up is taken for a hiccup, or every late sync would be an alarm: `VerdictOnDisk.ThatIsGivenUpOnceIsNoFlaw`. So `status` is wrong until the second, 0.9 s later if the disk hangs.
 `VerdictOnDisk.KnownBugThatStaysTooSlowIsAFlawFromItsFirstGiveUp` is expected to fail.
 A standby's disk is judged without load, so a drain of the primary can still leave the traffic on one that is too slow.
+
+Attacked: pauses and freezes of every process raised no flaw, one stall of the disk left it for 1.7 s at most, and it hindered no takeover or switchover. But disks that take 25 ms for a sync have it for good, though the primary could serve alone.
+Someone who did not write `standing_flaws` found it as strict as before, except that it would accept a `primary-disk` from the self-test too. Neither scenario logged `disk_unfit`.

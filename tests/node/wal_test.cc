@@ -1172,6 +1172,62 @@ TEST_F(StandbyThatJoinsABacklog, KnownBugBesideALateDiskLosesNothing) {
   EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
 }
 
+// The primary's disk is full. In 200 ms, the peer has as much SACKed as the standby's disk writes in 4 s.
+class StandInBehindABurst : public WalBesideItsStandby {
+ protected:
+  void SetUp() override {
+    pair.sound_disk = Side::kB;
+    pair.sound_kib_takes = 4ms;
+    pair.disk_full = true;
+    ASSERT_TRUE(IsSackedWithin(1s));
+    pair.on_packet = [this](Side, const sim::Packet& packet) {
+      for (const sim::Chunk& chunk : packet.chunks) {
+        if (chunk.type == sim::ChunkType::kSack) sacked = sim::Reader{chunk.value}.U32();
+      }
+    };
+    for (int turn = 0; turn < 25; ++turn, pair.RunFor(8ms)) {
+      for (int i = 0; i < 40; ++i)
+        pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+    }
+    pair.RunFor(200ms);
+    ASSERT_EQ(sacked, tsn);
+  }
+  bool SuccessorSacksWithin(Duration limit) {
+    pair.paused = Side::kA;  // A kill would also lose what the other disk has queued.
+    for (int i = 0; i < 2; ++i)
+      pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    for (; limit > 0s && sacked != tsn; limit -= 8ms) pair.RunFor(8ms);
+    return sacked == tsn;
+  }
+  size_t SpooledByStandbyOnceBothDie() {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.Start(Side::kB);
+    pair.RunFor(6s);
+    return pair.spooled_messages;
+  }
+
+  uint32_t sacked = 0;
+};
+
+// journal/bug-successor-waits-behind-its-stand-in.md
+TEST_F(StandInBehindABurst, KnownBugDoesNotHoldUpTheSuccessor) { EXPECT_TRUE(SuccessorSacksWithin(1s)); }
+
+TEST_F(StandInBehindABurst, DoesNotHoldUpTheSuccessorOnceItIsWritten) {
+  pair.RunFor(30s);
+  EXPECT_TRUE(SuccessorSacksWithin(1s));
+}
+
+// These two forbid a cure that only writes less.
+TEST_F(StandInBehindABurst, HasItAllAsSoonAsTheDiskAllows) {
+  pair.RunFor(3800ms);
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandInBehindABurst, HasItAllBeforeTheSuccessorSacksMore) {
+  ASSERT_TRUE(SuccessorSacksWithin(10s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
 TEST_F(WalWithoutArbiter, KnownBugThatHangsStopsNothing) {
   pair.disk_hangs = true;
   EXPECT_TRUE(IsSackedWithin(5s));

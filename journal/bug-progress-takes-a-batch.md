@@ -9,6 +9,7 @@ Review: new. Found by a tester. Status: mended.
 **Fix.** Only a `commit()` or a `release_spool()` that has succeeded decides that, or one that is refused because the tenure or the reading is over. The same program now loses none.
 
 **What failed.** At first no refusal decided. A tester showed that `NotOwner` then destroyed the batch with `Deposed` again and again, and that `fileno()` stayed readable after `NoSpool`.
+Then every `NotOwner` decided. But a worker that names another's association gets one too, and lost 4 of 8 messages, as a second tester showed.
 
 **Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`, and `*refused_for_good*`.
 

@@ -573,12 +573,16 @@ def _refuse(monkeypatch, call, error):
     monkeypatch.setattr(hitless.native, call, lambda *_: status)
 
 
-def test_a_commit_that_is_refused_for_good_does_not_repeat_the_batch(peer, application, monkeypatch):
+@pytest.mark.parametrize("deposed", [False, True])
+def test_only_a_commit_that_is_refused_for_good_does_not_repeat_the_batch(peer, application, monkeypatch, deposed):
+    """An owner is refused so if it is a worker, and names another's association."""
     peer.send(b"first")
     _refuse(monkeypatch, "commit", hitless.NotOwner)
+    if deposed:
+        monkeypatch.setattr(hitless.events, "from_native", lambda _: hitless.Deposed())
     with pytest.raises(hitless.NotOwner):
         print(application.client.receive(TIMEOUT_S), application.client.commit())
-    assert application.client.receive(0) == []
+    assert [each.payload for each in application.client.receive(0)] == ([] if deposed else [b"first"])
 
 
 def test_a_release_that_is_refused_for_good_does_not_repeat_the_batch(

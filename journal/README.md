@@ -86,17 +86,23 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [earlier-standby-says-protected](bug-earlier-standby-says-protected.md): A node of the earlier version says "protected" while its mate says not.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
+- [exec-pieces-repeated](bug-exec-pieces-repeated.md): Under `hitless exec`, a relay that reads a message in pieces forwards some twice.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
+- [successor-waits-behind-its-stand-in](bug-successor-waits-behind-its-stand-in.md): A successor's first output waits behind all that its stand-in has queued.
 
 ### Partly mended
 
+- [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
+- [exception-through-a-coroutine](bug-exception-through-a-coroutine.md): In Python, an exception that had passed a coroutine lost an untouched batch.
+- [exec-drops-the-last-copy](bug-exec-drops-the-last-copy.md): When the pair lost its state, `hitless exec` threw away messages of which it had the last copy.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
+- [exec-listed-address](bug-exec-listed-address.md): Under `hitless exec`, one peer's answers went to another that listed the same address.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
@@ -105,6 +111,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
@@ -117,15 +124,17 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
 - [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A former store came back, and the primary went on in it or resumed its WAL by it.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
+- [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
+- [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
+- [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
-- [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
 
 ### Mended
@@ -134,10 +143,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
 - [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
+- [checker-misorders-workers](bug-checker-misorders-workers.md): The check of the promises reported false disorder among workers.
 - [clean-gives-messages-to-another-pair](bug-clean-gives-messages-to-another-pair.md): A machine that changed pairs gave its former pair's messages to the new one.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
 - [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store ran beside a later lineage.
+- [cold-start-raises-no-alert](bug-cold-start-raises-no-alert.md): A cold start that ended every association raised no alert.
 - [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
+- [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
 - [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
@@ -154,6 +166,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
 - [exec-address-means-an-ended-association](bug-exec-address-means-an-ended-association.md): Under `hitless exec`, a successor's writes went to a peer's earlier association.
 - [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
+- [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
@@ -165,14 +178,19 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
+- [exec-open-requests-uncounted](bug-exec-open-requests-uncounted.md): Under `hitless exec`, a Diameter relay that died lost more requests than were counted.
 - [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
+- [exec-owner-of-a-lost-lineage](bug-exec-owner-of-a-lost-lineage.md): Under `hitless exec`, a twin that had missed the end of its lineage stayed the owner.
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
+- [exec-recvmmsg-swallows-the-end](bug-exec-recvmmsg-swallows-the-end.md): Under `hitless exec`, `recvmmsg` swallowed the end of an aborted association.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
 - [exec-replay-swallows-news](bug-exec-replay-swallows-news.md): A replay of M3UA swallowed announcements that were news to the peer.
+- [exec-restart-cuts-a-replay](bug-exec-restart-cuts-a-replay.md): Under `hitless exec`, a peer's restart cut a successor's replay short.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
+- [exec-stall-in-a-handover](bug-exec-stall-in-a-handover.md): Under `hitless exec`, a stall of the machine used up a program's time to finish.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
@@ -194,14 +212,15 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-hole-waits-five-seconds](bug-forgotten-hole-waits-five-seconds.md): One fault could make a hole that waited for 5 s.
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
+- [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
-- [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): An idle spare's spool raised no alert.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
+- [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
@@ -217,9 +236,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
 - [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that timed out during a change of roles stayed with a primary that could not hear it.
+- [plea-outlives-its-cause](bug-plea-outlives-its-cause.md): A standby that woke from a pause acted on the plea that its own pause had caused.
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
 - [probe-from-a-foreign-address](bug-probe-from-a-foreign-address.md): A probe from an address that its association lacks ends that association.
 - [probe-shows-a-new-tag](bug-probe-shows-a-new-tag.md): A probe could show a peer a new tag on a live association.
+- [progress-takes-a-batch](bug-progress-takes-a-batch.md): In Python, a commit that did not cover a batch took it for received.
+- [promoted-node-keeps-its-provisional-spool](bug-promoted-node-keeps-its-provisional-spool.md): A node that was promoted soon after it had caught up kept its provisional spool for good.
+- [protected-with-an-unsaved-spool](bug-protected-with-an-unsaved-spool.md): The pair said "protected" while a spool was only in memory.
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
@@ -227,12 +250,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
+- [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
+- [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
@@ -248,6 +273,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
+- [spool-read-in-a-thread](bug-spool-read-in-a-thread.md): A Python thread that read a spool spoilt another's live events.
+- [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
@@ -260,9 +287,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [stuttering-machine](bug-stuttering-machine.md): A machine that was paused again and again kept its role.
 - [survivor-listens-elsewhere](bug-survivor-listens-elsewhere.md): The pair counted on a survivor that would not listen where the peers send.
 - [survivor-without-a-disk](bug-survivor-without-a-disk.md): "Protected" though the survivor could not write a WAL.
+- [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.
 - [wal-notice-dies-with-its-lineage](bug-wal-notice-dies-with-its-lineage.md): An application that read late was not told of a resumed WAL.

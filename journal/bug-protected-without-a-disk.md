@@ -12,7 +12,7 @@ The flaw is only reported: it bears on no switchover, and on nothing that a stop
 
 **Tests.** `VerdictOnDisk.*`, `Roll.AwaitsTheVerdictOnADiskThatWasGivenUpOnce`, and a mutant.
 
-**Cost.** The flaw outlasts the trouble by the rest of the pause, which is 1 to 30 s, and by 1.2 s. A pair whose disks are both too slow is never protected, and needs `--force` for a drain of the standby or a roll.
+**Cost.** The flaw outlasts the trouble by the rest of the pause, which is 1 to 30 s, and by 1.2 s. A pair whose disks are both too slow is never protected, and needs `--force` for a drain of the standby or a roll. A tester saw that with syncs of 25 ms, though the primary then served alone with a stall of 0.3 s.
 So the rig's `slow-disks-rejoin` and `slow-disks-both` now accept that one flaw. As with any flaw, a routed site repeats no trial of its routes meanwhile.
 
 **Still open.** One give-up is taken for a hiccup, or every late sync would be an alarm: `VerdictOnDisk.ThatIsGivenUpOnceIsNoFlaw`. So `status` is wrong until the second, 0.9 s later if the disk hangs.

@@ -13,3 +13,5 @@ Found by a tester. Status: mended.
 **Cost.** One more series. After an outage of over five minutes, only `HitlessNoPrimary` has fired.
 
 **Rejected.** Counting the associations of a copy as it is spooled would miss a pair that has lost both copies, and count the others twice.
+
+Attacked: a real Prometheus raised it at cold starts, also of a single gateway, and not at a restart, a takeover, an upgrade, a resumption from the WAL, a change of spares or a wiped, restored or moved arbiter.

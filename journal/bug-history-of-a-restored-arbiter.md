@@ -11,3 +11,5 @@ Found by a tester. Status: mended.
 **Test.** `ArbiterTest.HistoryHasOnlyTheEpochsOfThePresentCluster`, with both arbiters.
 
 **Cost.** One more read. The former cluster's epochs are no longer shown. Like the gateway, `history` now fails if the record names other nodes than the file does.
+
+Attacked: on real programs, `history` ended with the present epoch after the arbiter was wiped, restored or moved, also with etcd, a spare, and entries that c223497 wrote.

@@ -18,3 +18,4 @@ Without `/proc`, two free descriptors or leave to write so small a file, the cal
 **Cost.** An `exec` with an environment that lacks the variables first looks through the table of descriptors. A child that is left a socket learns the token with which it can ask for others. That shell starts twice, and inherits the file's descriptor.
 
 Attacked: children with an empty environment or another `LD_PRELOAD`, by `execve` and `posix_spawnp`, some of which closed the socket. The association lived, and `cat` echoed on it.
+Attacked: `popen` with another `LD_PRELOAD`, no token, odd bytes, 120,000 quotes or no standard input, and beside `system` in eight threads. All held. After `clearenv`, the shell of `wordexp` still reads our header.

@@ -10,6 +10,9 @@ Review: new. Found by a tester. Status: mended.
 
 **What failed.** At first no refusal decided. A tester showed that `NotOwner` then destroyed the batch with `Deposed` again and again, and that `fileno()` stayed readable after `NoSpool`.
 Then every `NotOwner` decided. But a worker that names another's association gets one too, and lost 4 of 8 messages, as a second tester showed.
+Then the package judged ownership by the events that it had fetched. A third showed that a worker which was deposed before its commit never fetched `Deposed`. So it asks the library.
+
+**Limit.** By reading, such a refusal still ends the doubt about a batch that holds `Deposed`, `Lost` or their notices. A program that commits before it looks at its batch misses those, as before.
 
 **Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`, and `*refused_for_good*`.
 

@@ -579,7 +579,7 @@ def test_only_a_commit_that_is_refused_for_good_does_not_repeat_the_batch(peer, 
     peer.send(b"first")
     _refuse(monkeypatch, "commit", hitless.NotOwner)
     if deposed:
-        monkeypatch.setattr(hitless.events, "from_native", lambda _: hitless.Deposed())
+        _refuse(monkeypatch, "send", hitless.NotOwner)  # Its Deposed has not been fetched yet.
     with pytest.raises(hitless.NotOwner):
         print(application.client.receive(TIMEOUT_S), application.client.commit())
     assert [each.payload for each in application.client.receive(0)] == ([] if deposed else [b"first"])

@@ -10,11 +10,13 @@ The sidecar had all the others, and no machine had a spool. Nothing counted them
 **Fix.** The associations of a lost lineage stay, like any that have ended, until the program has read their messages. That includes those which it has yet to accept or take up. The gateway is told nothing more about them.
 
 A planned restart still threw the rest away. Now the stop is put off until the program has read them and has had `--finish-within` for the last, or for half of `--claim-within`. Meanwhile all goes on as if the signal had not come. So it is when `--cold-standby` stops a program.
+A tester found that this lost a living association's messages if the program had the signal too, and closed its socket. A close now leaves them to the successor, as in a handover.
 
 **What is left.** No successor can be given those messages. They count as `unread_discarded` if the program dies, is replaced by a twin or does not read them in that time, or if the handover had begun before the loss was known.
+That time runs by the clock: a stall of 5.5 s cost a tester 350 of 600 messages.
 A wait without a limit would let a hung program keep the living associations too. The application's checkpoint holds 64 KiB, and only an owner can write it. So they would have to be stored outside the gateway, with their associations, which was not built.
 
-**Tests.** `tests/exec_pair/test_last_copy.py`, and the mutants `exec-drops-the-last-copy` and `exec-stops-on-the-last-copy`. `test_a_successor_gets_the_backlog*` is expected to fail.
+**Tests.** `tests/exec_pair/test_last_copy.py`, and the mutants `exec-drops-the-last-copy`, `exec-stops-on-the-last-copy` and `exec-discards-while-a-stop-is-put-off`. `test_a_successor_gets_the_backlog*` is expected to fail.
 
 **Cost.** A spool may have more messages that the program has read too. So may a twin that had taken over unheard of. A stop after a loss of state can take 5 s longer, which a supervisor must allow.
 

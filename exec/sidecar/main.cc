@@ -149,6 +149,7 @@ class Supervisor {
   void Stop() {
     if (stop_by_ == kNever && stack_->IsOnLastCopies()) Log("The program first reads what the gateway has lost.");
     stop_by_ = std::min(stop_by_, Now() + settings_.claim_within / 2);
+    stack_->NoteStopAsked();
     StopIfDue();
   }
 

@@ -55,6 +55,7 @@ class Stack {
   // Either leads to kLeft, with the associations up for a successor.
   void HandOver();
   void OnProgramEnded();
+  void NoteStopAsked() { stop_asked_ = true; }
 
   // All the sockets have gone with the processes that used them. What lives on may be no more than a wrapper script.
   bool IsOrphaned() const;
@@ -231,15 +232,16 @@ class Stack {
   Phase phase_ = Phase::kWaiting;
   Instant phase_deadline_ = kNever;
   Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
-  Instant drained_at_ = kNever;     // the last turn while kDraining
+  Instant idle_ = kNever;           // at the last turn while kDraining, by a clock that stands while we work
   Duration discounted_ = 0s;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
   uint32_t waits_seen_ = 0;
-  bool passes_answers_ = false;     // kDraining has seen an open Diameter request
-  bool sender_has_waited_ = false;  // for room, since the program was paused
-  bool overtime_ = false;           // kDraining has been prolonged, since the program still had to write
-  Instant resumed_by_ = kNever;     // after Lost
+  bool passes_answers_ = false;      // kDraining has seen an open Diameter request
+  bool sender_has_waited_ = false;   // for room, since the program was paused
+  std::optional<Instant> overtime_;  // when kDraining was prolonged, as the program still had to write
+  bool stop_asked_ = false;          // though the handover may have been put off
+  Instant resumed_by_ = kNever;      // after Lost
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;

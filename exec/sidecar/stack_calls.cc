@@ -426,9 +426,11 @@ void Stack::OnClosed(Socket& socket, Visit& visit) {
 // RFC 6458, 3.1.5 and 8.1.4. As on Linux, to leave data unread is to abort.
 std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
   Drain(socket);
-  // A handover keeps messages from the program, which might have read them before it closed.
+  // A handover keeps messages from the program, which might have read them before it closed. While one is put off,
+  // the program may have had the signal too.
+  const bool stopping = phase_ == Phase::kDraining || (stop_asked_ && phase_ < Phase::kDraining);
   const auto leave = [&](Association& association, bool has_messages) {
-    if (bequeath || (phase_ == Phase::kDraining && has_messages)) association.unread = Association::Unread::kToBeLeft;
+    if (bequeath || (stopping && has_messages)) association.unread = Association::Unread::kToBeLeft;
   };
   for (const AssociationRef& arrival : socket.arrivals) leave(*arrival, arrival->has_messages());
   for (const auto& [id, association] : socket.associations) leave(*association, association->has_messages());

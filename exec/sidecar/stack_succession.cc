@@ -21,6 +21,12 @@ constexpr Duration kForGoodbyes = 50ms;
 constexpr Duration kResumedWithin = 3s;
 constexpr Duration kForOwnPauses = 10s;  // in one handover
 
+Duration OwnWork() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 }  // namespace
 
 void Stack::OnResumed(const client::Resumed& resumed) {
@@ -326,8 +332,8 @@ std::vector<AssociationRef> Stack::FindUnfinished() {
   const bool at_work = CountThreadsAtWork() != 0;
   if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && !at_work)) return {};
   for (const auto& [id, association] : associations_) {
-    const bool streams = association->late_parts * settings_.rest_for >= settings_.finish_within / 2;
-    if (association->late_parts != 0 && (streams || at_work || !overtime_)) unfinished.push_back(association);
+    const bool streams = !overtime_ || association->late_parts * settings_.rest_for >= Now() - *overtime_;
+    if (association->late_parts != 0 && (streams || at_work)) unfinished.push_back(association);
   }
   return unfinished;
 }
@@ -337,7 +343,7 @@ void Stack::OnTimeUp() {
   if (overtime_) {
     for (const AssociationRef& each : FindUnfinished()) CutOff(*each, "may lack the end of an answer");
   } else if ((sender_has_waited_ && counters_.messages_read != 0) || !FindUnfinished().empty()) {
-    overtime_ = true;
+    overtime_ = now_;
     for (const auto& [id, association] : associations_) association->late_parts = 0;
     phase_deadline_ = now_ + settings_.finish_within / 2;
     return;
@@ -347,7 +353,8 @@ void Stack::OnTimeUp() {
 
 // While we were not running, the program may not have been either. That is neither its silence nor its time to finish.
 void Stack::DiscountOwnPause() {
-  const Duration excess = now_ - std::exchange(drained_at_, now_) - std::max<Duration>(settings_.rest_for / 2, 10ms);
+  const Instant idle = now_ - OwnWork();
+  const Duration excess = idle - std::exchange(idle_, idle) - std::max<Duration>(settings_.rest_for / 2, 10ms);
   const Duration pause = std::clamp<Duration>(excess, 0s, kForOwnPauses - discounted_);
   discounted_ += pause;
   patience_ends_ += pause;
@@ -462,7 +469,7 @@ void Stack::HandOver() {
   if (!is_owner()) return Leave();
   Log("Handing over, once the program has finished what it has read.");
   phase_ = Phase::kDraining;
-  drained_at_ = now_;
+  idle_ = now_ - OwnWork();
   patience_ends_ = now_ + settings_.finish_within / 2;
   phase_deadline_ = now_ + settings_.finish_within + settings_.rest_for;
 }

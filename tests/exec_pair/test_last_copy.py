@@ -132,6 +132,31 @@ def test_a_planned_restart_waits_for_the_backlog_that_the_gateway_has_lost(lab, 
     assert f"messages_read={COUNT + 1}" in program.log() and "unread" not in program.log()
 
 
+def test_a_close_while_a_stop_is_put_off_leaves_a_living_associations_messages(lab, run, peer, port):
+    text = """
+door, other = listening(), listening(PORT + 1, socket.SOCK_SEQPACKET)
+ours = door.accept()[0]
+say("marked", other.recv(10))
+sys.stdin.readline()
+say("offered", other.recv(10, socket.MSG_PEEK))
+sys.stdin.readline()
+other.close()
+"""
+    program = run(text + "os._exit(0)", "--claim-within", 1000)
+    leave_behind(lab, program, peer, port)
+    start_afresh(lab)
+    program.await_turn(2)
+    peer.send(peer.connect(port + 1), b"anew")
+    program.tell()
+    program.await_saying("offered")
+    program.terminate()
+    eventually(lambda: "first reads" in program.log())
+    program.tell()
+    program.wait(the_lab.TIMEOUT_S)
+    successor = run("ours = listening(PORT + 1, socket.SOCK_SEQPACKET); say('first', ours.recv(10).decode())")
+    assert successor.await_saying("first") == ["anew"]
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-exec-drops-the-last-copy.md")
 def test_a_successor_gets_the_backlog_that_the_gateway_has_lost(lab, run, peer, port):
     program = run(READER % ("SOCK_SEQPACKET", False, COUNT))

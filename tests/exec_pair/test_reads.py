@@ -349,6 +349,67 @@ def test_a_stall_of_the_machine_does_not_use_up_the_time_that_a_program_has_to_f
     assert peer.await_messages(1) == [b"request"]
 
 
+def test_a_sidecar_does_not_take_its_own_work_for_a_stall(run, peer, port):
+    """It looks at each thread, so it works all through the handover. Its CPU time does not grow on a crowded host."""
+    text = """
+import ctypes
+libc, thread, small = ctypes.CDLL(None), ctypes.c_void_p(), (ctypes.c_long * 16)()
+libc.pthread_attr_init(small), libc.pthread_attr_setstacksize(small, ctypes.c_size_t(1 << 17))
+for _ in range(2000): libc.pthread_create(ctypes.byref(thread), small, libc.pause, None)
+say("started")
+"""
+    first = run(text + ECHO % "ours.send(message); say('answered'); time.sleep(100)")
+    first.await_saying("started")
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("answered")
+    ticks = lambda: sum(map(int, Path(f"/proc/{first.pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+    before = ticks()
+    first.terminate()
+    eventually(lambda: os.waitid(os.P_PID, first.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
+    assert (ticks() - before) / os.sysconf("SC_CLK_TCK") < 6
+
+
+def test_a_starved_sidecar_does_not_take_heartbeats_for_a_long_answer(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+ours.send(ours.recv(100))
+select.select([ours], [], [], 0.001)
+threading.Thread(target=exec, args=["while True: pass"], daemon=True).start()
+while True:
+    ours.send(b"beat")
+    time.sleep(0.1)
+"""
+    first = run(text, "--write-behind")
+    peer.send(peer.connect(port), b"hello")
+    peer.await_messages(3)
+    first.terminate()
+    for _ in range(80):
+        if first.poll() is None:
+            first.send_signal(signal.SIGSTOP)
+            time.sleep(0.09)
+            first.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+    first.wait(TIMEOUT_S)
+    assert "Shutting the association down" not in first.log()
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-exec-stall-in-a-handover.md; it passes if the sidecar stalls too")
+def test_a_stall_of_the_gateways_alone_leaves_no_hole(lab, run, peer, port):
+    first = run(ECHO % "sys.stdin.readline(); ours.send(b'first part')")
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    for node in "ab":
+        lab.processes[node].send_signal(signal.SIGSTOP)
+    first.tell()
+    first.terminate()
+    time.sleep(1.3)
+    for node in "ab":
+        lab.processes[node].send_signal(signal.SIGCONT)
+    first.wait(TIMEOUT_S)
+    lab.await_protection()
+    assert peer.got() == [b"first part", b"request"] or peer.of(hitless.Down)
+
+
 def test_a_planned_restart_does_not_take_a_program_that_waits_for_its_sidecar_for_idle(run, peer, port):
     text = """
 ours = listening().accept()[0]

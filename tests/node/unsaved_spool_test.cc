@@ -88,5 +88,46 @@ TEST_F(UnsavedSpool, StopsNoSwitchoverEitherWay) {
   }
 }
 
+// A drops B and restarts. B wakes without the arbiter, and so stays joining.
+class CopyOfAJoiningNode : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    pair.configure = [](pair::Config& config) { config.cold_start_after = 500ms; };
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kA).value();
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
+    pair.RunFor(1s);
+    pair.paused = Side::kB;
+    pair.RunFor(1s);
+    pair.Kill(Side::kA);
+  }
+
+  Status RestartAndWake() {
+    pair.Start(Side::kA);
+    pair.RunFor(3s);
+    pair.arbiter_away = true;
+    pair.paused.reset();
+    pair.RunFor(3s);
+    EXPECT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+    EXPECT_EQ(pair.node(Side::kB).role(), Role::kJoining);
+    EXPECT_EQ(pair.spooled_messages, 0);
+    return pair.node(Side::kB).status();
+  }
+
+  fuzz::SmallPair pair;
+};
+
+TEST_F(CopyOfAJoiningNode, IsOnlyInMemoryFromTheEndOfItsLineageUntilItIsSpooled) {
+  pair.wal(Side::kA).clear();
+  EXPECT_TRUE(RestartAndWake().spool_only_in_memory);
+  pair.writes_spools = true;
+  pair.arbiter_away = false;
+  pair.RunFor(10s);
+  EXPECT_GT(pair.spooled_messages, 0);
+  EXPECT_FALSE(pair.node(Side::kB).status().spool_only_in_memory);
+}
+
+TEST_F(CopyOfAJoiningNode, ForbidsNoStopWhileItsLineageLives) { EXPECT_FALSE(RestartAndWake().spool_only_in_memory); }
+
 }  // namespace
 }  // namespace hitless::node

@@ -12,4 +12,10 @@ Found by a tester. Status: partly mended.
 
 **Cost.** Renaming a blocked peer takes two more commands.
 
-**Still open.** A gateway that starts with the changed file gets the blocks only later, and refusing then would cost the pair its standby. `peers` says that such a block does nothing. A fix would store the addresses with the block, which changes the log's format, and has not been tried. `test_a_block_outlasts_a_restart_with_another_name` is expected to fail.
+**Still open.** A gateway that starts with the changed file gets the blocks only later, and refusing then would cost the pair its standby. `peers` says that such a block does nothing. A fix would store the addresses with the block, which changes the log's format, and has not been tried. A tester found two more ways, by reloads alone:
+
+- The name stays, and its address goes. The reload is accepted, and the old address gets in while `peers` says `blocked`.
+- The standby reloads a rename before it knows of the block, which comes later or has not reached it. The peer gets in after a takeover. In the first case the pair had said that it was unprotected.
+
+The check compares only names, and only with the blocks that the node has at that moment. `block` takes no network, so such a peer must be blocked host by host, or taken off the `allow` list.
+`test_a_block_outlasts_a_restart_with_another_name` and `test_a_block_outlasts_a_reload_that_moves_the_address` are expected to fail.

@@ -89,6 +89,16 @@ def test_a_block_outlasts_a_restart_with_another_name(make_site):
     assert _peers(gateway)["orient"]["state"] == "blocked"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-reload-lifts-a-block.md")
+def test_a_block_outlasts_a_reload_that_moves_the_address(make_site):
+    gateway = _lone_gateway_with_names(make_site)
+    gateway.ask("block", "--peer", "east")
+    _rename_east(gateway)
+    gateway.config.write_text(gateway.config.read_text() + '\n[peer.east]\naddresses = ["192.0.2.9"]\n')
+    is_refused = gateway.host.run("hitless", "reload", gateway.config).returncode != 0
+    assert _peers(gateway)["east" if is_refused else "orient"]["state"] == "blocked"
+
+
 def test_a_named_peer_is_blocked_once_all_its_addresses_are(make_site):
     gateway = _lone_gateway_with_names(make_site)
     gateway.ask("block", "--peer", "192.0.2.128")

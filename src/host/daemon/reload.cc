@@ -50,7 +50,7 @@ absl::Status CheckBlocksHold(const std::vector<sctp::Selector>& blocks, const Co
     if (absl::c_any_of(running.node.sctp.peers, is_meant) && absl::c_none_of(loaded.node.sctp.peers, is_meant)) {
       return absl::FailedPreconditionError(fmt::format(
           "nothing was changed, because that would lift the block on {}. Unblock it first; to keep the peer out "
-          "meanwhile, block its addresses",
+          "meanwhile, block its addresses one by one, or leave it out of the `allow` lists",
           block.ToString()));
     }
   }

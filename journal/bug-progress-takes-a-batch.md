@@ -1,6 +1,6 @@
 # In Python, a commit that did not cover a batch took it for received
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a tester. Status: partly mended.
 
 **How it showed.** A program received a batch, and called `commit_progress()` for earlier events before it read the batch. `QueueFull` from that call destroyed the batch, which never came again: 182 of 301 messages.
 
@@ -11,8 +11,10 @@ Review: new. Found by a tester. Status: mended.
 **What failed.** At first no refusal decided. A tester showed that `NotOwner` then destroyed the batch with `Deposed` again and again, and that `fileno()` stayed readable after `NoSpool`.
 Then every `NotOwner` decided. But a worker that names another's association gets one too, and lost 4 of 8 messages, as a second tester showed.
 Then the package judged ownership by the events that it had fetched. A third showed that a worker which was deposed before its commit never fetched `Deposed`. So it asks the library.
+A fourth showed the same hang behind a `Lost`, where `commit_progress()` succeeds and only its ticket is refused. That decides too.
 
-**Limit.** By reading, such a refusal still ends the doubt about a batch that holds `Deposed`, `Lost` or their notices. A program that commits before it looks at its batch misses those, as before.
+**Open.** A program that commits before it looks at its batch still misses a batch that such a refusal destroys (`*end_of_a_tenure_destroys*`), with any notices in it. After `Deposed` the next owner gets the messages; after `Lost` only a spool can have them.
+To give that batch again was the first attempt above. It would need `receive()` to fetch newer events behind it, which was not tried. A program that keeps naming stale associations before it looks gets the same batch for ever.
 
 **Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`, and `*refused_for_good*`.
 

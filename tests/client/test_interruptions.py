@@ -594,3 +594,24 @@ def test_a_release_that_is_refused_for_good_does_not_repeat_the_batch(
     with pytest.raises(hitless.NoSpool):
         print(application.client.read_spool(TIMEOUT_S), application.client.release_spool())
     assert not application.client._spooled.may_have_events()  # That would keep fileno() readable.
+
+
+def test_progress_that_a_lost_state_has_refused_for_good_does_not_repeat_the_batch(near, peer, attach, monkeypatch):
+    application = attach(near.socket, auto_commit=False, per_association=True)
+    application.next(hitless.Up)
+    peer.send(b"first")
+    client = application.client
+    _refuse(monkeypatch, "await_acceptance", hitless.StateLost)
+    with pytest.raises(hitless.StateLost):
+        print(client.receive(TIMEOUT_S), client.await_acceptance(client.commit_progress([])))
+    assert client.receive(0) == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-progress-takes-a-batch.md")
+def test_a_batch_that_the_end_of_a_tenure_destroys_untouched_comes_again(peer, application, monkeypatch):
+    peer.send(b"first")
+    for call in "commit", "send":
+        _refuse(monkeypatch, call, hitless.NotOwner)
+    with pytest.raises(hitless.NotOwner):
+        print(application.client.receive(TIMEOUT_S), application.client.commit())
+    assert [each.payload for each in application.client.receive(0)] == [b"first"]

@@ -99,11 +99,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [disk-given-up](bug-disk-given-up.md): While the primary's disk was given up, the death of both machines lost all that was unread.
 - [exception-through-a-coroutine](bug-exception-through-a-coroutine.md): In Python, an exception that had passed a coroutine lost an untouched batch.
+- [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
 - [exec-drops-the-last-copy](bug-exec-drops-the-last-copy.md): When the pair lost its state, `hitless exec` threw away messages of which it had the last copy.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
 - [exec-listed-address](bug-exec-listed-address.md): Under `hitless exec`, one peer's answers went to another that listed the same address.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
+- [exec-stall-in-a-handover](bug-exec-stall-in-a-handover.md): Under `hitless exec`, a stall of the machine used up a program's time to finish.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
@@ -124,6 +126,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
 - [primary-believes-the-former-store](bug-primary-believes-the-former-store.md): A former store came back, and the primary went on in it or resumed its WAL by it.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
+- [progress-takes-a-batch](bug-progress-takes-a-batch.md): In Python, a commit that did not cover a batch took it for received.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
@@ -158,6 +161,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [directive-lost-at-an-admission](bug-directive-lost-at-an-admission.md): A directive that was called safe was lost at an admission.
 - [disk-error-takes-the-fragments](bug-disk-error-takes-the-fragments.md): A disk error at a spool's release deleted its fragments.
 - [displaced-machine-forgets-its-reloads](bug-displaced-machine-forgets-its-reloads.md): A machine that lost its side asked the arbiter of its first start.
+- [drain-of-a-joining-node](bug-drain-of-a-joining-node.md): `drain` consented to the loss of a copy that a joining node had yet to spool.
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
@@ -166,7 +170,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-abort-behind-a-full-socket](bug-exec-abort-behind-a-full-socket.md): A program could not abort the peer that had filled its socket.
 - [exec-address-means-an-ended-association](bug-exec-address-means-an-ended-association.md): Under `hitless exec`, a successor's writes went to a peer's earlier association.
 - [exec-backlog-uses-up-the-claim](bug-exec-backlog-uses-up-the-claim.md): Under `hitless exec`, a large backlog had every association aborted.
-- [exec-calls-that-pass-by](bug-exec-calls-that-pass-by.md): Under `hitless exec`, a child with a clean environment read our header before each message.
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
@@ -190,7 +193,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
-- [exec-stall-in-a-handover](bug-exec-stall-in-a-handover.md): Under `hitless exec`, a stall of the machine used up a program's time to finish.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
@@ -240,7 +242,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
 - [probe-from-a-foreign-address](bug-probe-from-a-foreign-address.md): A probe from an address that its association lacks ends that association.
 - [probe-shows-a-new-tag](bug-probe-shows-a-new-tag.md): A probe could show a peer a new tag on a live association.
-- [progress-takes-a-batch](bug-progress-takes-a-batch.md): In Python, a commit that did not cover a batch took it for received.
 - [promoted-node-keeps-its-provisional-spool](bug-promoted-node-keeps-its-provisional-spool.md): A node that was promoted soon after it had caught up kept its provisional spool for good.
 - [protected-with-an-unsaved-spool](bug-protected-with-an-unsaved-spool.md): The pair said "protected" while a spool was only in memory.
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.

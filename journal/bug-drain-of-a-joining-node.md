@@ -14,3 +14,5 @@ It stayed `joining`, with the last copy in its memory. `drain` said "may be stop
 **Cost.** While the arbiter is away, `drain` waits for 30 s on such a node and then refuses, even if its disk is sound and the stop would have spooled the copy. `--force` goes on after that wait.
 
 **Left alone.** A joining node whose lineage lives drains at once, as before. The status lists no spool until one is begun; it has the row `UNSAVED`.
+
+Attacked: a joining, catching-up or deposed node whose lineage lives drained at once, also with the arbiter away or wiped, or the link cut. The first case is refused after 30 s, and loses nothing.

@@ -22,3 +22,4 @@ A wait without a limit would let a hung program keep the living associations too
 
 Attacked: three stalled readers, of both styles, each with 1,500 messages unread when the state was lost, and a peer that came back from the same port. Each read all once and in order.
 The wait was attacked in both styles with a twin, while that peer went on sending: a second `SIGTERM`, a reader that never reads, a crash, a killed sidecar, and a twin that owns the next lineage. The living association lost only a killed program's last read.
+A close during the wait was attacked with none, some or all of 20 living messages read. The successor got just the rest.

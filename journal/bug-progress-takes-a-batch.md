@@ -19,3 +19,5 @@ To give that batch again was the first attempt above. It would need `receive()` 
 **Test.** `test_a_commit_that_does_not_consume_a_batch_does_not_take_it_for_received`, and `*refused_for_good*`.
 
 **Cost.** `fileno()` stays readable while such a batch is untouched, until the next `receive()`.
+
+Attacked: behind a `Lost`, three styles of loop get on to the next lineage. There, an old refusal decides nothing: 301 of 301 messages came once through 97 `QueueFull`.

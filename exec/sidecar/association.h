@@ -129,6 +129,7 @@ struct Association : std::enable_shared_from_this<Association> {
   uint32_t late_parts = 0;  // writes that may be parts of an answer: in a handover's second half, or its overtime
   std::vector<uint16_t> next_ssn;
 
+  bool has_streamed = false;  // in the overtime, whatever stall has come since
   Unread unread = Unread::kDiscarded;
   std::deque<client::Event> waiting;  // not yet given to the socket
   uint64_t last_sequence = 0;

@@ -358,6 +358,8 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     const bool stands_alone = protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone ||
                               IsSignaling(ntohl(write.info.sinfo_ppid));
     if (phase_ == Phase::kDraining && now_ >= patience_ends_ && !stands_alone) ++association.late_parts;
+    association.has_streamed |= overtime_ && association.late_parts * settings_.rest_for >=
+                                                 std::max(settings_.finish_within / 2, now_ - *overtime_);
     write.errand = ErrandOf(protocol, write.payload);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();

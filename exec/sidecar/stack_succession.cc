@@ -332,7 +332,7 @@ std::vector<AssociationRef> Stack::FindUnfinished() {
   const bool at_work = CountThreadsAtWork() != 0;
   if (counters_.messages_read == 0 || (HasProgramRested(settings_.rest_for) && !at_work)) return {};
   for (const auto& [id, association] : associations_) {
-    const bool streams = !overtime_ || association->late_parts * settings_.rest_for >= Now() - *overtime_;
+    const bool streams = !overtime_ || association->has_streamed;
     if (association->late_parts != 0 && (streams || at_work)) unfinished.push_back(association);
   }
   return unfinished;

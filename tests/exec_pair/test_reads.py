@@ -393,6 +393,28 @@ while True:
     assert "Shutting the association down" not in first.log()
 
 
+def test_a_stall_in_the_overtime_does_not_hide_that_an_answer_is_unfinished(run, peer, port):
+    """The overtime runs from 3 to 4 s."""
+    text = """
+ours = listening().accept()[0]
+ours.recv(100)
+while True:
+    ours.send(b"part")
+    select.select([ours], [], [], 0.25)
+"""
+    first = run(text, "--finish-within", 2, "--rest-for", 1)
+    peer.send(peer.connect(port), b"request")
+    peer.await_messages(1)
+    first.terminate()
+    eventually(lambda: "Handing over" in first.log())
+    time.sleep(3.7)
+    first.send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    first.send_signal(signal.SIGCONT)
+    first.wait(TIMEOUT_S)
+    assert "Shutting the association down" in first.log()
+
+
 @pytest.mark.xfail(run=False, reason="journal/bug-exec-stall-in-a-handover.md; it passes if the sidecar stalls too")
 def test_a_stall_of_the_gateways_alone_leaves_no_hole(lab, run, peer, port):
     first = run(ECHO % "sys.stdin.readline(); ours.send(b'first part')")

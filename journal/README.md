@@ -89,6 +89,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-pieces-repeated](bug-exec-pieces-repeated.md): Under `hitless exec`, a relay that reads a message in pieces forwards some twice.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
+- [put-back-hides-a-checkpoint](bug-put-back-hides-a-checkpoint.md): A put-back WAL hides the later checkpoint of a standby's spool.
 - [successor-waits-behind-its-stand-in](bug-successor-waits-behind-its-stand-in.md): A successor's first output waits behind all that its stand-in has queued.
 
 ### Partly mended

@@ -50,7 +50,7 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   for (const sctp::Datagram& datagram : datagrams) {
     self_test_.OnPacket(replica_->associations, datagram);
     if (self_test_.DrivesAway(replica_->associations, datagram)) continue;
-    if (primary()) primary()->OnPacket(datagram);
+    if (primary()) primary()->ingress().OnPacket(datagram);
     if (standby()) standby()->OnPacket(datagram);
     if (Joining* const joining = std::get_if<Joining>(&work_); joining && sctp::IsLoneHeartbeat(datagram)) {
       joining->heartbeats.DropBefore(context_.watch.awake() - Standby::kLatestAnswer);
@@ -87,7 +87,7 @@ void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
 
 void Node::OnWalSynced(Instant now, uint64_t ticket) {
   context_.watch.Advance(now);
-  if (primary()) primary()->OnWalSynced(ticket);
+  if (primary()) primary()->durability().OnWalSynced(ticket);
   if (standby() && standby()->wal()) standby()->wal()->OnSynced(ticket);
 }
 
@@ -240,7 +240,7 @@ Instant Node::Flush() {
   const Instant now = context_.watch.now();
   if (!primary()) return server_.Flush(now);
   // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
-  return std::min({primary()->ProcessQueued(), server_.Flush(now), primary()->FlushEngine()});
+  return std::min({primary()->ingress().ProcessQueued(), server_.Flush(now), primary()->FlushEngine()});
 }
 
 pair::Progress Node::GatherProgress() const {
@@ -283,7 +283,7 @@ void Node::SpeakToMateAndArbiter() {
 
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);
-  node_status.keeps_up = primary() && primary()->keeps_up();
+  node_status.keeps_up = primary() && primary()->ingress().keeps_up();
   node_status.fitness = self_test_.fitness();
   node_status.gives_way = self_test_.gives_way();
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
@@ -298,7 +298,8 @@ void Node::SpeakToMateAndArbiter() {
 }
 
 bool Node::WantsInput() const {
-  return pace().reads_input && (!primary() || primary()->wants_input() || primary()->owes_host_a_turn());
+  return pace().reads_input &&
+         (!primary() || primary()->ingress().wants_input() || primary()->ingress().owes_host_a_turn());
 }
 
 bool Node::WantsRequests() const { return pace().requests != Pace::Requests::kOneReadNowAndThen; }

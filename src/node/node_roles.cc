@@ -89,7 +89,7 @@ void Node::BecomePrimary(Role former) {
 void Node::BecomeStandby() {
   std::unique_ptr<Primary> former = std::get<std::unique_ptr<Primary>>(TakeWork());
   work_ = std::make_unique<Standby>(context_, *replica_, former->HandOver());
-  standby()->SetUnreplicated(former->unreplicated());
+  standby()->SetUnreplicated(former->durability().unreplicated());
   context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
   context_.link.CloseAllBut(standby()->session());
 }

@@ -17,14 +17,14 @@ def complaints():
     removed_in_turn = find(r"\w+", "tests/model/CMakeLists.txt")
     asserted = find(r"HITLESS_RULE\(\s*(\w+)", "src/**/*.cc")
     in_client = find(r"HITLESS_RULE\(\s*(\w+)", "client/**/*.cc")
-    mutants = tomllib.loads((ROOT / "tests/mutants/mutants.toml").read_text())
+    mutants = tomllib.loads("\n".join(path.read_text() for path in (ROOT / "tests/mutants").glob("*.toml")))
     broken = {mutant["rule"] for mutant in mutants.values() if "rule" in mutant}
     for names, lack in [
         (modelled - asserted, "is a rule of a model, but src/ has no HITLESS_RULE for it"),
         (asserted - modelled, "is asserted in src/, but no model has it"),
         (modelled - removed_in_turn, "is not removed by any test in tests/model/CMakeLists.txt"),
-        ((asserted | in_client) - broken, "is not broken by any bug in tests/mutants/mutants.toml"),
-        (broken - asserted - in_client, "is named in tests/mutants/mutants.toml, but is not asserted"),
+        ((asserted | in_client) - broken, "is not broken by any bug in tests/mutants/"),
+        (broken - asserted - in_client, "is named in tests/mutants/, but is not asserted"),
     ]:
         yield from (f"{name} {lack}." for name in sorted(names))
 

@@ -1,4 +1,8 @@
-"""Plants each bug of mutants.toml in a copy of the tree, and demands that the tests which it names fail."""
+"""Plants each bug of this folder's TOML files in a copy of the tree, and demands that the tests which it names fail.
+
+`wrong` takes the place of `right` in `file`. Each of `tests` must then fail. All of those tests are part of
+`make test`. With `rule`, they must fail by the named assertion of that name.
+"""
 
 import argparse
 import os
@@ -121,11 +125,11 @@ def main():
     parser.add_argument("names", nargs="*", help="only these mutants")
     parser.add_argument("--check", action="store_true", help="only checks that each still fits the code")
     options = parser.parse_args()
-    listed = tomllib.loads((Path(__file__).parent / "mutants.toml").read_text())
+    listed = tomllib.loads("\n".join(path.read_text() for path in sorted(Path(__file__).parent.glob("*.toml"))))
     mutants = [Mutant(name, **listed[name]) for name in options.names or listed]
     misfits = [mutant for mutant in mutants if not mutant.fits()]
     for mutant in misfits:
-        print(f"{mutant.name}: {mutant.file} no longer has this exactly once, so mend mutants.toml: {mutant.right}")
+        print(f"{mutant.name}: {mutant.file} no longer has this exactly once, so mend the mutant: {mutant.right}")
     return not misfits and (options.check or _plant(mutants, _ROOT / "build/mutants"))
 
 

@@ -1,0 +1,51 @@
+#include "node/egress.h"
+
+#include "sctp/multihoming/round_trip_samples.h"
+#include "sctp/standby.h"
+#include "sctp/types/addresses.h"
+
+namespace hitless::node {
+
+void Egress::TransmitSamples(sctp::Datagram datagram, Duration waited) {
+  Bytes packet(datagram.packet.begin(), datagram.packet.end());
+  datagram.packet = packet;
+  if (sctp::DiscountWait(packet, waited)) Transmit(datagram);
+}
+
+// A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours
+// will do, but only if there is just one: the association may not have named another, and its peer would abort.
+void Egress::Transmit(sctp::Datagram datagram) {
+  if (IsOwn(datagram.route.local)) return context_.environment.SendPacket(datagram);
+  const Side side = context_.config.pair.side;
+  const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
+  const bool held_here = context_.steering.Holds(Other(side));
+  // A mate that seems cut off may only be waiting for us to confirm the one address that it can reach.
+  const bool hopeless = (own || held_here) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
+  const bool by_mate = MateServes() && !hopeless && mate_->HasRoomForPackets();
+  if (by_mate && context_.link.Offer(mate_->session()->connection, link::Emit{epoch_, datagram})) {
+    ++context_.counters.packets_sent_through_mate;
+    mate_->back_pressure().OnPacketSent(datagram.packet.size());
+  } else if (held_here) {
+    context_.environment.SendPacket(datagram);
+  } else if (own) {
+    datagram.route.local = *own;
+    context_.environment.SendPacket(datagram);
+  }
+}
+
+bool Egress::MateServes() const {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  const std::optional<Session> session = mate_ ? mate_->session() : std::nullopt;
+  return session && context_.mate.WorksBothWays(session->network) && mate.speaks && mate.holds_own_address;
+}
+
+bool Egress::IsMateCutOff() const {
+  const pair::Fitness& mate = context_.mate.node_status().fitness;
+  return mate.reach == pair::Reach::kCutOff || (mate.coverage.half_works && !context_.coverage.has_fault());
+}
+
+bool Egress::IsOwn(const IpAddress& address) const {
+  return sctp::SideOf(context_.config.sctp, address) == context_.config.pair.side;
+}
+
+}  // namespace hitless::node

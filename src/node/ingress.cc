@@ -1,0 +1,116 @@
+#include "node/ingress.h"
+
+#include "pair/route_health.h"
+#include "sctp/standby.h"
+
+namespace hitless::node {
+namespace {
+
+// By so many the queue shrinks. They are few at first, so that after a takeover the first commits do not wait for the
+// whole replay. They double with each turn, because the SACKs for those commits queue up behind it.
+constexpr size_t kFewestQueuedPacketsPerTurn = 128;
+constexpr size_t kMostQueuedPacketsPerTurn = 1024;
+constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
+// One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
+// follower that lacks them. When a network heals, every association gets such a packet at once.
+constexpr size_t kAssembledPerTurn = 512 * kKiB;
+
+}  // namespace
+
+// With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
+void Ingress::OnPacket(const sctp::Datagram& datagram) {
+  const bool answered = context_.steering.shadows() && sctp::IsLoneHeartbeat(datagram) &&
+                        !egress_.IsOwn(datagram.route.local) && egress_.MateServes() && !egress_.IsMateCutOff();
+  // The peer would take the pause for the round trip, and be as slow to resend whatever it loses next.
+  if (!answered && context_.ReadsWhatWaited() && sctp::IsLoneHeartbeat(datagram)) return;
+  Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
+}
+
+void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  received_at_ = context_.watch.awake();
+  if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
+  ++queued_this_turn_;
+  context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
+}
+
+Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  const Duration work_before = engine_.work();
+  const size_t held = store_.held_bytes();
+  const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
+  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.reachability.OnPacket();
+  assembled_this_turn_ += held - std::min(held, store_.held_bytes());
+  report_load_();
+  return engine_.work() - work_before;
+}
+
+void Ingress::OnRelayed(const link::Relay& relay) {
+  // A peer stays on a path for as long as some of its packets get through.
+  if (context_.mate.stutters() && HasOtherWay(relay.datagram)) return;
+  Encoder{relayed_}(relay);
+  if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
+}
+
+bool Ingress::HasOtherWay(const sctp::Datagram& relayed) const {
+  const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, relayed);
+  return tcb && tcb->steering.HasReached(context_.config.pair.side) && !context_.coverage.has_fault();
+}
+
+void Ingress::ReceiveRelayed() {
+  absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
+  absl::InlinedVector<sctp::Arrival, sctp::kLookAhead> arrivals;
+  for (Decoder decoder(relayed_); relayed_count_ > 0; --relayed_count_) {
+    link::Relay relay;
+    decoder(relay);
+    datagrams.push_back(relay.datagram);
+    // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
+    const bool may_have_heard =
+        context_.steering.shadows() && !pair::Comparison::IsSilent(relay.datagram.route.remote, context_.coverage);
+    const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
+    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
+                       : relay.late   ? sctp::Arrival::kReplayed
+                                      : relayed);
+  }
+  engine_.Expect(datagrams);
+  for (size_t i = 0; i < datagrams.size(); ++i) Receive(datagrams[i], arrivals[i]);
+  relayed_.clear();
+}
+
+Instant Ingress::ProcessQueued() {
+  report_load_();
+  ReceiveRelayed();
+  took_queued_ = false;
+  while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
+  const uint64_t& processed = context_.counters.sctp.packets_received;
+  queued_per_turn_ =
+      queued_.empty() ? 0 : std::clamp(2 * queued_per_turn_, kFewestQueuedPacketsPerTurn, kMostQueuedPacketsPerTurn);
+  const uint64_t enough = processed + queued_per_turn_ + std::exchange(queued_this_turn_, 0);
+  for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
+    if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
+    if (count % sctp::kLookAhead == 0) engine_.Expect(queued_.Upcoming());
+    const PacketQueue::Entry& entry = queued_.front();
+    took_queued_ = true;
+    shares_.Offer(context_.watch.now(), {entry.route, entry.packet}, entry.arrival);
+  }
+  return kNever;
+}
+
+Instant Ingress::EndTurn() {
+  assembled_this_turn_ = 0;
+  const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
+  if (!wants_input()) return kNever;
+  return queued_.empty() ? deferred_due : context_.watch.now();
+}
+
+Duration Ingress::PacketsWait() const {
+  const Duration here = queued_.empty() ? 0s : context_.watch.AwakeSince(queued_.oldest());
+  return std::max(here, context_.load.host().packets_wait);
+}
+
+bool Ingress::keeps_up() const {
+  constexpr Duration kRecently = 20ms;
+  return queued_.empty() && wants_input() && context_.watch.AwakeSince(received_at_) < kRecently;
+}
+
+bool Ingress::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }
+
+}  // namespace hitless::node

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+
+#include "node/egress.h"
+#include "node/fair_queue.h"
+#include "node/input_queue.h"
+#include "sctp/engine.h"
+
+namespace hitless::node {
+
+// Brings the peers' packets to the primary's engine, whether they came directly or through the mate. It holds them
+// back while the primary has no room, and shares each turn among the peers.
+class Ingress {
+ public:
+  // `report_load` is called whenever packets may have added to what waits to be committed.
+  Ingress(Context& context, const sctp::Store& store, sctp::Engine& engine, const Egress& egress, PacketQueue replay,
+          std::function<void()> report_load)
+      : context_(context),
+        store_(store),
+        engine_(engine),
+        egress_(egress),
+        report_load_(std::move(report_load)),
+        queued_(std::move(replay)) {
+    context_.counters.packets_replayed += queued_.size();
+  }
+  Ingress(const Ingress&) = delete;
+
+  void OnPacket(const sctp::Datagram& datagram);
+  void OnRelayed(const link::Relay& relay);
+
+  // Each returns a deadline.
+  Instant ProcessQueued();
+  Instant EndTurn();
+
+  bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }
+  // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
+  // none is left, or a flood of relayed packets would keep the applications from ever being read.
+  bool owes_host_a_turn() const { return took_queued_; }
+  bool keeps_up() const;
+  Duration PacketsWait() const;
+  std::vector<Offender> offenders() const { return shares_.offenders(); }
+
+ private:
+  void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // Returns the work that it took.
+  Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // It has done all the reassembly that one turn may. The next turn goes on.
+  bool HasSpentTurn() const;
+  // Whether the peer could as well have sent it to this machine.
+  bool HasOtherWay(const sctp::Datagram& relayed) const;
+  void ReceiveRelayed();
+
+  Context& context_;
+  const sctp::Store& store_;
+  sctp::Engine& engine_;
+  const Egress& egress_;
+  std::function<void()> report_load_;
+  InputQueue queued_;  // while nobody's packets can be taken
+  size_t queued_this_turn_ = 0;
+  size_t queued_per_turn_ = 0;  // that are processed, on top of those
+  FairQueue shares_{store_, context_.counters, context_.environment, std::bind_front(&Ingress::Process, this)};
+  Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
+  size_t relayed_count_ = 0;
+  bool took_queued_ = false;        // in the last turn
+  size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
+  AwakeTime received_at_ = kLongAgoAwake;
+};
+
+}  // namespace hitless::node

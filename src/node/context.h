@@ -22,6 +22,8 @@ struct Context {
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
+  // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
+  bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
   // c223497 neither sends link::Saved nor heeds it. See journal/bug-successor-reveals-what-no-disk-has.md.
   bool MateIgnoresDisks() const { return config.pair.wal_always && !mate.node_status().settings.known(); }
 

@@ -26,6 +26,9 @@ constexpr const char* ToString(Role role) {
   return index < kRoleNames.size() ? kRoleNames[index] : "unknown";
 }
 
+// What a node can read of its mate's facts and link messages. Version 1 does not send this field, so it reads as zero.
+inline constexpr uint8_t kProtocol = 2;
+
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
 struct NodeStatus {
   Member member;
@@ -60,6 +63,7 @@ struct NodeStatus {
   uint64_t other_store = 0;        // see ArbiterMove
   bool has_unsaved_spool = false;  // see node::Spooler
   bool wal_keeps_failing = false;  // from a primary: see WalDuty
+  uint8_t protocol = 0;            // see kProtocol
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -76,7 +80,7 @@ struct NodeStatus {
           Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
           Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
-          Appended(self.wal_keeps_failing));
+          Appended(self.wal_keeps_failing), Appended(self.protocol));
   }
 };
 

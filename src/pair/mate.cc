@@ -153,6 +153,7 @@ std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   adaptive_timeout_.OnSilence(watch_.now(), silence(), just_woke ? 0s : std::min(silence(), since_repeat));
   node_status.extra_timeout = extra_timeout();
   node_status.settings = Settings::Of(config_);
+  node_status.protocol = kProtocol;
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)
     return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, to_echo_, node_status};

@@ -17,3 +17,5 @@ If it is still alive at the next call, the collector is asked who holds it. It c
 Nothing cheaper tells a queue from a kept exception: either holds one reference.
 
 Attacked: fifteen programs that take their events, through threads, queues, tasks, generators and `fileno()`, lost and repeated nothing under Python 3.10 to 3.13.
+
+**How it ended.** The guessing was deleted: [an event is the program's once it is taken from its batch](python-batches.md). `tests/client/test_batches.py` tests that rule.

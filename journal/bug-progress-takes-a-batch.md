@@ -21,3 +21,5 @@ To give that batch again was the first attempt above. It would need `receive()` 
 **Cost.** `fileno()` stays readable while such a batch is untouched, until the next `receive()`.
 
 Attacked: behind a `Lost`, three styles of loop get on to the next lineage. There, an old refusal decides nothing: 301 of 301 messages came once through 97 `QueueFull`.
+
+**How it ended.** The guessing was deleted: [an event is the program's once it is taken from its batch](python-batches.md). `tests/client/test_batches.py` tests that rule.

@@ -70,7 +70,7 @@ class Listener:
         """Passes over events of other kinds."""
         deadline = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline:
-            self._waiting = self._waiting or self.client.receive(timeout=1)
+            self._waiting = self._waiting or list(self.client.receive(timeout=1))
             if self._waiting and isinstance(event := self._waiting.pop(0), kind):
                 return event
         raise TimeoutError(f"no {kind.__name__}")

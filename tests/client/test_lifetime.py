@@ -14,7 +14,7 @@ import contextlib, sys, threading, time, hitless
 def listen(client):
     with contextlib.suppress(ValueError):  # "the client is closed"
         while True:
-            client.receive()
+            list(client.receive())
 
 for _ in range(10):
     with hitless.Client("app", [sys.argv[1]]) as client:

@@ -1,5 +1,6 @@
 """The Hitless client library. docs/writing-an-application.md is the guide."""
 
+from .batches import Batch
 from .client import (
     Client,
     Error,
@@ -39,6 +40,7 @@ __all__ = [
     "Accepted",
     "Answer",
     "Answered",
+    "Batch",
     "Client",
     "CloseReason",
     "Deposed",

@@ -1,12 +1,8 @@
 """hitless/hitless.h, restated for ctypes."""
 
 import ctypes
-import sys
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-
-if sys.implementation.name != "cpython":  # Otherwise it would fail only once it has taken over a mailbox.
-    raise ImportError("hitless needs CPython")
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
@@ -158,4 +154,3 @@ await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_in
 read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))
 release_spool = _function("release_spool", c_int, c_void_p, c_int)
 describe = _function("describe", c_char_p, c_int)
-guard = ctypes.PYFUNCTYPE(*[ctypes.py_object] * 3)(("hitless_python_guard", _library))  # python_guard.cc

@@ -52,6 +52,7 @@ constexpr size_t kGateLimit = 32 * kMiB;
 
 Instant LoadController::BeginTurn(Instant now) {
   MeasureRate(now);
+  if (is_late()) late_at_ = now;
   linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
   const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;

@@ -14,7 +14,7 @@ struct HostLoad {
   size_t unsent_packets = 0;
   Duration packets_wait{};   // for the loop, those that the standby relays included
   Duration requests_wait{};  // for the loop
-  bool lagging = false;      // The peers' packets lie unread, or ours unsent. So their silence means nothing.
+  Duration threads_wait{};   // for an I/O thread, to be read or to be sent
 };
 
 // What waits to be committed, on a primary.
@@ -85,9 +85,17 @@ class LoadController {
 
   const Pace& pace() const { return pace_; }
   const HostLoad& host() const { return host_; }
+  // How long packets have been waiting inside this machine, to be read or to be sent. An answer that has not come may
+  // be among them, so while the node is late, silence and delay are no evidence against its mate, its port or a peer.
+  Duration lateness() const { return std::max(host_.packets_wait, host_.threads_wait); }
+  bool is_late() const { return lateness() >= kLate; }
+  // Whether it has been late in any turn from `then` on, as since a probe was sent.
+  bool WasLateSince(Instant then) const { return late_at_ >= then; }
   Duration input_wait() const { return std::max(host_.packets_wait, host_.requests_wait); }
 
  private:
+  static constexpr Duration kLate = 10ms;
+
   void MeasureRate(Instant now);
   Duration GrowWithRate(double from_rate, Duration longest) const;
   void Decide();
@@ -102,6 +110,7 @@ class LoadController {
   uint64_t sent_by_then_ = 0;
   double rate_ = 0;  // packets a second in the busier direction, smoothed
   Instant burst_at_ = kLongAgo;
+  Instant late_at_ = kLongAgo;
   Instant took_over_at_ = kLongAgo;
   Duration linger_limit_{};
   Instant engine_ran_at_ = kLongAgo;

@@ -63,7 +63,7 @@ class SelfTest {
   void Report();
   bool CanProbe() const;
   bool IsDiverted() const;
-  bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
+  bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
   bool tests_applications() const {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }

@@ -175,7 +175,7 @@ TEST_P(PeerNetworkTest, LivePacketDoesNotQueueBehindInits) {
 TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
   const auto lags = [&](Instant now) {
     a_.WatchBacklog(now);
-    return a_.Lags(now);
+    return a_.WaitForThreads(now) > 10ms;
   };
   const Instant start = Now();
   a_.Send({a_to_b_, Bytes(16)}, 0);

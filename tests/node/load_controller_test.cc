@@ -33,6 +33,21 @@ TEST_F(Load, InputGathersOnlyIfMoreIsLikelyToCome) {
   EXPECT_GT(pace_.gather, 0s);
 }
 
+TEST_F(Load, NodeIsLateWhilePacketsWaitForItsLoopOrItsThreads) {
+  for (Duration* const wait : {&host_.packets_wait, &host_.threads_wait}) {
+    const Instant before = now_;
+    Run(5ms);
+    EXPECT_FALSE(controller_.WasLateSince(before));
+    *wait = 30ms;
+    Run(1ms);
+    EXPECT_TRUE(controller_.is_late());
+    *wait = 0ms;
+    Run(1ms);
+    EXPECT_FALSE(controller_.is_late());
+    EXPECT_TRUE(controller_.WasLateSince(before));
+  }
+}
+
 TEST_F(Load, AtTheRatedLoadNobodyWaits) {
   EXPECT_EQ(Run(1s, 45), 1000);
   EXPECT_FALSE(pace_.heavy || pace_.offloads_receiving || pace_.congested);

@@ -170,7 +170,7 @@ node::HostLoad Gateway::MeasureLoad(Instant now) {
           // The link carries the packets that the standby relays.
           .packets_wait = std::max(peers_.Behind(now), connections_.Behind(Party::kMate, now)),
           .requests_wait = connections_.Behind(Party::kApplication, now),
-          .lagging = peers_.Lags(now)};
+          .threads_wait = peers_.WaitForThreads(now)};
 }
 
 // Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a

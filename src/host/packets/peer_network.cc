@@ -167,13 +167,15 @@ Duration PeerNetwork::Behind(Instant now) const {
 bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
   if (now < progress_at_ + kHang) return false;
-  if (HasHelperNotReadSince(now - kHang) || sender_.threads().IsStuck()) return true;
+  if (OldestHelperRead() < now - kHang || sender_.threads().IsStuck()) return true;
   progress_at_ = now;
   return false;
 }
 
-bool PeerNetwork::HasHelperNotReadSince(Instant time) const {
-  return std::ranges::any_of(intakes(), [&](const auto& each) { return each->helper_read_at() < time; });
+Instant PeerNetwork::OldestHelperRead() const {
+  Instant oldest = kNever;
+  for (const auto& intake : intakes()) oldest = std::min(oldest, intake->helper_read_at());
+  return oldest;
 }
 
 const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {

@@ -30,8 +30,8 @@ class PeerNetwork {
   void SetPace(const node::Pace& pace);
   // Call it every turn. While the packets that are to be sent lag, the loop helps to send them.
   void WatchBacklog(Instant now);
-  // Whether packets are waiting in this process, either way, as when a helper thread gets no core.
-  bool Lags(Instant now) const { return SendingLags(now) || HasHelperNotReadSince(now - kLag); }
+  // How long packets have waited to be sent, or a socket for its helper thread, as when that gets no core.
+  Duration WaitForThreads(Instant now) const { return now - std::min({marked_at_, OldestHelperRead(), now}); }
   // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;
   // Whether a helper has done nothing at all for some peer, or some socket, for a fifth of a second or more.
@@ -48,7 +48,7 @@ class PeerNetwork {
   bool SendingLags(Instant now) const { return marked_at_ < now - kLag; }
   bool ReadForLoop(ReceiveSpace& space);
   std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
-  bool HasHelperNotReadSince(Instant time) const;
+  Instant OldestHelperRead() const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
   absl::Status OpenRings(const Config& config);

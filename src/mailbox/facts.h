@@ -7,6 +7,7 @@
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
 #include "mailbox/share.h"
+#include "mailbox/spool_releases.h"
 
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
@@ -156,7 +157,7 @@ struct Restated {
 
 using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
                           Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
-                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated>;
+                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, SpoolReleased, ReleasesSettled>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -34,6 +34,8 @@ class Store : public sctp::User {
   // its messages again, of which this is the second copy. So they are freed only by a later commit, which says that
   // this one is replicated.
   const std::deque<Consumed>& consumed() const { return consumed_; }
+  const Releases& releases() const { return releases_; }
+  void RestateReleases(Releases releases) { releases_ = std::move(releases); }  // at the end of a snapshot
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
@@ -62,6 +64,8 @@ class Store : public sctp::User {
   bool Change(const Returned& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
+  bool Change(const SpoolReleased& fact) { return releases_.Apply(fact); }
+  bool Change(const ReleasesSettled& fact) { return releases_.Apply(fact); }
   template <typename Content>
   bool Change(const Restated<Content>& fact);
 
@@ -69,6 +73,7 @@ class Store : public sctp::User {
   Mailboxes mailboxes_;  // None is ever removed.
   Mailboxes::value_type* last_opened_ = nullptr;
   std::deque<Consumed> consumed_;
+  Releases releases_;
   ConfirmationWatcher watcher_;
 };
 

@@ -35,6 +35,7 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       if (!ended) return false;
       resumptions = std::move(ended->resumptions);
       associations.RestateOrphans(std::move(ended->orphans));
+      mailboxes.RestateReleases(std::move(ended->releases));
       whole = true;
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);

@@ -11,7 +11,10 @@ struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
   Resumptions resumptions;
   sctp::Orphans orphans;
-  static void Fields(auto& self, auto&& visit) { visit(Appended(self.resumptions), Appended(self.orphans)); }
+  mailbox::Releases releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
+  static void Fields(auto& self, auto&& visit) {
+    visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases));
+  }
 };
 
 struct Replica;

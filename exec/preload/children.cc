@@ -86,7 +86,7 @@ Owned FileWith(std::string_view text) {
   constexpr int kLowest = 10;
   if (rlimit limit; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < text.size()) return {};
   const Owned file(memfd_create("hitless-exec-shell", MFD_CLOEXEC));
-  if (syscall(SYS_write, file.get(), text.data(), text.size()) != std::ssize(text)) return {};
+  if (syscall(SYS_write, OwnCall(file.get()), text.data(), text.size()) != std::ssize(text)) return {};
   return Owned(syscall(SYS_fcntl, file.get(), F_DUPFD, kLowest));
 }
 

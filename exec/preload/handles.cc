@@ -74,7 +74,7 @@ Result Knock(const sockaddr_un& address, socklen_t size, Owned& connection) {
   connection = Owned(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
   if (connection.get() < 0) return -errno;
   Result result = -EINTR;
-  while (result == -EINTR) result = Checked(syscall(SYS_connect, connection.get(), &address, size));
+  while (result == -EINTR) result = Checked(syscall(SYS_connect, OwnCall(connection.get()), &address, size));
   return result < 0 ? -ENETDOWN : 0;
 }
 

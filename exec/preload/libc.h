@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "own_call.h"
+
 // The function that ours of the same name stands in front of. Those that can wait are points of cancellation.
 #define HITLESS_NEXT(name) reinterpret_cast<decltype(&::name)>(hitless::exec::FindNext<#name>())
 
@@ -41,7 +43,13 @@ inline Result RawReceive(int descriptor, msghdr* message, int flags) {
   return Checked(syscall(SYS_recvmsg, descriptor, message, flags));
 }
 inline Result RawSend(int descriptor, const msghdr* message, int flags) {
-  return Checked(syscall(SYS_sendmsg, descriptor, message, flags));
+  return Checked(syscall(SYS_sendmsg, OwnCall(descriptor), message, flags));
+}
+
+// A system call that the seccomp filter passes. As libc's own, it is a point of cancellation, and sets errno.
+long CallUnfenced(long number, int descriptor, const void* second, size_t third);
+inline ssize_t CancellableSend(int descriptor, const msghdr* message, int flags) {
+  return CallUnfenced(SYS_sendmsg, descriptor, message, flags);
 }
 
 // A descriptor of the library's own.

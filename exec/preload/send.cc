@@ -123,7 +123,7 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   msghdr record{.msg_iov = pieces.list(), .msg_iovlen = pieces.count()};
   const auto send = [&] {
     const int sends = (flags & MSG_DONTWAIT) | MSG_NOSIGNAL;
-    return HITLESS_NEXT(sendmsg)(handle.descriptor, &record, sends) < 0 ? -errno : Result{header.size};
+    return CancellableSend(handle.descriptor, &record, sends) < 0 ? -errno : Result{header.size};
   };
   if (header.size <= kMaxInline) return send();
 
@@ -131,7 +131,7 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   const Owned file(memfd_create("sctp-message", MFD_CLOEXEC));
   Pieces rest(buffers);
   rest.AddCallers(kMaxInline, header.size - kMaxInline);
-  const Result written = Checked(syscall(SYS_writev, file.get(), rest.list(), rest.count()));
+  const Result written = Checked(syscall(SYS_writev, OwnCall(file.get()), rest.list(), rest.count()));
   if (written != static_cast<Result>(header.size - kMaxInline)) return written == -EFAULT ? -EFAULT : -ENOBUFS;
   Enclosure enclosure;
   enclosure.Enclose(record, file.get());
@@ -198,7 +198,7 @@ Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iove
   for (;;) {
     // The kernel does the waiting for room, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
     while (handle.slot().full) {
-      if (!Plug(handle.descriptor, HITLESS_NEXT(sendmsg), flags & MSG_DONTWAIT)) return -errno;
+      if (!Plug(handle.descriptor, CancellableSend, flags & MSG_DONTWAIT)) return -errno;
       if (!handle.IsCurrent()) return -EBADF;
     }
     AwaitedReceipt receipt;

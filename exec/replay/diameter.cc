@@ -2,25 +2,30 @@
 
 #include "replay/protocol.h"
 
-// RFC 6733: the capabilities exchange (5.3) and the disconnect (5.4).
+// RFC 6733: the capabilities exchange (5.3), the disconnect (5.4) and the watchdog (5.5).
 namespace hitless::exec {
 namespace {
 
 constexpr size_t kDiameterHeaderSize = 20;
 constexpr size_t kIdentifiersAt = 12;  // hop-by-hop and end-to-end, up to the header's end
-constexpr uint32_t kCapabilitiesExchange = 257, kDisconnectPeer = 282;
+constexpr uint32_t kCapabilitiesExchange = 257, kDeviceWatchdog = 280, kDisconnectPeer = 282;
+constexpr uint32_t kOriginHost = 264, kResultCode = 268, kOriginStateId = 278, kOriginRealm = 296;
 constexpr uint8_t kRequestBit = 0x80, kVendorBit = 0x80;
 
-bool ReportsSuccess(ByteView message) {
-  constexpr uint32_t kResultCode = 268;
+// The first base AVP with that code, with its header and without its padding. Empty if there is none.
+ByteView FindAvp(ByteView message, uint32_t code) {
   for (size_t at = kDiameterHeaderSize, size = 0; at + 8 <= message.size(); at += (size + 3) & ~size_t{3}) {
     size = NumberAt(message, at + 5, 3);
-    if (size < 8) break;
-    if (NumberAt(message, at, 4) == kResultCode && (message[at + 4] & kVendorBit) == 0) {
-      return NumberAt(message, at + 8, 4) / 1000 == 2;
-    }
+    if (size < 8 || at + size > message.size()) break;
+    if (NumberAt(message, at, 4) == code && (message[at + 4] & kVendorBit) == 0) return message.subspan(at, size);
   }
-  return false;
+  return {};
+}
+
+bool ReportsSuccess(ByteView message) { return NumberAt(FindAvp(message, kResultCode), 8, 4) / 1000 == 2; }
+
+void SetWord(Bytes& message, size_t at, uint32_t word) {
+  for (size_t i = 0; i < 4; ++i) message[at + i] = static_cast<uint8_t>(word >> (24 - 8 * i));
 }
 
 }  // namespace
@@ -46,6 +51,26 @@ Errand ErrandOf(Protocol protocol, ByteView message) {
 void ReaddressDiameter(ByteView request, Bytes& answer) {
   if (std::min(request.size(), answer.size()) < kDiameterHeaderSize) return;
   std::copy(request.begin() + kIdentifiersAt, request.begin() + kDiameterHeaderSize, answer.begin() + kIdentifiersAt);
+}
+
+bool IsWatchdogRequest(ByteView message) {
+  return ErrandOf(Protocol::kDiameter, message) == Errand::kRequest && NumberAt(message, 5, 3) == kDeviceWatchdog;
+}
+
+Bytes WatchdogAnswerOf(ByteView capabilities) {
+  constexpr uint32_t kVersion = 1 << 24, kMandatory = 0x40 << 24, kSuccess = 2001, kResultSize = 12;
+  Bytes answer(kDiameterHeaderSize + kResultSize);
+  SetWord(answer, 4, kDeviceWatchdog);
+  SetWord(answer, kDiameterHeaderSize, kResultCode);
+  SetWord(answer, kDiameterHeaderSize + 4, kMandatory | kResultSize);
+  SetWord(answer, kDiameterHeaderSize + 8, kSuccess);
+  for (const uint32_t code : {kOriginHost, kOriginRealm, kOriginStateId}) {
+    const ByteView avp = FindAvp(capabilities, code);
+    answer.insert(answer.end(), avp.begin(), avp.end());
+    answer.resize((answer.size() + 3) & ~size_t{3});
+  }
+  SetWord(answer, 0, kVersion | answer.size());
+  return answer;
 }
 
 }  // namespace hitless::exec

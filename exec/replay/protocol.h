@@ -58,6 +58,10 @@ Move ClassifyDiameter(ByteView message);
 Move ClassifyNgap(ByteView message);
 size_t StatedSizeOfNgap(ByteView message);
 void ReaddressDiameter(ByteView request, Bytes& answer);
+// RFC 6733, 5.5.
+bool IsWatchdogRequest(ByteView message);
+// What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.
+Bytes WatchdogAnswerOf(ByteView capabilities);
 
 // A number in network order; zero if it lies beyond the end.
 uint32_t NumberAt(ByteView bytes, size_t offset, size_t size);

@@ -25,6 +25,7 @@ void Replay::Advance() {
 
 Replay::Verdict Replay::OnWritten(ByteView payload, uint32_t payload_protocol, uint16_t stream) {
   if (done() && !quiet_ && news_.empty()) return Verdict::kPass;
+  if (quiet_ && watchdog_answer_ && IsWatchdogRequest(payload)) return OnWatchdog(payload);
   const Move move = Classify(protocol_, payload);
   peer_doubts_ |= move.kind == Move::Kind::kDoubt;
   if (move.kind == Move::Kind::kAnnouncement)
@@ -75,12 +76,26 @@ Replay::Verdict Replay::OnAnswer(const Move& move) {
   // The keys may be the program's own choice, as with M3UA's registration. The peer goes on using the old ones.
   const bool same_keys = move.keys.empty() || step.keys.empty() || std::ranges::includes(step.keys, move.keys);
   if (move.kind == Move::Kind::kRejection || !same_keys) return Verdict::kFailed;
+  if (protocol_ == Protocol::kDiameter && step.effect == Move::Effect::kOpen && !step.from_peer.empty()) {
+    watchdog_answer_ = step.from_peer.front();
+    watchdog_answer_->payload = WatchdogAnswerOf(step.from_peer.front().payload);
+  }
   left_.erase(left_.begin());
   awaits_answer_ = false;
   return Verdict::kSwallow;
 }
 
+// Over SCTP, a request could overtake the capabilities answer on another stream. So a node that has accepted a peer
+// sends it a watchdog, and routes nothing to it until it hears from it. That watchdog is part of the opening exchange.
+// The peer's own answer would come only behind the data that has waited for this replay.
+Replay::Verdict Replay::OnWatchdog(ByteView request) {
+  due_.push_back(*std::exchange(watchdog_answer_, std::nullopt));
+  ReaddressDiameter(request, due_.back().payload);
+  return Verdict::kSwallow;
+}
+
 void Replay::OnArriving(Bytes& payload) {
+  watchdog_answer_.reset();
   if (!quiet_ && asked_again_.empty()) return;
   const Move move = Classify(protocol_, payload);
   if (move.kind == Move::Kind::kRequest) quiet_ = false;

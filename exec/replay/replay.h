@@ -35,6 +35,7 @@ class Replay {
   Verdict OnAnnouncement(const Move& move, Letter letter);
   Verdict OnRequest(const Move& move, ByteView payload);
   Verdict OnAnswer(const Move& move);
+  Verdict OnWatchdog(ByteView request);
 
   Protocol protocol_;
   std::vector<Step> left_;
@@ -44,7 +45,8 @@ class Replay {
   std::vector<Announced> told_;                   // to the peer, by a predecessor
   std::map<std::vector<uint32_t>, Letter> news_;  // by their keys
   std::vector<Letter> due_;
-  std::vector<Bytes> asked_again_;  // by the program, while the peer's answer to its predecessor was on the way
+  std::optional<Letter> watchdog_answer_;  // for the first watchdog after a capabilities request that was replayed
+  std::vector<Bytes> asked_again_;         // by the program, while the peer's answer to its predecessor was on the way
 };
 
 }  // namespace hitless::exec

@@ -5,6 +5,8 @@
 #include <filesystem>
 
 #include "sidecar/door.h"
+#include "sidecar/executable.h"
+#include "sidecar/fence.h"
 #include "sidecar/program.h"
 #include "sidecar/stack.h"
 
@@ -133,7 +135,8 @@ class Supervisor {
     Reattach();
     const bool wanted = !settings_.cold_standby || stack_->is_owner();
     if (wanted && !stopping_ && !program_.has_started()) {
-      program_.Start(settings_.program, library, door_.environment());
+      program_.Start(settings_.program, library, door_.environment(), [this] { fence_.Confine(); });
+      fence_.OnStarted();
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
     program_.EndFailedStart(settings_.claim_within / 2);  // A twin is left time for the associations.
@@ -172,6 +175,9 @@ class Supervisor {
         return door_.OnKnock(static_cast<int>(number));
       case Poller::Source::kCaller:
         return door_.OnRequest(static_cast<int>(number));
+      case Poller::Source::kFence:
+        if (!fence_.OnCalls()) program_.Refuse();
+        return;
       case Poller::Source::kSignals:
         if (program_.OnSignals()) Stop();
         if (program_.has_ended()) stack_->OnProgramEnded();
@@ -190,6 +196,7 @@ class Supervisor {
   Commons& commons_;
   int commons_file_;
   Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
+  Fence fence_{poller_};
   std::optional<Stack> stack_;
   bool orphaned_ = false;
   std::vector<Visit> early_visits_;  // for the next stack
@@ -205,6 +212,7 @@ int Run(Settings settings) {
   settings.gateway.report_acceptance = !settings.write_behind;  // It wakes us for the receipts.
   const std::optional<std::string> library = FindLibrary();
   if (!library) return Fail("libhitless-preload.so is missing.");
+  if (const std::string why = WhyOutOfReach(settings.program.front()); !why.empty()) return Fail(why);
   Program program;
   Poller poller;
   poller.Watch(program.descriptor(), Poller::Source::kSignals);

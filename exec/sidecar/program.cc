@@ -83,7 +83,7 @@ Program::Program() {
 }
 
 void Program::Start(const std::vector<std::string>& command, const std::string& library,
-                    const std::map<std::string, std::string>& environment) {
+                    const std::map<std::string, std::string>& environment, const std::function<void()>& confine) {
   std::vector<char*> words;
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
   words.push_back(nullptr);
@@ -98,6 +98,7 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
     sigprocmask(SIG_SETMASK, &inherited_mask_, nullptr);
     setenv("LD_PRELOAD", (others ? others + (":" + library) : library).c_str(), 1);
     for (const auto& [name, value] : environment) setenv(name.c_str(), value.c_str(), 1);
+    confine();
     execvp(words[0], words.data());
     const int error = errno;
     Log("Cannot run {}: {}.", words[0], strerror(error));
@@ -112,6 +113,11 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
   Log("Cannot fork.");
   first_ = 0;
   End(kOwnFailure);
+}
+
+void Program::Refuse() {
+  Signal(SIGKILL);
+  if (!ended_) End(kOwnFailure);
 }
 
 bool Program::OnSignals() {

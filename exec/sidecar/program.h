@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -17,8 +18,11 @@ class Program {
   // Must come before any thread is started. From now on signals arrive on descriptor().
   Program();
 
+  // `confine` runs in the child, just before the program.
   void Start(const std::vector<std::string>& command, const std::string& library,
-             const std::map<std::string, std::string>& environment);
+             const std::map<std::string, std::string>& environment, const std::function<void()>& confine);
+  // Ends it at once, with our own failure as its status.
+  void Refuse();
   int descriptor() const { return signals_.get(); }
   // Deals with children that have ended, and passes on what is not a request to stop. Returns whether one came.
   bool OnSignals();

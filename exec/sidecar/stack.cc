@@ -472,6 +472,8 @@ void Stack::CheckDeadline(Association& association) {
   }
   if (association.state == Association::State::kUnclaimed && IsAskedFor(association)) return;
   if (association.is_replaying() && !caught_up_) return;  // The program may be waiting in a connect.
+  // A replay is not late while the program is working through the others.
+  if (association.is_replaying() && now_ < last_replay_step_ + settings_.claim_within) return;
   association.deadline = kNever;
   if (association.state == Association::State::kUnclaimed) {
     OnOverdue(association);

@@ -175,6 +175,7 @@ class Stack {
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);
+  void GiveReplayed(Association& association);
   void StepReplay(Association& association);
   bool Replayed(Association& association, const Write& write);
   Instant ReleaseHeld();
@@ -236,6 +237,7 @@ class Stack {
   Duration discounted_ = 0s;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read, write or call
+  Instant last_replay_step_ = kLongAgo;
   uint32_t waits_seen_ = 0;
   bool passes_answers_ = false;      // kDraining has seen an open Diameter request
   bool sender_has_waited_ = false;   // for room, since the program was paused

@@ -166,13 +166,18 @@ void Stack::BeginReplay(Association& association) {
   StepReplay(association);
 }
 
-void Stack::StepReplay(Association& association) {
-  last_activity_ = now_;
+void Stack::GiveReplayed(Association& association) {
   for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
     Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
     record.role = Record::Role::kReplayed;
     Give(*association.socket, std::move(record));
   }
+}
+
+void Stack::StepReplay(Association& association) {
+  last_activity_ = last_replay_step_ = now_;
+  if (phase_ == Phase::kReplaying) phase_deadline_ = kNever;
+  GiveReplayed(association);
   if (association.is_replaying()) return;
   counters_.replays_done += association.replay ? 1 : 0;
   // While others are still being replayed, its announcements may be about those.
@@ -195,6 +200,8 @@ bool Stack::Replayed(Association& association, const Write& write) {
     if (held_.empty()) held_since_ = Now();
     held_.insert(association.socket);
     StepReplay(association);
+  } else {
+    GiveReplayed(association);
   }
   return true;
 }
@@ -396,10 +403,11 @@ Instant Stack::StepSettling() {
 Instant Stack::StepPhase() {
   switch (phase_) {
     case Phase::kReplaying:
-      // A relay must have all its links before it is given data for them, or it rejects that data. But a program that
-      // has been offered them all may serve one before it accepts the next.
+      // A relay must have all its links before it is given data for them, or it drops that data. So data waits for
+      // every replay that has begun, until that is done or has failed. But a program that has been offered all its
+      // links may serve one before it accepts the next. That time starts again with each step of a replay.
       if (caught_up_ &&
-          std::ranges::none_of(awaited_, [](auto* each) { return each->state == Association::State::kUnclaimed; })) {
+          std::ranges::all_of(awaited_, [](auto* each) { return each->state == Association::State::kArriving; })) {
         phase_deadline_ = std::min(phase_deadline_, now_ + settings_.claim_within / 2);
       }
       if (awaited_.empty()) {

@@ -1,0 +1,77 @@
+"""A successor is given data only when it can route it."""
+
+import struct
+
+from lab import eventually
+from test_reads import ASP_UP, ASP_UP_ACK
+
+# It takes a while for each ASP Up, and says how many links were up when data came.
+SLOW_RELAY = f"""
+door, links, up = listening(), [], 0
+while True:
+    link = select.select([door] + links, [], [])[0][0]
+    if link is door:
+        links.append(door.accept()[0])
+    elif link.recv(100) == {ASP_UP}:
+        time.sleep(%f)
+        up += 1
+        link.send({ASP_UP_ACK})
+    else:
+        say("data", up)
+"""
+# As freeDiameter does, it routes nothing to a peer that it has accepted before it has heard from it again.
+CAUTIOUS_RELAY = """
+import struct
+door, links, heard = listening(), [], set()
+def message(flags, command, identifiers, body=b""):
+    return struct.pack("!III", 1 << 24 | 20 + len(body), flags << 24 | command, 0) + identifiers + body
+while True:
+    link = select.select([door] + links, [], [])[0][0]
+    if link is door:
+        links.append(door.accept()[0])
+        continue
+    got = link.recv(200)
+    if got[5:8] == (257).to_bytes(3, "big"):
+        link.send(message(0, 257, got[12:20], struct.pack("!III", 268, 12, 2001)))
+        link.send(message(0x80, 280, b"watchdog"))
+    elif got[5:8] == (280).to_bytes(3, "big"):
+        heard.add(link)
+        say("watchdog", got[12:].hex())
+    else:
+        say("request", len(heard))
+"""
+
+
+def test_data_waits_for_replays_that_together_take_longer_than_any_one_may(run, peer, port):
+    first = run(SLOW_RELAY % 0, "--replay", "m3ua")
+    associations = [peer.connect(port) for _ in range(25)]
+    for each in associations:
+        peer.send(each, ASP_UP)
+    peer.await_messages(25)
+    first.stop()
+    peer.send(associations[0], b"data")
+    second = run(SLOW_RELAY % 0.1, "--replay", "m3ua", "--claim-within", 2)
+    assert second.await_saying("data") == ["25"]
+    assert "Aborting" not in second.log()
+
+
+def diameter(flags, command, identifiers, body=b""):
+    return struct.pack("!III", 1 << 24 | 20 + len(body), flags << 24 | command, 0) + identifiers + body
+
+
+def test_a_diameter_relay_has_its_first_watchdogs_answered_before_it_is_given_a_request(run, peer, port):
+    origin = struct.pack("!II4s", 264, 0x40 << 24 | 11, b"one") + struct.pack("!II4s", 296, 0x40 << 24 | 12, b"here")
+    success = struct.pack("!III", 268, 0x40 << 24 | 12, 2001)
+    first = run(CAUTIOUS_RELAY, "--replay", "diameter")
+    associations = [peer.connect(port) for _ in range(2)]
+    for each in associations:
+        peer.send(each, diameter(0x80, 257, bytes(8), origin))
+        eventually(lambda: len(peer.got(each)) == 2)
+        peer.send(each, diameter(0, 280, b"watchdog", success + origin))
+    answers = first.await_saying("watchdog", 2)
+    first.stop()
+    peer.send(associations[0], diameter(0xC0, 271, bytes(8)))
+    second = run(CAUTIOUS_RELAY, "--replay", "diameter")
+    assert second.await_saying("request") == ["2"]
+    assert second.said("watchdog") == answers
+    assert len(peer.got()) == 4

@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
 COMPILE = cmake --build $(BUILD) -j $(JOBS)
 CTEST = ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
-BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers)'
+BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers|lint)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
@@ -22,21 +22,20 @@ demo: all
 	$(BUILD)/bin/hitless-drill drill/demo.toml --scale auto --html $(BUILD)/demo.html
 	@echo "The report, with its plots: file://$(abspath $(BUILD)/demo.html)"
 
-# The tests labelled `waits`, such as the drills, run in real time, so none that keeps a core busy runs beside them. But a
-# small machine plays them one by one and is mostly idle meanwhile, so there the other tests are compiled in the gaps.
-# Many of the rest have real daemons and deadlines too, so the BUSY ones, which look at no clock, come last by themselves.
+# Most tests have real daemons and deadlines, so the BUSY ones, which look at no clock, come last by themselves. A small
+# machine plays those labelled `waits` one by one and is mostly idle meanwhile, so it compiles the others in the gaps.
 test: setup
 	cmake --preset $(PRESET)
 ifneq ($(filter 1 2 3 4 5,$(JOBS)),)
 	$(COMPILE) --target programs
 	tools/in-the-gaps.sh '$(COMPILE) --target all build_fuzzers' $(CTEST) --label-regex waits
 	$(COMPILE)
-else
-	$(COMPILE)
-	$(CTEST) --label-regex waits
-endif
 	$(CTEST) --label-exclude waits --exclude-regex $(BUSY)
-	$(CTEST) --label-exclude waits --tests-regex $(BUSY)
+else
+	$(COMPILE) --target all build_fuzzers
+	$(CTEST) --exclude-regex $(BUSY)
+endif
+	$(CTEST) --tests-regex $(BUSY)
 
 # Plants bugs one by one, each in a copy of the tree, and demands that the tests catch them. MUTANTS may name some.
 mutants: setup
@@ -63,6 +62,7 @@ format: setup
 
 lint: all
 	black --check --quiet --diff $(SCRIPTS)
+	tools/lint_new.py --build $(BUILD)
 	clang-format --dry-run --Werror $(SOURCES)
 	run-clang-tidy -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-ignored-optimization-argument \
 	  -quiet -p $(BUILD) -j $(JOBS) '$(CURDIR)/($(BUILD)/)?(src|client)/'

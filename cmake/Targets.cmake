@@ -36,20 +36,46 @@ function(hitless_unit_tests name)
   add_test(NAME known_bugs/${name} COMMAND ${PROJECT_SOURCE_DIR}/tools/expect-failures.sh $<TARGET_FILE:${name}_tests>)
 endfunction()
 
-# hitless_python_tests(NAME [LAUNCHER...]) makes one test that runs pytest on the current folder, under LAUNCHER if there
-# is one. HITLESS_BIN tells the tests where the programs are.
+# hitless_python_tests(NAME [CORES n] [TIMEOUT seconds] [WAITS] [LIBRARY] [DRILL] [LAUNCHER word...]) makes a test
+# NAME/TOPIC of each test_TOPIC.py in the current folder. They run side by side, each under a LAUNCHER of its own.
+#
+# Each keeps up to CORES busy. WAITS gives it the label `waits`. LIBRARY and DRILL let it import the client library and
+# the drill's modules. HITLESS_BIN tells it where the programs are.
 function(hitless_python_tests name)
-  add_test(NAME ${name} COMMAND ${ARGN} ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endfunction()
-
-# hitless_uses_python_library(NAME) lets that test import the client library.
-function(hitless_uses_python_library name)
-  set_property(TEST ${name} APPEND PROPERTY ENVIRONMENT PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
-  if(HITLESS_SANITIZE)
+  cmake_parse_arguments(PARSE_ARGV 1 suite "WAITS;LIBRARY;DRILL" "CORES;TIMEOUT" "LAUNCHER")
+  set(environment HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  if(suite_DRILL)
+    list(APPEND modules ${PROJECT_SOURCE_DIR}/drill)
+  endif()
+  if(suite_LIBRARY)
+    list(APPEND modules ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+  endif()
+  if(modules)
+    list(JOIN modules : modules)
+    list(APPEND environment PYTHONPATH=${modules})
+  endif()
+  if(suite_LIBRARY AND HITLESS_SANITIZE)
     # Python can load the instrumented library only if the runtime came first. It never frees its own memory.
     execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so OUTPUT_VARIABLE runtime
                     OUTPUT_STRIP_TRAILING_WHITESPACE)
-    set_property(TEST ${name} APPEND PROPERTY ENVIRONMENT "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
+    list(APPEND environment "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
   endif()
+
+  file(GLOB files CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/test_*.py)
+  foreach(file ${files})
+    string(REGEX REPLACE ".*/test_(.*)\\.py" "${name}/\\1" test ${file})
+    add_test(NAME ${test} COMMAND ${suite_LAUNCHER} ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${file})
+    # CTest starts with the highest cost, and a long file takes long.
+    file(SIZE ${file} size)
+    set_tests_properties(${test} PROPERTIES ENVIRONMENT "${environment}" COST ${size})
+    if(suite_CORES)
+      set_tests_properties(${test} PROPERTIES PROCESSORS ${suite_CORES})
+    endif()
+    if(suite_TIMEOUT)
+      set_tests_properties(${test} PROPERTIES TIMEOUT ${suite_TIMEOUT})
+    endif()
+    if(suite_WAITS)
+      set_tests_properties(${test} PROPERTIES LABELS waits)
+    endif()
+  endforeach()
 endfunction()

@@ -1,2 +1,2 @@
 hitless_unit_tests(arbiter hitless_host)
-set_tests_properties(arbiter PROPERTIES RUN_SERIAL ON)
+set_tests_properties(arbiter PROPERTIES PROCESSORS 3)

@@ -1,7 +1,5 @@
 # The library as applications get it, against the real daemon, in a network of its own.
-hitless_python_tests(client unshare --map-root-user --net --pid --kill-child)
-set_tests_properties(client PROPERTIES TIMEOUT 300)
-hitless_uses_python_library(client)
+hitless_python_tests(client TIMEOUT 300 LIBRARY LAUNCHER unshare --map-root-user --net --pid --kill-child)
 
 # The shared library hides its insides, so this takes its objects.
 add_executable(client_sockets_tests sockets_test.cc $<TARGET_OBJECTS:hitless_client>)

@@ -1,4 +1,3 @@
 hitless_unit_tests(host hitless_host)
 
-hitless_python_tests(daemon)
-set_tests_properties(daemon PROPERTIES RUN_SERIAL ON)
+hitless_python_tests(daemon CORES 3)

@@ -1,2 +1,1 @@
-hitless_python_tests(monitoring unshare --map-root-user --net)
-set_tests_properties(monitoring PROPERTIES TIMEOUT 300)
+hitless_python_tests(monitoring TIMEOUT 300 LAUNCHER unshare --map-root-user --net)

@@ -49,9 +49,10 @@ class Copy:
         self._must("cmake", "--preset", "release", "-DHITLESS_WHOLE_PROGRAM=OFF")
 
     def passes(self, test):
+        chosen = f"^{test}(/|$)"  # A pytest suite has a test for each of its files.
         self._must("cmake", "--build", "build", "-j", str(2 * _CORES_PER_COPY), "--target", _target_of(test))
-        self._must("ctest", "--test-dir", "build", "--no-tests=error", "-N", "-R", f"^{test}$")
-        return self._run("ctest", "--test-dir", "build", "--output-on-failure", "--timeout", "300", "-R", f"^{test}$")
+        self._must("ctest", "--test-dir", "build", "--no-tests=error", "-N", "-R", chosen)
+        return self._run("ctest", "--test-dir", "build", "--output-on-failure", "--timeout", "300", "-R", chosen)
 
     def tests_that_miss(self, mutant):
         path = self._tree / mutant.file

@@ -1,4 +1,3 @@
 hitless_unit_tests(failover_method hitless_host)
 
-hitless_python_tests(operations)
-set_tests_properties(operations PROPERTIES RUN_SERIAL ON LABELS waits)
+hitless_python_tests(operations CORES 2 TIMEOUT 400 WAITS)

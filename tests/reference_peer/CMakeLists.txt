@@ -1,6 +1,6 @@
 # Without root, a user namespace gives the tests their networks.
-hitless_python_tests(reference_peer sh -c "[ $(id -u) = 0 ] || set -- unshare --map-root-user --net \"$@\" && exec \"$@\"" sh)
-set_tests_properties(reference_peer PROPERTIES TIMEOUT 300 COST 50)  # The longest of its kind, so it starts first.
+hitless_python_tests(reference_peer TIMEOUT 300
+  LAUNCHER sh -c "[ $(id -u) = 0 ] || set -- unshare --map-root-user --net \"$@\" && exec \"$@\"" sh)
 
 # Comparing the whole list catches an added file as well as a changed one.
 add_test(NAME reference_peer_is_frozen

@@ -34,4 +34,4 @@ set_target_properties(threads_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder
 add_dependencies(threads_tests raced_hitless hitless-capture hitless-drill-application hitless-judge hitless-peer)
 
 add_test(NAME threads COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/race.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${folder})
-set_tests_properties(threads PROPERTIES RUN_SERIAL ON TIMEOUT 180)
+set_tests_properties(threads PROPERTIES PROCESSORS 8 TIMEOUT 180)

@@ -54,7 +54,9 @@ TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
                                                     {90, 13},
                                                     {91, 16},
                                                     {92, 8},
-                                                    {93, 16}}));
+                                                    {93, 16},
+                                                    {110, 48},
+                                                    {111, 8}}));
 }
 
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {

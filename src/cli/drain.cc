@@ -42,10 +42,9 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   Pair pair = Pair::Around(config);
   const Node& self = pair.nodes.front();
   pair.AwaitSavedSpools(self).IgnoreError();  // The cost of stopping has the verdict.
-  if (self.Is("standby") && !force) pair.AwaitVerdictOnDisk();
   if (!self.status.ok()) return self.status.status();
 
-  if (self.Is("primary")) pair.AwaitSelfTests();
+  if (self.Is("primary") || !force) pair.AwaitSelfTests();
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
   if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;

@@ -22,7 +22,6 @@ class PairRoll {
   absl::Status Run() try {
     if (!member_.record.ok()) return member_.record;
     member_.Refresh();
-    if (!options_.force) member_.pair.AwaitVerdictOnDisk();
     if (absl::Status status = Protection(); !status.ok()) return Explain("it was not touched", status);
     if (std::any_of(nodes().begin(), nodes().end(), std::mem_fn(&Node::in_maintenance))) {
       return absl::FailedPreconditionError("it was not touched: a machine is in maintenance");

@@ -64,19 +64,10 @@ void Node::Refresh() {
   }
 }
 
-bool Node::has_flaw_as_primary() const {
-  const auto is_primarys = [](const Json& flaw) { return Text(flaw).starts_with("primary-"); };
-  // An earlier version tells of flaws only if nothing else is wrong.
-  return status.ok() &&
-         std::ranges::any_of(status->value("all_flaws", status->value("flaws", Json::array())), is_primarys);
-}
-
-bool Node::has_only_flaws_of_its_equipment() const {
-  const auto is_equipment = [](const Json& flaw) {
-    return flaw == "primary-disk" || flaw == "primary-fence" || flaw == "primary-bfd" || flaw == "primary-route" ||
-           flaw == "unsaved-spool";
-  };
-  return has_only_flaws() && std::ranges::all_of(status->at("flaws"), is_equipment);
+// d15bcc54 does not tell, so its pair must be protected.
+std::string Node::WhyNotStop(const std::string& node) const {
+  const Json reasons = status->value("why_not_stop", Json());
+  return Text(reasons.is_object() ? reasons.at(node) : status->at("why_unprotected"));
 }
 
 bool Node::has_spool(std::string_view state) const {
@@ -114,18 +105,6 @@ void Pair::AwaitSelfTests() {
   }
 }
 
-void Pair::AwaitVerdictOnDisk() {
-  const auto is_on_trial = [](const Node& node) {
-    return node.Is("primary") && node.protected_pair() &&
-           (node.status->value("wal_given_up", false) || node.status->value("wal", "") == "filling");
-  };
-  const Instant give_up = host::Now() + kSelfTestTimeout;
-  while (std::ranges::any_of(nodes, is_on_trial) && host::Now() < give_up) {
-    std::this_thread::sleep_for(kSelfTestPoll);
-    Refresh();
-  }
-}
-
 absl::Status Pair::AwaitSavedSpools(const Node& node) {
   for (const Instant give_up = host::Now() + kSpoolTimeout;;) {
     const absl::Status saved = node.CheckSpoolsAreSaved();
@@ -157,22 +136,12 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   if (absl::Status saved = node.CheckSpoolsAreSaved(); !saved.ok()) return saved;
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return primary.status();
-  if (*primary == &node && !node.protected_pair() && !node.has_only_flaws_of_its_equipment()) {
-    return absl::FailedPreconditionError("it is the primary of an unprotected pair: " +
-                                         Text(node.status->at("why_unprotected")));
-  }
+  if (const std::string why = (*primary)->WhyNotStop(node.name); !why.empty())
+    return absl::FailedPreconditionError(why);
   // A primary learns of its standby's death only after a silence, so the standby must speak for itself.
   if (*primary == &node &&
       std::none_of(nodes.begin(), nodes.end(), [](const Node& each) { return each.Is("standby"); })) {
     return absl::FailedPreconditionError("it is the primary and no standby answers, so the pair may be unprotected");
-  }
-  // The primary would go on waiting for this standby, if it could neither drop it nor rely on failsafe mode.
-  const Json& status = *(*primary)->status;
-  if (!status.at("standby").is_null() && !status.at("arbiter_reachable") && !status.at("failsafe")) {
-    return absl::FailedPreconditionError("the primary cannot reach the arbiter");
-  }
-  if (*primary != &node && (*primary)->has_flaw_as_primary()) {
-    return absl::FailedPreconditionError("the primary could not carry on alone: " + Text(status.at("why_unprotected")));
   }
   const absl::StatusOr<Json> methods = FailoverMethods();
   if (!methods.ok()) return methods.status();

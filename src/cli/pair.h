@@ -25,10 +25,8 @@ struct Node {
   bool protected_pair() const { return status.ok() && status->at("protected"); }
   // The standby is in sync, but one of the two has not shown that it could serve.
   bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
-  // Of a primary. The second are mended by stopping it, and its standby would not miss them. An unsaved spool
-  // counts among those, because it forbids only the stopping of the machine that has it.
-  bool has_flaw_as_primary() const;
-  bool has_only_flaws_of_its_equipment() const;
+  // Of a primary: its objection to stopping that node, or nothing.
+  std::string WhyNotStop(const std::string& node) const;
   bool has_spool(std::string_view state) const;
   absl::Status CheckSpoolsAreSaved() const;
 };
@@ -49,8 +47,6 @@ struct Pair {
   absl::StatusOr<Json> SwitchOver(bool force);
   // A new standby takes a moment to show that it could serve. Returns when the pair has no flaw, or has one for good.
   void AwaitSelfTests();
-  // A disk that the primary has given up once is no flaw until its next try fails too.
-  void AwaitVerdictOnDisk();
   // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
   absl::Status AwaitSavedSpools(const Node& node);
 };

@@ -41,6 +41,7 @@ struct Context {
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::ReachabilityProbe reachability{watch};
+  pair::Verdict verdict;  // as of the last turn
   pair::Coverage coverage;
   sctp::Ways broken_ways;  // those that `coverage.misses_peers` stands for, if nothing gets through
   pair::Steering steering{config.pair, watch, mate};

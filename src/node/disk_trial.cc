@@ -28,9 +28,16 @@ void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;
+  if (passed_) passed_at_ = context_.watch.awake();
   if (std::exchange(failure_reported_, !passed_) || passed_) return;
   context_.environment.Write(Severity::kAlarm, "disk_unfit",
                              fmt::format("The disk could not take a WAL: {}.", *failure));
+}
+
+pair::Finding DiskTrial::finding() const {
+  if (context_.config.pair.wal_optional) return {};
+  const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
+  return {fails() ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
 }
 
 bool DiskTrial::fails() const {

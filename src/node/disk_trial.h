@@ -16,6 +16,7 @@ class DiskTrial {
   void OnTried(std::optional<std::string_view> failure);
   void OnWalFailed() { passed_ = false; }
 
+  pair::Finding finding() const;
   bool fails() const;
   bool is_slow() const { return slow_trials_ > 0 || (trying_ && is_overdue()); }
 
@@ -28,6 +29,7 @@ class DiskTrial {
   int slow_trials_ = 0;  // in a row
   bool failure_reported_ = false;
   AwakeTime tried_at_ = kLongAgoAwake;
+  AwakeTime passed_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::node

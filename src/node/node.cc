@@ -192,7 +192,10 @@ Instant Node::Turn(Instant now) {
   for (Role former = role(); StepMembership(); former = role()) {
     ChangeRole(former);
     // A successor first lets the host tell the applications. Their answers are then on the way while it replays.
-    if (former == Role::kStandby && primary()) return now;
+    if (former == Role::kStandby && primary()) {
+      UpdateVerdict();
+      return now;
+    }
     deadline = Flush();
   }
   context_.disproof = spooler_.FindDisproofOf(*replica_);
@@ -207,6 +210,7 @@ Instant Node::Turn(Instant now) {
   side_is_taken_ |= context_.membership.side_is_taken();
   if (side_is_taken_) Stop(now);
   if (stopping() && Depart()) deadline = now;
+  UpdateVerdict();
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
@@ -284,14 +288,11 @@ void Node::SpeakToMateAndArbiter() {
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);
   node_status.keeps_up = primary() && primary()->ingress().keeps_up();
-  node_status.fitness = self_test_.fitness();
-  node_status.gives_way = self_test_.gives_way();
+  TellOfHealth(node_status);
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
   node_status.has_whole_wal = HasWholeWal();
-  node_status.has_unsaved_spool = spooler_.has_unsaved_spool();
-  node_status.wal_keeps_failing = primary() && context_.membership.primary()->wal_keeps_failing();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
@@ -307,7 +308,7 @@ bool Node::WantsRequests() const { return pace().requests != Pace::Requests::kOn
 std::optional<std::string> Node::Switchover(Instant now, bool force) {
   context_.watch.Advance(now);
   if (!primary()) return "this node is not the primary";
-  if (!force && self_test_.flaws().disqualify_standby()) return WhyUnprotected();
+  if (!force && !context_.verdict.AllowsSwitchover()) return context_.verdict.WhyUnprotected();
   return context_.membership.primary()->RequestSwitchover();
 }
 

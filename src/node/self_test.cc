@@ -6,14 +6,8 @@
 #include "wire/packet.h"
 
 namespace hitless::node {
-namespace {
 
-// A new standby has flaws until its first tests are done, and those are not worth a line in the log.
-constexpr Duration kReportFlawsAfter = 100ms;
-// One peer can bring that about by answering only the other machine, and must not be able to keep the role moving.
-constexpr Duration kBetweenGivingWayForSome = 10min;
-
-}  // namespace
+using pair::Check;
 
 void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram) {
   prober_.NoteCaller(datagram);
@@ -58,8 +52,10 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
-  confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || flaws().concern_all_peers());
-  Report();
+  const auto is_missed_by_all = [&](Side side) {
+    return context_.verdict.of(side)[Check::kPeers].is_flaw() || context_.verdict.Fails(side, Check::kLoss);
+  };
+  confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || std::ranges::any_of(kSides, is_missed_by_all));
 }
 
 void SelfTest::CallWitnesses() {
@@ -81,10 +77,7 @@ void SelfTest::FollowRecord() {
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
   paired_at_ = context_.watch.now();
-  if (role == pair::Role::kStandby) {
-    gave_way_for_some_at_ = asked_for_some_at_;
-    following_.OnGaveWay();
-  }
+  if (role == pair::Role::kStandby) giving_way_.OnGaveWay();
   context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
   if (!former) routes_.OnPaired();
@@ -140,25 +133,6 @@ void SelfTest::TestApplications() {
   audience_.Step(tests_applications() ? heard : heard | audience_.heard(), mates);
 }
 
-void SelfTest::Report() {
-  const pair::Flaws found = flaws();
-  if (!std::exchange(gave_way_, gives_way()) && gave_way_) {
-    context_.environment.Write(Severity::kAlarm, "giving_way",
-                               fmt::format("Asking the standby to swap roles: {}.", found.ToString()));
-  }
-  if (gave_way_ && context_.coverage.misses_peers) asked_for_some_at_ = context_.watch.awake();
-  if (gave_way_ && audience_.misses_only_some()) following_.OnAsked(audience_.missed());
-  if (found == reported_) as_reported_at_ = context_.watch.awake();
-  if (context_.watch.AwakeSince(as_reported_at_) < kReportFlawsAfter) return;
-  reported_ = found;
-  if (found.any()) {
-    context_.environment.Write(Severity::kAlarm, "unfit",
-                               fmt::format("The standby is in sync, but {}.", found.ToString()));
-  } else if (paired_as_) {
-    context_.environment.Write(Severity::kInfo, "fit", "Both machines have shown that they could serve.");
-  }
-}
-
 pair::Testimony SelfTest::testimony() const {
   const pair::ReachabilityProbe& reachability = context_.reachability;
   const bool holds_address = context_.steering.Holds(context_.config.pair.side);
@@ -178,11 +152,7 @@ pair::Fitness SelfTest::fitness() const {
                         .digests = context_.config.digests,
                         .coverage = context_.coverage,
                         .equipment = {.lacks_disk = disk_.fails(),
-                                      .lacks_fence = host_.fence,
-                                      .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
                                       .lacks_proof = routes_.lacks_proof(),
-                                      .lacks_bfd = host_.bfd,
-                                      .lacks_route = host_.route,
                                       .unknown_addresses = needs_.unknown_addresses()}};
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
   fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
@@ -196,14 +166,32 @@ pair::Fitness SelfTest::mate_fitness() const {
   return context_.mate.alive() ? context_.mate.node_status().fitness : pair::Fitness{};
 }
 
-pair::Flaws SelfTest::flaws() const {
-  if (!IsPaired()) return {};
+void SelfTest::Measure(pair::Findings& findings) const {
+  constexpr Duration kBetweenLooksAtRules = 1s;
+  findings.Note(Check::kFence, !host_.fence, 0s, kBetweenLooksAtRules);
+  findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
+  findings.Note(Check::kBfd, !host_.bfd);
+  findings.Note(Check::kRoute, !host_.route);
+}
+
+void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
   const pair::NodeStatus& mate = context_.mate.node_status();
-  if (context_.membership.role() != pair::Role::kPrimary) return {mate.fitness, fitness()};
-  pair::Fitness standby = mate.fitness;
+  const bool is_primary = context_.membership.role() == pair::Role::kPrimary;
+  const Side standbys = is_primary ? Other(context_.config.pair.side) : context_.config.pair.side;
+  pair::Fitness primary = fitness(), standby = mate.fitness;
+  if (!is_primary) std::swap(primary, standby);
   if (mate.role == pair::Role::kCatchingUp)
     standby.reach = pair::Reach::kUntested;  // It has not heard of its admission.
-  return {fitness(), standby};
+  pair::Findings &of_primary = findings[Index(Other(standbys))], &of_standby = findings[Index(standbys)];
+  pair::NoteReach(primary, /*is_standby=*/false, of_primary);
+  pair::NoteReach(standby, /*is_standby=*/true, of_standby);
+  pair::CompareSettings(primary, standby, of_primary, of_standby);
+  // Either node may have seen a silence that the other has not. A flaw towards the peers says all that there is to say.
+  const auto has_flaw = [](const pair::Findings& machine) {
+    return std::ranges::any_of(machine.list(), &pair::Finding::is_flaw);
+  };
+  if (std::ranges::none_of(findings, has_flaw))
+    of_standby.Note(Check::kUnconfirmed, !primary.awaits_confirmations && !standby.awaits_confirmations);
 }
 
 // The engine tests an idle path only every `heartbeat_interval`.
@@ -221,13 +209,15 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   }
 }
 
-bool SelfTest::gives_way() const {
-  if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
-  const bool may_for_some =
-      context_.steering.both_adopt() && context_.watch.AwakeSince(gave_way_for_some_at_) >= kBetweenGivingWayForSome;
-  const bool heeds_applications = !audience_.misses_only_some() || following_.Allows(audience_.missed());
-  const pair::Flaws found = flaws();
-  return found.call_for_giving_way(heeds_applications) || (may_for_some && found.call_for_giving_way_with_adoption());
+bool SelfTest::GivesWay() {
+  const bool is_due =
+      paired_as_ == pair::Role::kPrimary && context_.mate.alive() &&
+      giving_way_.IsDue(context_.verdict, context_.steering.both_adopt(), audience_.heard(), audience_.missed());
+  if (!std::exchange(gave_way_, is_due) && is_due) {
+    context_.environment.Write(Severity::kAlarm, "giving_way",
+                               fmt::format("Asking the standby to swap roles: {}.", context_.verdict.DescribeFlaws()));
+  }
+  return is_due;
 }
 
 }  // namespace hitless::node

@@ -7,7 +7,7 @@
 #include "node/disk_trial.h"
 #include "node/route_monitor.h"
 #include "pair/audience.h"
-#include "pair/following.h"
+#include "pair/giving_way.h"
 #include "sctp/engine.h"
 #include "sctp/prober.h"
 
@@ -43,11 +43,10 @@ class SelfTest {
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;
   bool IsPaired() const;  // The record names both nodes.
-  // None, unless it is paired.
-  pair::Flaws flaws() const;
-  // Either node may have seen a silence that the other has not.
-  bool awaits_confirmations() const { return confirmations_.are_awaited() || mate_fitness().awaits_confirmations; }
-  bool gives_way() const;
+  void Measure(pair::Findings& findings) const;
+  // Adds the checks that compare the two machines. `findings` are by Side.
+  void Compare(std::array<pair::Findings, 2>& findings) const;
+  bool GivesWay();
   // Strikes from each association's `reaches` a machine that is known to miss its peer.
   void Amend(std::span<sctp::AssociationStatus> associations) const;
   bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
@@ -60,7 +59,6 @@ class SelfTest {
   void CallWitnesses();
   void TestPeers(const sctp::Store& store);
   void TestApplications();
-  void Report();
   bool CanProbe() const;
   bool IsDiverted() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
@@ -90,13 +88,8 @@ class SelfTest {
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
   uint64_t packets_sent_ = 0;
-  pair::Flaws reported_;
-  AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
-  // The reason is noted when it asks, because whoever gave it can take it away again before the roles have swapped.
-  AwakeTime asked_for_some_at_ = kLongAgoAwake;
-  AwakeTime gave_way_for_some_at_ = kLongAgoAwake;
-  pair::Following following_{context_.watch};
+  pair::GivingWay giving_way_{context_.watch};
 };
 
 }  // namespace hitless::node

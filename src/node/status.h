@@ -29,8 +29,8 @@ struct Status {
   pair::Reading reading;
   bool is_protected = false;  // the pair would survive the failure of either machine
   std::string why_unprotected;
-  bool in_sync = false;  // Nothing is wrong but `flaws`.
-  pair::Flaws flaws;
+  pair::Verdict verdict;                                   // of which those two are a summary
+  std::array<std::optional<std::string>, 2> why_not_stop;  // by Side; from a primary
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the extra timeout for a network that stalls

@@ -68,6 +68,9 @@ class Arbiter {
   bool unconfirmed() const { return unconfirmed_; }
   // When the latest request was made that found the arbiter holding record().
   Instant confirmed_at() const { return confirmed_at_; }
+  Duration silence() const { return watch_.AwakeSince(answered_at_); }
+  // For how long an arbiter that takes no more writes can pass for sound.
+  Duration longest_unseen_loss() const;
 
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
@@ -150,6 +153,7 @@ class Arbiter {
   Instant swap_failed_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
   Instant swap_answered_at_ = kLongAgo;
+  AwakeTime answered_at_ = kLongAgoAwake;
   bool hurry_ = false;
   bool insists_ = false;
   uint64_t last_answered_id_ = 0;

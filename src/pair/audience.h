@@ -33,7 +33,6 @@ class Audience {
   ApplicationSet heard() const { return ours_; }
   ApplicationSet missed() const { return mates_ & ~ours_; }
   bool misses_application() const { return misses_; }
-  bool misses_only_some() const { return misses_ && ours_ != 0; }
 
  private:
   static constexpr Duration kTimeout = 250ms;  // TCP takes 200 ms to make good a lost segment.

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
-#include <bitset>
 #include <cstdint>
-#include <string>
 
+#include "pair/checks.h"
 #include "pair/coverage.h"
 
 // Whether each machine could serve. Both nodes test themselves all the time, and tell each other what they find.
@@ -73,71 +71,8 @@ struct Fitness {
   }
 };
 
-// Why a pair whose standby is in sync is not protected all the same.
-enum class Flaw : uint8_t {
-  kStandbyPeers,
-  kStandbyApplication,
-  kListeners,
-  kKeys,
-  kPrimaryPeers,
-  kPrimaryApplication,
-  kStandbySomePeers,
-  kPrimarySomePeers,
-  kStandbyLoss,
-  kPrimaryLoss,
-  kStandbyDisk,
-  kPrimaryDisk,
-  kStandbyFence,
-  kPrimaryFence,
-  kStandbyAddress,
-  kPrimaryAddress,
-  kLimits,
-  kStandbyBfd,
-  kPrimaryBfd,
-  kQuietTime,
-  kUnconfirmed,
-  kStandbyRoute,
-  kPrimaryRoute,
-  kUdpPort,
-  kUnsavedSpool,
-};
-inline constexpr std::array kFlawNames = {
-    "standby-peers", "standby-application", "listeners",          "keys",
-    "primary-peers", "primary-application", "standby-some-peers", "primary-some-peers",
-    "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
-    "standby-fence", "primary-fence",       "standby-address",    "primary-address",
-    "limits",        "standby-bfd",         "primary-bfd",        "quiet-time",
-    "unconfirmed",   "standby-route",       "primary-route",      "udp-port",
-    "unsaved-spool"};
-
-class Flaws {
- public:
-  Flaws() = default;
-  Flaws(const Fitness& primary, const Fitness& standby);
-  // What a primary can find with no standby to compare itself with.
-  explicit Flaws(const Equipment& primary);
-
-  bool Has(Flaw flaw) const { return bits_[static_cast<size_t>(flaw)]; }
-  void Add(Flaw flaw) { bits_[static_cast<size_t>(flaw)] = true; }
-  // Whether any peer's packets may fail to arrive at one of the machines.
-  bool concern_all_peers() const;
-  bool any() const { return bits_.any(); }
-  // Whether a switchover would put the traffic on a machine that cannot carry it.
-  bool disqualify_standby() const;
-  // Whether the pair would do better with the roles swapped.
-  bool call_for_giving_way(bool heeds_applications = true) const;
-  // The same, if a standby that misses some peers loses its address to the primary.
-  bool call_for_giving_way_with_adoption() const { return IsProven(Flaw::kPrimarySomePeers) && !disqualify_standby(); }
-  std::string ToString() const;
-
-  friend bool operator==(const Flaws&, const Flaws&) = default;
-
- private:
-  bool IsProven(Flaw flaw) const { return proven_[static_cast<size_t>(flaw)]; }
-  bool cripple_standby() const;
-
-  std::bitset<kFlawNames.size()> bits_;
-  std::bitset<kFlawNames.size()> proven_;  // The others are reported, but one peer could cause them: they move no role.
-};
+void NoteReach(const Fitness& fitness, bool is_standby, Findings& findings);
+// The checks that need both machines' settings.
+void CompareSettings(const Fitness& primary, const Fitness& standby, Findings& of_primary, Findings& of_standby);
 
 }  // namespace hitless::pair

@@ -8,6 +8,7 @@
 #include "pair/fitness.h"
 #include "pair/record.h"
 #include "pair/settings.h"
+#include "pair/verdict.h"
 
 namespace hitless::pair {
 
@@ -64,6 +65,8 @@ struct NodeStatus {
   bool has_unsaved_spool = false;  // see node::Spooler
   bool wal_keeps_failing = false;  // from a primary: see WalDuty
   uint8_t protocol = 0;            // see kProtocol
+  Findings findings;               // of the checks that a machine makes alone
+  std::optional<Verdict> verdict;  // from a primary
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -80,7 +83,7 @@ struct NodeStatus {
           Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
           Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
-          Appended(self.wal_keeps_failing), Appended(self.protocol));
+          Appended(self.wal_keeps_failing), Appended(self.protocol), Appended(self.findings), Appended(self.verdict));
   }
 };
 

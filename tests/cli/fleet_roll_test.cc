@@ -85,15 +85,8 @@ TEST_F(Roll, FailsIfASpareReplacesTheFirstMachineDuringTheSecondsTurn) {
   EXPECT_THAT(Run().ToString(), HasSubstr("node b has passed to c"));
 }
 
-TEST_F(Roll, AwaitsTheVerdictOnADiskThatWasGivenUpOnce) {
-  int asked = 0;
-  amend_ = [&](Json& status) {
-    if (status["node"] != "a") return;
-    status["wal_given_up"] = true;
-    if (++asked == 1) return;
-    status["protected"] = false;
-    status["why_unprotected"] = "the primary's disk";
-  };
+TEST_F(Roll, StopsNoGatewayThatThePrimaryObjectsTo) {
+  amend_ = [](Json& status) { status["why_not_stop"] = {{"a", ""}, {"b", "the primary's disk"}}; };
   EXPECT_THAT(Run().ToString(), HasSubstr("the primary's disk"));
   EXPECT_FALSE(HadCommand("b"));
 }
@@ -129,6 +122,7 @@ TEST_F(Roll, UnsavedSpoolForbidsStoppingOnlyTheMachineThatHasIt) {
     amend_ = [holder](Json& status) {
       status["protected"] = false;
       status["flaws"] = status["all_flaws"] = Json::array({"unsaved-spool"});
+      status["why_not_stop"] = {{"a", ""}, {"b", ""}};
       if (status["node"] == holder) status["spools"].push_back({{"state", "in-memory"}});
     };
     const absl::Status served = Serve([&](FleetMember& member) {

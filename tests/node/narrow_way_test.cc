@@ -24,7 +24,9 @@ class NarrowWay : public testing::Test {
     }
     Run(1s);
     narrow_ = true;
-    const auto is_convicted = [&] { return pair_.node(Side::kA).status().flaws.Has(pair::Flaw::kPrimarySomePeers); };
+    const auto is_convicted = [&] {
+      return pair_.node(Side::kA).status().verdict.Fails(Side::kA, pair::Check::kSomePeers);
+    };
     for (int turns = 0; turns < 300 && !is_convicted(); ++turns) Run(8ms);
     ASSERT_TRUE(is_convicted());
     Run(50ms);

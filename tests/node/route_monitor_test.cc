@@ -115,7 +115,7 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundWhenThePeerReopensItsAssociatio
 TEST_F(StandbyWithBrokenPort, ThatLosesEverythingStaysCutOffForAWhileAfterTheLastAssociation) {
   Mend();
   mute_ = {false, true};
-  const auto is_cut_off = [&] { return pair_.node(Side::kA).status().flaws.Has(pair::Flaw::kStandbyPeers); };
+  const auto is_cut_off = [&] { return pair_.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kPeers); };
   for (int turns = 0; turns < 500 && !is_cut_off(); ++turns) IsEverProtected(8ms);
   ASSERT_TRUE(is_cut_off());
   pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
@@ -217,7 +217,7 @@ TEST_F(StandbyWhosePeerHasLeft, KnownBugIsNotDoubtedForAPathThatIsNarrowOnlyInbo
     IsEverProtected(life);
     pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
     IsEverProtected(3s);
-    ASSERT_TRUE(IsEverProtected(1s)) << life / 1ms << pair_.node(Side::kA).status().flaws.ToString();
+    ASSERT_TRUE(IsEverProtected(1s)) << life / 1ms << pair_.node(Side::kA).status().why_unprotected;
   }
 }
 
@@ -282,8 +282,8 @@ class FilterThatBothShare : public StandbyWhoseServicePortIsFiltered {
     RestartStandby(200ms);
     for (int turns = 0; turns < 1000; ++turns) {
       IsEverProtected(8ms);
-      const pair::Flaws flaws = pair_.node(Side::kA).status().flaws;
-      if (flaws.Has(pair::Flaw::kPrimarySomePeers) || flaws.Has(pair::Flaw::kPrimaryPeers)) return true;
+      const pair::Verdict verdict = pair_.node(Side::kA).status().verdict;
+      if (verdict.Fails(Side::kA, pair::Check::kSomePeers) || verdict.Fails(Side::kA, pair::Check::kPeers)) return true;
     }
     return false;
   }

@@ -34,7 +34,7 @@ class UnsavedSpool : public ::testing::Test {
   void ExpectProtected(bool expected) {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
-      EXPECT_TRUE(status.in_sync);
+      EXPECT_TRUE(status.verdict.in_sync());
       EXPECT_EQ(status.is_protected, expected) << status.why_unprotected;
     }
   }

@@ -82,8 +82,8 @@ TEST_F(Verdict, FullDiskIsAFlawUntilThereIsRoom) {
   pair.disk_full = true;
   pair.RunFor(1100ms);
   ExpectProtected(false);
-  EXPECT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kStandbyDisk));
-  EXPECT_TRUE(pair.node(Side::kB).status().flaws.Has(pair::Flaw::kPrimaryDisk));
+  EXPECT_TRUE(pair.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kDisk));
+  EXPECT_TRUE(pair.node(Side::kB).status().verdict.Fails(Side::kA, pair::Check::kDisk));
   pair.disk_full = false;
   pair.RunFor(3s);
   ExpectProtected(true);
@@ -94,7 +94,7 @@ TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
   pair.RunFor(3s);
   ASSERT_TRUE(IsSacked(Side::kA));
   ExpectProtected(false);
-  EXPECT_TRUE(pair.node(Side::kA).status().flaws.disqualify_standby());
+  EXPECT_FALSE(pair.node(Side::kA).status().verdict.AllowsSwitchover());
   pair.RunFor(2s);
   ExpectProtected(true);
 }
@@ -102,7 +102,7 @@ TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
 TEST_F(Verdict, QuietTimeHoldsUpNoStopAndEndsThoughThePeerNeverAnswers) {
   ResumeFromTheWalAndBeginToPair();
   pair.RunFor(2s);
-  ASSERT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kQuietTime));
+  ASSERT_TRUE(pair.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kQuietTime));
   pair.Stop(Side::kA);
   pair.RunFor(500ms);
   EXPECT_TRUE(IsSacked(Side::kB));
@@ -149,7 +149,7 @@ TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpIsAFlawEvenDuringItsTriesAndMovesNoRo
   FormWithBadDiskOnA();
   SlowDown();
   RunUnderLoad(8s, false);
-  for (const Side side : kSides) EXPECT_TRUE(pair.node(side).status().flaws.Has(pair::Flaw::kPrimaryDisk));
+  for (const Side side : kSides) EXPECT_TRUE(pair.node(side).status().verdict.Fails(Side::kA, pair::Check::kDisk));
   EXPECT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
   pair.sync_takes = 1ms;
   RunUnderLoad(10s);
@@ -166,16 +166,18 @@ TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpAllowsASwitchover) {
   ExpectProtected(true);
 }
 
-TEST_F(VerdictOnDisk, ThatIsGivenUpOnceIsNoFlaw) {
+TEST_F(VerdictOnDisk, ThatIsGivenUpOnceIsAFlawOnlyUntilItIsWrittenAgain) {
   FormWithBadDiskOnA();
   pair.disk_hangs = true;
-  RunUnderLoad(800ms, true);
+  RunUnderLoad(800ms);
+  ExpectProtected(false);
   pair.disk_hangs = false;
+  RunUnderLoad(500ms);
   RunUnderLoad(3s, true);
   EXPECT_EQ(give_ups(), 1u);
 }
 
-TEST_F(VerdictOnDisk, KnownBugThatStaysTooSlowIsAFlawFromItsFirstGiveUp) {
+TEST_F(VerdictOnDisk, ThatStaysTooSlowIsAFlawFromItsFirstGiveUp) {
   FormWithBadDiskOnA();
   pair.sync_takes = 150ms;
   for (int i = 0; i < 100 && give_ups() == 0; ++i) RunUnderLoad(20ms);
@@ -197,7 +199,7 @@ TEST_F(Verdict, NamesTheFlawsWhateverElseIsWrong) {
   pair.RunFor(3s);
   const auto expect_both = [&](Side side, const char* other_trouble) {
     const Status status = pair.node(side).status();
-    EXPECT_TRUE(status.flaws.Has(pair::Flaw::kPrimaryDisk));
+    EXPECT_TRUE(status.verdict.Fails(Side::kA, pair::Check::kDisk));
     for (const char* words : {other_trouble, "the primary's disk"}) {
       EXPECT_NE(status.why_unprotected.find(words), std::string::npos) << status.why_unprotected;
     }

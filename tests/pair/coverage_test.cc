@@ -261,12 +261,6 @@ TEST_F(Covering, LightLossIsReportedSteadilyAndMovesNoRole) {
   ours_.is_answered = [&](bool) { return dice() % 8 != 0; };
   Run(15s);
   for (int turn = 0; turn < 300; ++turn, Run(100ms)) ASSERT_TRUE(ours_.coverage.loses_some);
-  const Fitness sound{.reach = Reach::kAnswered, .misses_application = false};
-  Fitness lossy = sound;
-  lossy.coverage.loses_some = true;
-  EXPECT_TRUE(Flaws(lossy, sound).Has(Flaw::kPrimaryLoss));
-  EXPECT_FALSE(Flaws(lossy, sound).call_for_giving_way());
-  EXPECT_TRUE(Flaws(sound, lossy).disqualify_standby());
   ours_.is_answered = [](bool) { return true; };
   Run(2s);
   EXPECT_FALSE(ours_.coverage.has_fault());
@@ -441,16 +435,6 @@ TEST_F(Covering, ShortOutageIsNotLoss) {
   ours_.is_answered = [](bool) { return true; };
   Run(250ms);
   EXPECT_FALSE(ours_.trial.lossy());
-}
-
-TEST(Flaws, AddressIsNotMissedBesideAVersionThatDoesNotTellWhichItLacks) {
-  Fitness lacking, mate;
-  lacking.digests.udp_port = 9899;
-  lacking.equipment.unknown_addresses = 1;
-  EXPECT_FALSE(Flaws(mate, lacking).Has(Flaw::kStandbyAddress));
-  EXPECT_FALSE(Flaws(lacking, mate).Has(Flaw::kPrimaryAddress));
-  mate.digests.udp_port = 9899;
-  EXPECT_TRUE(Flaws(mate, lacking).Has(Flaw::kStandbyAddress));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 #include "pair/audience.h"
-#include "pair/following.h"
+#include "pair/giving_way.h"
 #include "pair/reachability_probe.h"
 #include "pair_fixture.h"
 
@@ -277,27 +277,20 @@ class Probing : public testing::Test {
       }
     }
   }
-  Flaws flaws() const {
+  Verdict verdict() const {
+    std::array<Findings, 2> findings;
     Fitness primary = primary_.fitness(), standby = standby_.fitness();
     primary.misses_application = standby.misses_application = false;
-    return {primary, standby};
+    NoteReach(primary, /*is_standby=*/false, findings[0]);
+    NoteReach(standby, /*is_standby=*/true, findings[1]);
+    return {Side::kA, std::nullopt, findings};
   }
+  bool GivesWay() const { return GivingWay(watch_).IsDue(verdict(), false, 0, 0); }
 
   Watch watch_{Instant{1000s}, 4ms};
   Prober primary_{ReachabilityProbe(watch_)};
   Prober standby_{ReachabilityProbe(watch_)};
 };
-
-TEST(GivingWay, PeerThatIgnoresTheStandbyDoesNotKeepABrokenPrimaryInItsRole) {
-  const Fitness sound{.reach = Reach::kAnswered, .misses_application = false};
-  Fitness standby = sound, without_application = sound, lossy = sound;
-  standby.coverage.misses_peers = without_application.misses_application = lossy.coverage.half_works = true;
-  for (const Fitness& broken : {without_application, lossy}) {
-    EXPECT_TRUE(Flaws(broken, standby).call_for_giving_way());
-    EXPECT_FALSE(Flaws(standby, broken).call_for_giving_way());
-  }
-  EXPECT_FALSE(Flaws(sound, standby).call_for_giving_way());
-}
 
 // As when sixty peers are found silent, one after another.
 TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
@@ -307,26 +300,26 @@ TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
     primary_.reachability.ProbeNow();
     Run(10ms, 10);
   }
-  EXPECT_TRUE(flaws().call_for_giving_way());
+  EXPECT_TRUE(GivesWay());
 }
 
 TEST_F(Probing, BusyPrimaryThatIsCutOffGivesWayInATenthOfASecond) {
   Run(1s, 10);
   primary_.answered = false;
   Run(110ms);
-  EXPECT_TRUE(flaws().call_for_giving_way());
+  EXPECT_TRUE(GivesWay());
 }
 
 TEST_F(Probing, IdlePairReportsAStandbyThatIsCutOffWithinTwoSecondsAndItsReturnSooner) {
-  EXPECT_TRUE(flaws().disqualify_standby());
+  EXPECT_FALSE(verdict().AllowsSwitchover());
   Run(1ms);
-  EXPECT_FALSE(flaws().any());
+  EXPECT_FALSE(verdict().has_flaw());
   standby_.answered = false;
   Run(2s);
-  EXPECT_TRUE(flaws().Has(Flaw::kStandbyPeers));
+  EXPECT_TRUE(verdict().Fails(Side::kB, Check::kPeers));
   standby_.answered = true;
   Run(300ms);
-  EXPECT_FALSE(flaws().any());
+  EXPECT_FALSE(verdict().has_flaw());
 }
 
 TEST_F(Probing, SilentPeerIsNobodysFlawAndIsLeftInPeace) {
@@ -334,7 +327,7 @@ TEST_F(Probing, SilentPeerIsNobodysFlawAndIsLeftInPeace) {
   primary_.answered = standby_.answered = false;
   for (int step = 0; step < 6000; ++step) {
     Run(10ms);
-    ASSERT_FALSE(flaws().any());
+    ASSERT_FALSE(verdict().has_flaw());
   }
   primary_.rounds = standby_.rounds = 0;
   Run(60s);
@@ -348,29 +341,7 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
     primary_.reachability.OnAnswer(primary_.reachability.proven_at());
     Run(10ms, 10);
   }
-  EXPECT_TRUE(flaws().call_for_giving_way());
-}
-
-TEST(Following, OnlyTheApplicationThatKeepsAskingWaitsLongerAndItIsForgivenInTheEnd) {
-  Watch watch(Instant{1000s}, 1s);
-  Following following(watch);
-  const auto pass_a_minute = [&] {
-    for (int second = 0; second < 60; ++second) watch.Advance(watch.now() + 1s);
-  };
-  const auto minutes_to_follow = [&](ApplicationSet missed) {
-    int minutes = 0;
-    for (; !following.Allows(missed); ++minutes) pass_a_minute();
-    following.OnAsked(missed);
-    following.OnGaveWay();
-    return minutes;
-  };
-  for (const int minutes : {0, 1, 2, 4, 8, 10, 10}) EXPECT_EQ(minutes_to_follow(1), minutes);
-  for (int fault = 0; fault < 2; ++fault) {
-    EXPECT_EQ(minutes_to_follow(2), 1) << "it is not punished for the other";
-    for (const int minutes : {1, 10}) EXPECT_EQ(minutes_to_follow(1), minutes);
-  }
-  for (int minute = 0; minute < 20; ++minute) pass_a_minute();
-  for (const int minutes : {0, 1}) EXPECT_EQ(minutes_to_follow(1), minutes);
+  EXPECT_TRUE(GivesWay());
 }
 
 TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {
@@ -390,26 +361,6 @@ TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {
   EXPECT_TRUE(misses_after(200ms, 0, 1));
   EXPECT_FALSE(misses_after(10ms, 0, std::nullopt));
   EXPECT_TRUE(misses_after(300ms, 0, 1)) << "a moment's silence of the mate does not make its application new";
-}
-
-TEST(Flaws, PrimaryGivesWayForAnApplicationOnlyToAStandbyThatLacksNothing) {
-  const Fitness fit{.reach = Reach::kAnswered, .misses_application = false};
-  Fitness lonely = fit, cut_off = fit, different = fit;
-  lonely.misses_application = true;
-  cut_off.reach = Reach::kCutOff;
-  different.digests.listeners = 1;
-  EXPECT_TRUE(Flaws(lonely, fit).call_for_giving_way());
-  EXPECT_FALSE(Flaws(lonely, different).call_for_giving_way());
-  EXPECT_FALSE(Flaws(lonely, cut_off).call_for_giving_way());
-  EXPECT_TRUE(Flaws(cut_off, lonely).call_for_giving_way());
-  EXPECT_FALSE(Flaws(cut_off, cut_off).call_for_giving_way());
-
-  Fitness misses_some = fit;
-  misses_some.coverage.misses_peers = true;
-  EXPECT_FALSE(Flaws(misses_some, fit).call_for_giving_way());
-  EXPECT_TRUE(Flaws(misses_some, fit).call_for_giving_way_with_adoption());
-  EXPECT_FALSE(Flaws(misses_some, misses_some).call_for_giving_way_with_adoption());
-  EXPECT_FALSE(Flaws(misses_some, lonely).call_for_giving_way_with_adoption());
 }
 
 }  // namespace

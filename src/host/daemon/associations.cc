@@ -66,7 +66,7 @@ std::optional<std::string> Associations::PageAsJson(const Report& report, Associ
   if (!page) return std::nullopt;
   Json json = Json::array();
   for (const sctp::AssociationStatus& each : *page)
-    json.push_back(Describe(report, each, OutlookOf(each, pair_, report.status.mates_settings, report.status.flaws)));
+    json.push_back(Describe(report, each, OutlookOf(each, pair_, report.status.mates_settings, report.status.verdict)));
   return json.dump();
 }
 
@@ -81,7 +81,7 @@ std::optional<Census> Associations::TakeCensus(const Report& report) {
     if (!page) return std::nullopt;
     if (page->empty()) break;
     for (const sctp::AssociationStatus& association : *page)
-      census.Add(association, pair_, report.status.mates_settings, report.status.flaws);
+      census.Add(association, pair_, report.status.mates_settings, report.status.verdict);
     after = page->back().id;
   }
   // A node that stopped being primary half way has described only some.

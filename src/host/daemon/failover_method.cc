@@ -40,18 +40,18 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
 }
 
 // Whether that machine would listen wherever the peers send.
-bool CanStandIn(Side survivor, const pair::Config& pair, const pair::Flaws& flaws) {
-  return !flaws.Has(pair::Flaw::kUdpPort) &&
-         !flaws.Has(survivor == pair.side ? pair::Flaw::kPrimaryAddress : pair::Flaw::kStandbyAddress);
+bool CanStandIn(Side survivor, const pair::Verdict& verdict) {
+  return !verdict.Fails(verdict.standby(), pair::Check::kUdpPort) && !verdict.Fails(survivor, pair::Check::kAddress);
 }
 
 // The survivor's steering is what counts, but it can shadow only a machine that announces the shared MAC too.
-pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Settings& mates, const pair::Flaws& flaws) {
+pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Settings& mates,
+                           const pair::Verdict& verdict) {
   const pair::Settings ours = pair::Settings::Of(pair);
   pair::Settings settings = ours.SharedWith(mates);
   const pair::SteeringMethod survivors = lost == pair.side && mates.known() ? mates.steering : ours.steering;
   settings.steering = std::max(settings.steering, std::min(survivors, pair::SteeringMethod::kAdoption));
-  if (!CanStandIn(Other(lost), pair, flaws)) settings.steering = pair::SteeringMethod::kPlain;
+  if (!CanStandIn(Other(lost), verdict)) settings.steering = pair::SteeringMethod::kPlain;
   return settings;
 }
 
@@ -99,10 +99,9 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
 }  // namespace
 
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
-                  const pair::Flaws& flaws) {
+                  const pair::Verdict& verdict) {
   pair::Settings settings = pair::Settings::Of(pair).SharedWith(mates);
-  if (CanStandIn(Side::kA, pair, flaws) && CanStandIn(Side::kB, pair, flaws))
-    return OutlookUnder(settings, association, pair);
+  if (CanStandIn(Side::kA, verdict) && CanStandIn(Side::kB, verdict)) return OutlookUnder(settings, association, pair);
   settings.steering = pair::SteeringMethod::kPlain;
   Outlook outlook = OutlookUnder(settings, association, pair);
   if (outlook.exposed()) outlook.remedy = kMakeAlike;
@@ -114,13 +113,13 @@ Duration Census::Peer::time_up() const {
 }
 
 void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates,
-                 const pair::Flaws& flaws) {
+                 const pair::Verdict& verdict) {
   if (association.state < sctp::State::kEstablished) {
     ++opening;
     return;
   }
   AddTo(peers[association.peer.ToString()], association);
-  const Outlook outlook = OutlookOf(association, pair, mates, flaws);
+  const Outlook outlook = OutlookOf(association, pair, mates, verdict);
   ++by_method[static_cast<size_t>(outlook.failover_method)];
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
@@ -135,7 +134,7 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
-    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates, flaws), association, pair, side);
+    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates, verdict), association, pair, side);
     exposed_to[Index(side)] += if_lost.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], if_lost.stall);
   }

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "base/promise.h"
-#include "pair/fitness.h"
 #include "pair/settings.h"
+#include "pair/verdict.h"
 #include "sctp/context/status.h"
 
 // What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
@@ -24,7 +24,7 @@ struct Outlook {
 
 // Only a primary judges, so `pair` is the primary's.
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair,
-                  const pair::Settings& mates = {}, const pair::Flaws& flaws = {});
+                  const pair::Settings& mates = {}, const pair::Verdict& verdict = {});
 
 // The outlooks of all associations, added up.
 struct Census {
@@ -53,7 +53,7 @@ struct Census {
   std::map<std::string, Peer> peers;  // by name, or else address
 
   void Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates = {},
-           const pair::Flaws& flaws = {});
+           const pair::Verdict& verdict = {});
   Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
   size_t exposed() const { return by_method[static_cast<size_t>(FailoverMethod::kNone)]; }
 };

@@ -79,9 +79,14 @@ void AddPair(const Report& report, Scrape& scrape) {
 
   scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
   scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
-  for (size_t flaw = 0; flaw < pair::kFlawNames.size(); ++flaw) {
-    scrape.Gauge("flaw", "Whether this keeps a pair whose standby is in sync from being protected",
-                 status.flaws.Has(pair::Flaw(flaw)), {{"flaw", pair::kFlawNames[flaw]}});
+  const std::vector<std::string> flaws = status.verdict.FlawNames();
+  for (size_t check = 0; check < pair::kChecks.size(); ++check) {
+    for (const bool of_primary : {false, true}) {
+      if (of_primary && !pair::kChecks[check].names_role) continue;
+      const std::string name = pair::Verdict::NameOf(static_cast<pair::Check>(check), of_primary);
+      scrape.Gauge("flaw", "Whether this check has failed, or has not passed within its age",
+                   std::ranges::count(flaws, name) > 0, {{"flaw", name}});
+    }
   }
   for (size_t network = 0; network < kNetworkNames.size(); ++network) {
     scrape.Gauge("mate_heard", "Whether the mate's heartbeats arrive", status.mate_heard[network],

@@ -48,12 +48,29 @@ Json LinkOf(const node::Status& status) {
           {"warning", status.link_warning ? Json(*status.link_warning) : Json()}};
 }
 
-Json NamesOf(const pair::Flaws& flaws) {
-  Json names = Json::array();
-  for (size_t flaw = 0; flaw < pair::kFlawNames.size(); ++flaw) {
-    if (flaws.Has(pair::Flaw(flaw))) names.push_back(pair::kFlawNames[flaw]);
+Json ChecksOf(const Report& report) {
+  Json checks = Json::array();
+  for (size_t index = 0; index < pair::kChecks.size(); ++index) {
+    for (size_t side = 0; side < report.machines.size(); ++side) {
+      const pair::Finding finding = report.status.verdict.of(kSides[side])[static_cast<pair::Check>(index)];
+      if (finding.result() == pair::Result::kNotNeeded) continue;
+      const bool has_passed = finding.age() < pair::Finding::kLongest;
+      checks.push_back({{"check", pair::kChecks[index].name},
+                        {"node", report.machines[side].name},
+                        {"result", Name(pair::kResultNames, finding.result())},
+                        {"age_ms", has_passed ? Json(finding.age() / 1ms) : Json()},
+                        {"lasts_ms", finding.lasts() / 1ms}});
+    }
   }
-  return names;
+  return checks;
+}
+
+Json WhyNotStop(const Report& report) {
+  if (report.status.role != node::Role::kPrimary) return nullptr;
+  Json reasons = Json::object();
+  for (size_t side = 0; side < report.machines.size(); ++side)
+    reasons[report.machines[side].name] = report.status.why_not_stop[side].value_or("");
+  return reasons;
 }
 
 Json Applications(const node::Status& status) {
@@ -119,8 +136,10 @@ std::string Report::ToJson() const {
   json.update({
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
-      {"flaws", NamesOf(status.in_sync ? status.flaws : pair::Flaws())},
-      {"all_flaws", NamesOf(status.flaws)},
+      {"flaws", status.verdict.in_sync() ? status.verdict.FlawNames() : std::vector<std::string>()},
+      {"all_flaws", status.verdict.FlawNames()},
+      {"checks", ChecksOf(*this)},
+      {"why_not_stop", WhyNotStop(*this)},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
       {"mate_refused", mate_refused},
       {"maintenance", maintenance ? Json(*maintenance) : Json()},

@@ -1,0 +1,93 @@
+// What a node measures of its own machine, and how the primary makes the pair's verdict of both machines' findings.
+
+#include <fmt/core.h>
+
+#include "node/node.h"
+#include "node/primary.h"
+#include "node/standby.h"
+#include "pair/earlier_mate.h"
+
+namespace hitless::node {
+
+using pair::Check;
+
+// The checks that need no comparison with the mate.
+pair::Findings Node::Measure() const {
+  pair::Findings findings;
+  const pair::Config& config = context_.config.pair;
+  if (config.single) return findings;
+  self_test_.Measure(findings);
+  findings.Set(Check::kDisk, self_test_.disk().finding());
+  const pair::PrimaryRules* const rules = context_.membership.primary();
+  const bool tries_again = wal() && wal()->state() == WalState::kFilling && context_.counters.wal_give_ups > 0;
+  if (rules && !config.wal_optional && (rules->wal_given_up() || rules->wal_keeps_failing() || tries_again))
+    findings.Note(Check::kDisk, false);
+  findings.Note(Check::kUnsavedSpool, !spooler_.has_unsaved_spool());
+  findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
+                context_.arbiter.longest_unseen_loss());
+  return findings;
+}
+
+// The last word of a mate that is silent, or not in the record, shows nothing of the present.
+pair::Verdict Node::Judge(std::optional<std::string> why_out_of_sync) const {
+  const Side self = context_.config.pair.side, judge = primary() ? self : Other(self);
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  std::array<pair::Findings, 2> findings;
+  findings[Index(self)] = findings_;
+  if (self_test_.IsPaired() && context_.mate.alive()) {
+    findings[Index(Other(self))] = context_.MateIsCurrent() ? mate.findings : pair::FindingsOfEarlierMate(mate);
+    self_test_.Compare(findings);
+  }
+  return {judge, std::move(why_out_of_sync), std::move(findings)};
+}
+
+// A standby repeats its primary's verdict, and judges only in place of one that is too old to send any.
+void Node::UpdateVerdict() {
+  findings_ = Measure();
+  std::optional<std::string> why_out_of_sync = context_.membership.WhyOutOfSync(standby() && standby()->linked());
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  const bool follows = role() == Role::kStandby && self_test_.IsPaired() && context_.mate.alive();
+  if (primary() || (follows && !context_.MateIsCurrent())) {
+    context_.verdict = Judge(std::move(why_out_of_sync));
+  } else if (follows && mate.verdict) {
+    context_.verdict = *mate.verdict;
+    if (why_out_of_sync) context_.verdict.Doubt(*std::move(why_out_of_sync));
+  } else {
+    context_.verdict = {Other(context_.config.pair.side), why_out_of_sync.value_or("the roles are changing"), {}};
+  }
+  LogVerdict();
+}
+
+// A new standby has flaws until its first tests are done, and those are not worth a line in the log.
+void Node::LogVerdict() {
+  constexpr Duration kLookEvery = 100ms;
+  if (context_.watch.AwakeSince(verdict_seen_at_) < kLookEvery) return;
+  verdict_seen_at_ = context_.watch.awake();
+  if (!context_.verdict.in_sync()) return;
+  const std::string flaws = context_.verdict.DescribeFlaws();
+  if (std::exchange(flaws_seen_, flaws) != flaws || std::exchange(flaws_logged_, flaws) == flaws) return;
+  flaws.empty()
+      ? context_.environment.Write(Severity::kInfo, "fit", "Both machines have shown that they could serve.")
+      : context_.environment.Write(Severity::kAlarm, "unfit", fmt::format("The standby is in sync, but {}.", flaws));
+}
+
+void Node::TellOfHealth(pair::NodeStatus& status) {
+  status.fitness = self_test_.fitness();
+  status.findings = findings_;
+  if (primary()) status.verdict = context_.verdict;
+  status.gives_way = self_test_.GivesWay();
+  if (context_.MateIsCurrent()) return;
+  pair::TellEarlierMate(findings_, status);
+  // It would say "protected" despite a flaw that it has no name for.
+  status.doubts_standby |= primary() && context_.verdict.in_sync() && !context_.verdict.is_protected();
+}
+
+// By the primary alone, so that the two nodes' counts add up to the pair's.
+void Node::CountUnprotectedTime() {
+  const AwakeTime awake = context_.watch.awake();
+  const Duration passed = awake - std::exchange(protection_counted_at_, awake);
+  if (primary() && !context_.config.pair.single && !context_.verdict.is_protected())
+    context_.counters.unprotected += passed;
+}
+
+}  // namespace hitless::node

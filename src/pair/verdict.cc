@@ -1,0 +1,99 @@
+#include "pair/verdict.h"
+
+#include <fmt/format.h>
+
+namespace hitless::pair {
+namespace {
+
+// A later version has checks that this one does not know. They count all the same.
+constexpr CheckRules kUnknownCheck = {"unknown", true, Lack::kSomeCalls,
+                                      "the {0} has not passed a check that only a later version knows", nullptr};
+
+const CheckRules& RulesOrUnknown(Check check) {
+  return static_cast<size_t>(check) < kChecks.size() ? RulesOf(check) : kUnknownCheck;
+}
+
+void AddOnce(std::vector<std::string>& texts, std::string text) {
+  if (std::ranges::count(texts, text) == 0) texts.push_back(std::move(text));
+}
+
+}  // namespace
+
+Verdict::Verdict(Side primary, std::optional<std::string> why_out_of_sync, std::array<Findings, 2> findings)
+    : primary_(primary), why_out_of_sync_(std::move(why_out_of_sync)), findings_(std::move(findings)) {
+  for (Findings& machine : findings_) std::ranges::for_each(machine.list(), &Finding::ExpireIfOld);
+}
+
+void Verdict::ForEachFlaw(const auto& visit) const {
+  const size_t checks = std::max(findings_[0].list().size(), findings_[1].list().size());
+  for (size_t index = 0; index < checks; ++index) {
+    for (const Side side : {standby(), primary()}) {
+      if (of(side)[static_cast<Check>(index)].is_flaw()) visit(static_cast<Check>(index), side);
+    }
+  }
+}
+
+bool Verdict::has_flaw() const {
+  return std::ranges::any_of(
+      findings_, [](const Findings& machine) { return std::ranges::any_of(machine.list(), &Finding::is_flaw); });
+}
+
+void Verdict::Doubt(std::string why) {
+  if (in_sync()) why_out_of_sync_ = std::move(why);
+}
+
+bool Verdict::ReachesAllPeers(Side side) const {
+  return std::ranges::none_of(std::array{Check::kPeers, Check::kLoss, Check::kSomePeers, Check::kLightLoss},
+                              [&](Check check) { return Fails(side, check); });
+}
+
+Lack Verdict::LackOf(Side side) const {
+  Lack most = Lack::kNothing;
+  ForEachFlaw([&](Check check, Side flawed) {
+    if (flawed == side) most = std::max(most, RulesOrUnknown(check).lack);
+  });
+  return most;
+}
+
+bool Verdict::AllowsSwitchover() const {
+  bool allows = true;
+  ForEachFlaw([&](Check check, Side side) {
+    const bool is_shared = check == Check::kDisk && of(primary())[check].is_flaw();
+    allows &= side == primary() || is_shared || RulesOrUnknown(check).lack < Lack::kSomeCalls;
+  });
+  return allows;
+}
+
+bool Verdict::AllowsStopping(Side side) const {
+  if (of(side)[Check::kUnsavedSpool].is_flaw()) return false;
+  return LackOf(Other(side)) == Lack::kNothing && (side == standby() || in_sync());
+}
+
+std::string Verdict::NameOf(Check check, bool of_primary) {
+  const CheckRules& rules = RulesOrUnknown(check);
+  return std::string(!rules.names_role ? "" : of_primary ? "primary-" : "standby-") + rules.name;
+}
+
+std::vector<std::string> Verdict::FlawNames() const {
+  std::vector<std::string> names;
+  ForEachFlaw([&](Check check, Side side) { AddOnce(names, NameOf(check, side == primary())); });
+  return names;
+}
+
+std::string Verdict::DescribeFlaws() const {
+  std::vector<std::string> phrases;
+  ForEachFlaw([&](Check check, Side side) {
+    const CheckRules& rules = RulesOrUnknown(check);
+    const char* const phrase = Fails(side, check) || !rules.if_untested ? rules.if_failed : rules.if_untested;
+    const auto role_of = [&](Side machine) { return machine == primary() ? "primary" : "standby"; };
+    AddOnce(phrases, fmt::format(fmt::runtime(phrase), role_of(side), role_of(Other(side))));
+  });
+  return fmt::to_string(fmt::join(phrases, ", and "));
+}
+
+std::string Verdict::WhyUnprotected() const {
+  if (in_sync()) return DescribeFlaws();
+  return has_flaw() ? *why_out_of_sync_ + ", and " + DescribeFlaws() : *why_out_of_sync_;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/names.h"
+#include "pair/checks.h"
+
+namespace hitless::pair {
+
+// The health of a pair. Each node measures, the primary alone judges, and its heartbeats carry this to the standby.
+// Everything that acts on health, or shows it, reads this and has no rule of its own.
+//
+// The pair is protected if the standby is in sync, and every check that is needed has passed within its age on both
+// machines. A check that has not is a *flaw*. Those that compare the two machines' settings count against the standby.
+class Verdict {
+ public:
+  Verdict() = default;
+  // `findings` are by Side.
+  Verdict(Side primary, std::optional<std::string> why_out_of_sync, std::array<Findings, 2> findings);
+
+  bool is_protected() const { return in_sync() && !has_flaw(); }
+  bool in_sync() const { return !why_out_of_sync_; }
+  bool has_flaw() const;
+  // For a standby that knows of a trouble of which its primary has yet to hear.
+  void Doubt(std::string why);
+
+  Side primary() const { return primary_ == Side::kA ? Side::kA : Side::kB; }
+  Side standby() const { return Other(primary()); }
+  const Findings& of(Side side) const { return findings_[Index(side)]; }
+  bool Fails(Side side, Check check) const { return of(side)[check].result() == Result::kFailed; }
+  // Whether no probe has shown anything against that machine.
+  bool ReachesAllPeers(Side side) const;
+  // The most that it might lack if it served alone.
+  Lack LackOf(Side side) const;
+  // Whether the standby could carry the traffic. A disk that is no better than the primary's does not count.
+  bool AllowsSwitchover() const;
+  // Whether its mate could carry on alone, and would lack no spool. The primary would hand over first.
+  bool AllowsStopping(Side side) const;
+
+  // As in `hitless status`: "standby-disk", or "listeners".
+  static std::string NameOf(Check check, bool of_primary);
+  std::vector<std::string> FlawNames() const;
+  std::string DescribeFlaws() const;
+  std::string WhyUnprotected() const;  // empty if it is protected
+
+  friend bool operator==(const Verdict&, const Verdict&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.primary_, self.why_out_of_sync_, self.findings_[0], self.findings_[1]);
+  }
+
+ private:
+  // Calls `visit(check, side)`, for the standby first.
+  void ForEachFlaw(const auto& visit) const;
+
+  Side primary_ = Side::kA;
+  std::optional<std::string> why_out_of_sync_ = "this node has just started";
+  std::array<Findings, 2> findings_;
+};
+
+}  // namespace hitless::pair

@@ -67,7 +67,7 @@ void Node::Refresh() {
 // d15bcc54 does not tell, so its pair must be protected.
 std::string Node::WhyNotStop(const std::string& node) const {
   const Json reasons = status->value("why_not_stop", Json());
-  return Text(reasons.is_object() ? reasons.at(node) : status->at("why_unprotected"));
+  return Text(reasons.is_object() ? reasons.at(node == name ? "primary" : "standby") : status->at("why_unprotected"));
 }
 
 bool Node::has_spool(std::string_view state) const {

@@ -86,7 +86,7 @@ TEST_F(Roll, FailsIfASpareReplacesTheFirstMachineDuringTheSecondsTurn) {
 }
 
 TEST_F(Roll, StopsNoGatewayThatThePrimaryObjectsTo) {
-  amend_ = [](Json& status) { status["why_not_stop"] = {{"a", ""}, {"b", "the primary's disk"}}; };
+  amend_ = [](Json& status) { status["why_not_stop"] = {{"primary", ""}, {"standby", "the primary's disk"}}; };
   EXPECT_THAT(Run().ToString(), HasSubstr("the primary's disk"));
   EXPECT_FALSE(HadCommand("b"));
 }
@@ -122,7 +122,7 @@ TEST_F(Roll, UnsavedSpoolForbidsStoppingOnlyTheMachineThatHasIt) {
     amend_ = [holder](Json& status) {
       status["protected"] = false;
       status["flaws"] = status["all_flaws"] = Json::array({"unsaved-spool"});
-      status["why_not_stop"] = {{"a", ""}, {"b", ""}};
+      status["why_not_stop"] = {{"primary", ""}, {"standby", ""}};
       if (status["node"] == holder) status["spools"].push_back({{"state", "in-memory"}});
     };
     const absl::Status served = Serve([&](FleetMember& member) {

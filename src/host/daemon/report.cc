@@ -67,10 +67,9 @@ Json ChecksOf(const Report& report) {
 
 Json WhyNotStop(const Report& report) {
   if (report.status.role != node::Role::kPrimary) return nullptr;
-  Json reasons = Json::object();
-  for (size_t side = 0; side < report.machines.size(); ++side)
-    reasons[report.machines[side].name] = report.status.why_not_stop[side].value_or("");
-  return reasons;
+  const auto& reasons = report.status.why_not_stop;
+  return {{"primary", reasons[Index(report.side)].value_or("")},
+          {"standby", reasons[Index(Other(report.side))].value_or("")}};
 }
 
 Json Applications(const node::Status& status) {

@@ -9,4 +9,4 @@ The primary resumed from that WAL, crashed, and found it corrupt. The next insta
 
 **Not mended, and no fix was tried.** The reader would have to tell that an earlier epoch's copy is ahead of a later one's. As a rule the later epoch has rightly replaced what the earlier had not replicated.
 
-**Test.** `sim.known_bug_put_back_hides_a_checkpoint` is expected to fail. Another change to the core can shift the seed's dice.
+**Test.** None. The seed shows it at d15bcc54. It was pinned as an expected failure until a change to the heartbeats shifted its dice, and 1,500 seeds near it then passed.

@@ -53,9 +53,6 @@ add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --c
 add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591)
 add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130)
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 1)
-# journal/bug-put-back-hides-a-checkpoint.md
-add_test(NAME sim.known_bug_put_back_hides_a_checkpoint COMMAND hitless-sim --class rollback --seed 7106000399)
-set_tests_properties(sim.known_bug_put_back_hides_a_checkpoint PROPERTIES WILL_FAIL ON)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -29,7 +29,10 @@ void Carry(hitless_event& flat, const std::vector<uint8_t>& checkpoint) {
 }
 
 void Fill(hitless_event& flat, const Message& message) { Carry(flat, message, 0); }
-void Fill(hitless_event& flat, const Accepted& accepted) { flat.ticket = accepted.ticket; }
+void Fill(hitless_event& flat, const Accepted& accepted) {
+  flat.ticket = accepted.ticket;
+  flat.first_ticket = accepted.first;
+}
 void Fill(hitless_event& flat, const Writable& writable) { flat.association = writable.association; }
 void Fill(hitless_event& flat, const Up& up) { flat.association = up.association; }
 void Fill(hitless_event&, const Deposed&) {}
@@ -101,12 +104,14 @@ std::string Joined(const std::vector<std::string>& addresses) {
 void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   std::vector<hitless_association>& list = lists_.emplace_back();
   std::vector<uint64_t>& contexts = contexts_.emplace_back();
-  std::vector<const char*>& local_addresses = local_addresses_.emplace_back();
+  std::vector<const char*>& local_addresses = address_lists_.emplace_back();
+  std::vector<const char*>& unreachable_addresses = address_lists_.emplace_back();
   std::vector<hitless_progress>& progress = progress_.emplace_back();
   for (const Up& up : associations) {
     progress.push_back({up.association, 0, up.checkpoint.data(), up.checkpoint.size()});
     contexts.push_back(up.context);
     local_addresses.push_back(addresses_.emplace_back(Joined(up.local_addresses)).c_str());
+    unreachable_addresses.push_back(addresses_.emplace_back(Joined(up.unreachable_addresses)).c_str());
     const std::string& addresses = addresses_.emplace_back(Joined(up.peer_addresses));
     list.push_back({up.association, up.restart_of, addresses.c_str(), up.peer_port, up.local_port, up.inbound_streams,
                     up.outbound_streams});
@@ -114,6 +119,7 @@ void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   flat.associations = list.data();
   flat.contexts = contexts.data();
   flat.local_addresses = local_addresses.data();
+  flat.unreachable_addresses = unreachable_addresses.data();
   flat.progress = progress.data();
   flat.association_count = list.size();
 }
@@ -122,7 +128,7 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
   events_.clear();
   lists_.clear();
   contexts_.clear();
-  local_addresses_.clear();
+  address_lists_.clear();
   progress_.clear();
   addresses_.clear();
   for (const Event& event : events) {

@@ -19,7 +19,7 @@ class FlatEvents {
   std::vector<hitless_event> events_;
   std::deque<std::vector<hitless_association>> lists_;
   std::deque<std::vector<uint64_t>> contexts_;
-  std::deque<std::vector<const char*>> local_addresses_;
+  std::deque<std::vector<const char*>> address_lists_;
   std::deque<std::vector<hitless_progress>> progress_;
   std::deque<std::string> addresses_;
 };

@@ -1,23 +1,23 @@
 #include <bit>
 #include <cstddef>
 #include <cstdio>
-#include <cstring>
 #include <sstream>
 
 #include "c/events.h"
+#include "core/request_checks.h"
 #include "hitless/client.h"
 
 using namespace hitless::client;
 
 struct hitless_client {
   std::unique_ptr<Client> client;
-  bool knows_wal_resumed = false;  // An earlier program may fail on a type of event that its header lacks.
   std::vector<Event> events;
   FlatEvents flat;
 };
 
 namespace {
 
+static_assert(static_cast<int>(Mistake::kNoSuchTicket) == HITLESS_NO_SUCH_TICKET);
 static_assert(static_cast<int>(Status::kTimedOut) == HITLESS_TIMED_OUT);
 static_assert(static_cast<int>(Status::kStateLost) == HITLESS_STATE_LOST);
 static_assert(static_cast<int>(Status::kSpoolDamaged) == HITLESS_SPOOL_DAMAGED);
@@ -65,23 +65,27 @@ Options ToOptions(const hitless_options& given) {
 Tuning ToTuning(const hitless_tuning* tuning) { return tuning ? std::bit_cast<Tuning>(*tuning) : Tuning{}; }
 
 thread_local Association last_full = 0;
+thread_local Result last_refusal;
 
 hitless_status Report(Result result, uint64_t* ticket) {
+  const auto status = static_cast<hitless_status>(result.status);
   last_full = result.full;
   if (ticket) *ticket = result.ticket;
-  return static_cast<hitless_status>(result.status);
+  if (!result) last_refusal = std::move(result);
+  return status;
+}
+
+hitless_status Report(Status status) {
+  if (status != Status::kOk) last_refusal = {status};
+  return static_cast<hitless_status>(status);
 }
 
 }  // namespace
 
 hitless_client* hitless_open(const hitless_options* options, char* error, size_t error_size) {
-  std::string reason = "hitless_options.size is not one that this library knows";
-  if (options->size == sizeof *options || options->size == offsetof(hitless_options, pair)) {
-    hitless_options whole{};
-    std::memcpy(&whole, options, options->size);
-    if (auto client = Client::Open(ToOptions(whole), reason)) {
-      return new hitless_client{std::move(client), options->size > offsetof(hitless_options, pair)};
-    }
+  std::string reason = "hitless_options.size is not one that this library knows; build the program against its header";
+  if (options->size == sizeof *options) {
+    if (auto client = Client::Open(ToOptions(*options), reason)) return new hitless_client{std::move(client)};
   }
   std::snprintf(error, error_size, "%s", reason.c_str());
   return nullptr;
@@ -90,10 +94,7 @@ hitless_client* hitless_open(const hitless_options* options, char* error, size_t
 void hitless_close(hitless_client* client) { delete client; }
 
 size_t hitless_receive(hitless_client* client, size_t limit, int timeout_ms) {
-  const auto is_unknown = [&](const Event& event) { return !client->knows_wal_resumed && event.As<WalResumed>(); };
-  do {
-    client->client->Receive(client->events, ToTimeout(timeout_ms), limit);
-  } while (std::erase_if(client->events, is_unknown) > 0 && client->events.empty());
+  client->client->Receive(client->events, ToTimeout(timeout_ms), limit);
   client->flat.Assign(client->events);
   return client->events.size();
 }
@@ -127,6 +128,14 @@ hitless_status hitless_commit_progress(hitless_client* client, const hitless_pro
 
 uint64_t hitless_full_association(void) { return last_full; }
 
+const hitless_error* hitless_last_error(void) {
+  thread_local hitless_error error;
+  const Result& last = last_refusal;
+  error = {last.reason.empty() ? Describe(last.status) : last.reason.c_str(),
+           static_cast<hitless_mistake>(last.mistake), last.send ? static_cast<ptrdiff_t>(*last.send) : -1};
+  return &error;
+}
+
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket) {
   return Report(client->client->Shutdown(association), ticket);
 }
@@ -157,8 +166,29 @@ hitless_status hitless_hold_dial(hitless_client* client, const char* address, ui
   return Report(client->client->HoldDial(address, port, held != 0, context), ticket);
 }
 
+hitless_status hitless_inspect(hitless_client* client, uint64_t association, int timeout_ms,
+                               const hitless_figures** figures) {
+  thread_local Figures found;
+  thread_local std::vector<hitless_path> paths;
+  thread_local hitless_figures flat;
+  const Status status = client->client->Inspect(association, found = {}, ToTimeout(timeout_ms));
+  paths.clear();
+  for (const PathFigures& path : found.paths) {
+    paths.push_back({path.peer_address.c_str(), static_cast<uint64_t>(path.round_trip.count()),
+                     static_cast<uint64_t>(path.rto.count()), path.congestion_window, path.mtu, path.primary,
+                     path.confirmed, path.up});
+  }
+  flat = {found.peer_window,  found.unacknowledged_chunks, found.queued_bytes,
+          found.unread_bytes, found.fragment_size,         paths.data(),
+          paths.size()};
+  *figures = &flat;
+  return Report(status);
+}
+
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms) {
-  return static_cast<hitless_status>(client->client->AwaitAcceptance(ticket, ToTimeout(timeout_ms)));
+  const Status status = client->client->AwaitAcceptance(ticket, ToTimeout(timeout_ms));
+  if (status != Status::kInvalid) return Report(status);
+  return Report(Invalid(Mistake::kNoSuchTicket, "ticket {} has not been issued", ticket), nullptr);
 }
 
 hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ticket) {
@@ -166,18 +196,18 @@ hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ti
 }
 
 hitless_status hitless_finish(hitless_client* client, int timeout_ms) {
-  return static_cast<hitless_status>(client->client->Finish(ToTimeout(timeout_ms)));
+  return Report(client->client->Finish(ToTimeout(timeout_ms)));
 }
 
 hitless_status hitless_read_spool(hitless_client* client, size_t limit, int timeout_ms, size_t* count) {
   const Status status = client->client->ReadSpool(client->events, ToTimeout(timeout_ms), limit);
   client->flat.Assign(client->events);
   *count = client->events.size();
-  return static_cast<hitless_status>(status);
+  return Report(status);
 }
 
 hitless_status hitless_release_spool(hitless_client* client, int timeout_ms) {
-  return static_cast<hitless_status>(client->client->ReleaseSpool(ToTimeout(timeout_ms)));
+  return Report(client->client->ReleaseSpool(ToTimeout(timeout_ms)));
 }
 
 const char* hitless_describe(hitless_status status) { return Describe(static_cast<Status>(status)); }

@@ -33,9 +33,10 @@ class Core {
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
                         std::optional<ByteView> checkpoint);
   bool HasRoom(Association association);
-  void OpenReserve();
+  void SetReserve(bool open);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
+  Status Inspect(Association association, Figures& figures);  // kTimedOut until the primary has answered
   Result Mark();
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
@@ -63,6 +64,7 @@ class Core {
   Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
                   std::optional<ByteView> checkpoint);
   bool IsAnothers(Association association) const { return !current_->share().Has(AssociationId{association}); }
+  Result RefusalOf(const Outgoing& message, Status status) const;
   Result Issue() { return {Status::kOk, ++last_ticket_}; }
 
   Options options_;

@@ -29,7 +29,7 @@ void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
 
 void EarlierSends::Ask(Instant now, Link& primary) {
   const std::pair<const Link*, uint64_t> asked(&primary, primary.generation());
-  if (sends_.empty() || !primary.role().answers_inquiries) return;
+  if (sends_.empty()) return;
   if (awaited_ == asked || now < asked_at_ + kInquiryInterval) return;
   frame::Inquiry inquiry{primary.role().term};
   auto next = sends_.upper_bound(EndOf(asked_through_));

@@ -35,7 +35,6 @@ class EarlierSends {
 
   // Issues a notice for each that has had none, and forgets them all.
   void ReturnAll();
-  void Clear() { sends_.clear(); }
   const absl::btree_map<Key, Kept>& sends() const { return sends_; }
 
  private:

@@ -67,13 +67,23 @@ Status Inbox::Acceptance(Ticket ticket) const {
   return gap != gaps_.end() && gap->after < ticket ? gap->status : Status::kOk;
 }
 
+// The next run of tickets that has no gap in it.
+Accepted Inbox::NextAccepted() const {
+  Ticket before = reported_;
+  auto gap = std::ranges::upper_bound(gaps_, before, {}, &Gap::through);
+  for (; gap != gaps_.end() && gap->after <= before; ++gap) before = std::min(gap->through, to_report_);
+  return {.ticket = gap == gaps_.end() ? to_report_ : std::min(gap->after, to_report_), .first = before + 1};
+}
+
 void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const size_t start = events.size();
   const auto has_room = [&] { return events.size() - start < limit; };
   const auto report_acceptance = [&] {
-    if (!report_acceptance_ || to_report_ == reported_ || has_own_waiting() || !has_room()) return;
-    reported_ = to_report_;
-    events.push_back({Accepted{reported_}});
+    while (report_acceptance_ && reported_ < to_report_ && !has_own_waiting() && has_room()) {
+      const Accepted accepted = NextAccepted();
+      reported_ = accepted.ticket;
+      events.push_back({accepted});
+    }
   };
   report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});

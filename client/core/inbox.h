@@ -88,6 +88,7 @@ class Inbox {
   };
 
   void NoteGap(Ticket through, Status status);
+  Accepted NextAccepted() const;
   bool IsReturnDue() const;
   uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
   bool IsWalResumptionDue() const {

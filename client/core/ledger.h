@@ -18,9 +18,10 @@ class Ledger {
 
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
-  void OpenReserve() { reserve_is_open_ = true; }
+  void SetReserve(bool open) { reserve_is_open_ = open; }
   bool IsUp(AssociationId id) const;
   uint64_t TagsOf(AssociationId id) const;
+  uint16_t StreamsOf(AssociationId id) const { return entries_.at(id).streams; }  // of one that is up
   size_t queued() const { return queued_; }
 
   void OnAttached(const frame::Attached& attached);

@@ -10,7 +10,7 @@ void Link::OnConnected(Instant now) {
   last_heard_ = now;
   announced_ = {};
   frames_ = RecordStream(frame::kMaxSize);
-  AppendRecord(output_, frame::Hello{.application = options_.application});
+  AppendRecord(output_, frame::Hello{.application = options_.application, .revision = frame::kRevision});
 }
 
 void Link::OnClosed(Instant now, Duration redial_after) {

@@ -10,7 +10,8 @@ PairChoice::PairChoice(const Options& options, const Transport& transport)
 std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const frame::Role& role) {
   const std::string& pair = role.pair;
   unheard_.erase(endpoint);
-  if (pair.empty() || pair == chosen_) return std::nullopt;
+  if (pair.empty()) return "it does not name its pair, so it is of a version that this library does not support";
+  if (pair == chosen_) return std::nullopt;
   if (!chosen_.empty()) return "it is of the pair '" + pair + "', and not of '" + chosen_ + "'";
   heard_[endpoint] = pair;
   // Behind NAT, its addresses may be those of another pair here.
@@ -28,8 +29,7 @@ std::optional<std::string> PairChoice::OnHeard(size_t endpoint, const frame::Rol
 bool PairChoice::Settle() {
   if (!chosen_.empty()) return true;
   const std::string* const pair = FindOtherThan("");
-  if (!pair) return true;
-  if (!unheard_.empty() || FindOtherThan(*pair)) return false;
+  if (!pair || !unheard_.empty() || FindOtherThan(*pair)) return false;
   chosen_ = *pair;
   return true;
 }

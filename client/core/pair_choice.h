@@ -11,7 +11,6 @@ namespace hitless::client {
 //
 // The pair is the one that the options name. Otherwise it is the one on which all endpoints agree at the start. There
 // is none while one has not answered, since that may be the only right one, unless another lists it as its pair's own.
-// A gateway that is too old to name its pair passes for any.
 class PairChoice {
  public:
   PairChoice(const Options& options, const Transport& transport);

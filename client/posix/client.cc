@@ -10,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "core/request_checks.h"
 #include "posix/bell.h"
 #include "posix/sockets.h"
 
@@ -120,7 +121,11 @@ class ThreadedClient : public Client {
   }
   void OpenReserve() override {
     const std::lock_guard lock(mutex_);
-    core_.OpenReserve();
+    core_.SetReserve(true);
+  }
+  void CloseReserve() override {
+    const std::lock_guard lock(mutex_);
+    core_.SetReserve(false);
   }
   Result Shutdown(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/false); });
@@ -128,15 +133,26 @@ class ThreadedClient : public Client {
   Result Abort(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/true); });
   }
+  Status Inspect(Association association, Figures& figures, Duration timeout) override {
+    std::unique_lock lock(mutex_);
+    Status status = core_.Inspect(association, figures);
+    if (status != Status::kTimedOut) return status;
+    Flush(lock);
+    lock.lock();
+    AwaitProgress(lock, timeout, [&] { return (status = core_.Inspect(association, figures)) != Status::kTimedOut; });
+    return status;
+  }
   Result Listen(uint16_t port, uint64_t context, const Tuning& tuning) override {
     return Place(ToOrder(sctp::Order::Kind::kListen, context, port, {}, tuning));
   }
   Result StopListening(uint16_t port) override { return Place(ToOrder(sctp::Order::Kind::kStopListening, 0, port)); }
   Result Connect(const Peer& peer, uint64_t context, uint16_t local_port, const Tuning& tuning) override {
+    if (Result check = CheckAddresses(peer); !check) return check;
     return Place(ToOrder(sctp::Order::Kind::kConnect, context, local_port, peer, tuning));
   }
   Result HoldDial(const std::string& address, uint16_t port, bool held, uint64_t context) override {
     using enum sctp::Order::Kind;
+    if (Result check = CheckAddresses({{address}}); !check) return check;
     return Place(ToOrder(held ? kHoldDial : kReleaseDial, context, 0, {{address}, port}));
   }
 

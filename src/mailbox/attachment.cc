@@ -137,12 +137,17 @@ void Attachment::Mention(AssociationId id, ByteBuffer& out) {
     if (sending.last_confirmed != RequestNumber{}) OnConfirmed(id, sending.last_confirmed);
     return;
   }
+  std::vector<IpAddress> unreachable;
+  for (const sctp::PeerAddress& address : service_.associations.table().Find(id)->addresses.list) {
+    if (address.unreachable) unreachable.push_back(address.ip);
+  }
   AppendRecord(out, frame::Inherited{.term = term_,
                                      .info = service_.associations.InfoOf(id),
                                      .up_to_come = mailbox_.IsOpening(id),
                                      .queued = sending.queued,
                                      .unconfirmed = sending.queued > 0 ? sending.last_queued : RequestNumber{},
-                                     .checkpoint = mailbox_.CheckpointOf(id)});
+                                     .checkpoint = mailbox_.CheckpointOf(id),
+                                     .unreachable = std::move(unreachable)});
 }
 
 void Attachment::Welcome(ByteBuffer& out) {

@@ -11,6 +11,7 @@ struct Connection {
   ConnectionId id;
   std::string application;  // until it is greeted, the name that the host authenticated
   bool greeted = false;
+  uint8_t revision = 0;  // the library's: see frame::kRevision
   Instant greeted_at = kLongAgo;
   uint64_t application_bits = 0;  // once it is greeted: see Server::HeardSince
   RecordStream frames{frame::kMaxHelloSize};

@@ -15,6 +15,8 @@ namespace hitless::mailbox::frame {
 
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
+// Each end says which frames it can read. One that does not say reads as zero, and gets none that is marked as later.
+inline constexpr uint8_t kRevision = 1;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 6 * kMiB;
@@ -66,15 +68,18 @@ struct Hello {
   uint32_t magic = kMagic;
   uint16_t version = kVersion;
   std::string application;
-  static void Fields(auto& self, auto&& visit) { visit(self.magic, self.version, self.application); }
+  uint8_t revision = 0;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.magic, self.version, self.application, Appended(self.revision));
+  }
 };
 
 struct Ping {
   static constexpr uint8_t kType = 2;
   InstanceId instance;          // or the worker
   Instant sent_at;              // by the library's clock
-  std::optional<Instant> echo;  // the latest Role's stamp; an older library sends none
-  static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at), Appended(self.echo)); }
+  std::optional<Instant> echo;  // the latest Role's stamp
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.sent_at, self.echo); }
 };
 
 struct Attach {
@@ -93,7 +98,7 @@ struct Attach {
   MailboxVoucher voucher;  // the latest that it has had
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          Appended(self.worker), Appended(self.predecessor), Appended(self.generation), Appended(self.voucher));
+          self.worker, self.predecessor, self.generation, self.voucher);
   }
 };
 
@@ -202,7 +207,7 @@ struct LineageEnded {
   static constexpr uint8_t kType = 27;
   uint32_t term = 0;
   LineageVoucher successor;
-  static void Fields(auto& self, auto&& visit) { visit(self.term, Appended(self.successor)); }
+  static void Fields(auto& self, auto&& visit) { visit(self.term, self.successor); }
 };
 
 // Asks whether the instance still owns the mailbox, now that its earlier requests have been carried out.
@@ -218,7 +223,7 @@ struct SendsThrough {
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.through); }
 };
 
-// Asks what has become of these accepted sends. Any instance may ask, if the Role says so.
+// Asks what has become of these accepted sends. Any instance may ask.
 struct Inquiry {
   static constexpr uint8_t kType = 29;
   uint32_t term = 0;
@@ -226,8 +231,15 @@ struct Inquiry {
   static void Fields(auto& self, auto&& visit) { visit(self.term, self.sends); }
 };
 
+// From revision 1. Asks how one of the application's associations stands.
+struct Inspect {
+  static constexpr uint8_t kType = 9;
+  AssociationId association;
+  static void Fields(auto& self, auto&& visit) { visit(self.association); }
+};
+
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry>;
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect>;
 
 // From the gateway.
 
@@ -241,16 +253,17 @@ struct Role {
   SpoolListing spools;
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
-  std::string pair;          // its name; an older gateway gives none
+  std::string pair;          // its name
   Seal seal{};
-  bool answers_inquiries = false;
+  bool answers_inquiries = true;       // A library of revision 0 asks only if this says so.
   std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
+  uint8_t revision = 0;
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
           Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries),
-          Appended(self.spools.leftovers), Appended(self.endpoints));
+          Appended(self.spools.leftovers), Appended(self.endpoints), Appended(self.revision));
   }
 };
 
@@ -273,8 +286,10 @@ struct Inherited {
   uint64_t queued = 0;        // in units of sctp::Charge
   RequestNumber unconfirmed;  // the last of its sends that may yet fail; zero if none
   Bytes checkpoint;
+  std::vector<IpAddress> unreachable;  // of the peer's, now
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.info, self.up_to_come, self.queued, self.unconfirmed, self.checkpoint);
+    visit(self.term, self.info, self.up_to_come, self.queued, self.unconfirmed, self.checkpoint,
+          Appended(self.unreachable));
   }
 };
 
@@ -325,7 +340,7 @@ struct Deposed {
 struct Accepted {
   static constexpr uint8_t kType = 37;
   RequestNumber through;
-  std::optional<MailboxVoucher> voucher;  // an older gateway gives none
+  std::optional<MailboxVoucher> voucher;
   static void Fields(auto& self, auto&& visit) { visit(self.through, Appended(self.voucher)); }
 };
 
@@ -418,9 +433,40 @@ struct Settled {
   }
 };
 
+// Answers Inspect. The figures promise nothing, so it does not wait at the gate.
+struct Inspected {
+  struct Path {
+    IpAddress address;
+    bool primary = false;
+    bool confirmed = false;
+    bool up = false;
+    Duration round_trip{};
+    Duration rto{};
+    uint32_t congestion_window = 0;
+    uint32_t mtu = 0;
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.address, self.primary, self.confirmed, self.up, self.round_trip, self.rto, self.congestion_window,
+            self.mtu);
+    }
+  };
+
+  static constexpr uint8_t kType = 50;
+  AssociationId association;
+  uint32_t peer_window = 0;
+  uint32_t unacknowledged_chunks = 0;
+  uint64_t queued_bytes = 0;
+  uint64_t unread_bytes = 0;
+  uint32_t fragment_size = 0;
+  std::vector<Path> paths;  // one for each of the peer's addresses; none if the application has no such association
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.association, self.peer_window, self.unacknowledged_chunks, self.queued_bytes, self.unread_bytes,
+          self.fragment_size, self.paths);
+  }
+};
+
 using FromGateway =
     std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
                  Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
-                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled>;
+                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled, Inspected>;
 
 }  // namespace hitless::mailbox::frame

@@ -6,6 +6,7 @@
 
 #include "base/overloaded.h"
 #include "mailbox/connection.h"
+#include "mailbox/inspection.h"
 #include "mailbox/vouchers.h"
 #include "sctp/engine.h"
 #include "sctp/state/store.h"
@@ -99,6 +100,9 @@ void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
 
 std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& record) {
   const auto decoded = DecodeRecord<frame::FromLibrary>(record);
+  if (!decoded && (record.type == frame::Attach::kType || record.type == frame::Ping::kType)) {
+    return Refusal{Fault::kVersion, "the application's library is too old for this gateway; upgrade it"};
+  }
   if (!decoded) return Refusal{Fault::kMalformed, fmt::format("a frame of type {} is unknown or short", record.type)};
   if (connection.greeted == std::holds_alternative<frame::Hello>(*decoded)) {
     return Refusal{Fault::kMalformed, "Hello must be the first frame, and only the first"};
@@ -123,6 +127,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (attachment) attachment->OnVerify(verify);
                    return Outcome();
                  },
+                 [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
                  [&](const frame::Inquiry& inquiry) -> Outcome {
                    if (inquiry.sends.size() > frame::kMaxInquiry)
                      return Refusal{Fault::kMalformed, "an inquiry is too long"};
@@ -140,10 +145,8 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
       *decoded);
 }
 
-// Of a library that echoes nothing, we can tell only that we hear it.
 void Server::OnEcho(const Connection& connection, const frame::Ping& ping) {
-  const Instant asked_at = ping.echo.value_or(connection.last_heard);
-  if (asked_at <= connection.last_heard) proven_at_ = std::max(proven_at_, asked_at);
+  if (ping.echo && *ping.echo <= connection.last_heard) proven_at_ = std::max(proven_at_, *ping.echo);
 }
 
 std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello& hello) {
@@ -163,6 +166,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   connection.application = hello.application;
   connection.greeted = true;
+  connection.revision = hello.revision;
   connection.greeted_at = connection.last_heard;
   const uint32_t hash = Crc32c(AsBytes(hello.application));
   connection.application_bits = uint64_t{1} << hash % 32 | uint64_t{1} << (32 + hash / 32 % 32);
@@ -197,6 +201,12 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   } else {
     connection.candidacy = attach;
   }
+  return std::nullopt;
+}
+
+std::optional<Refusal> Server::Answer(const Connection& connection, const frame::Inspect& inspect) {
+  if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) return Refusal{Fault::kOverrun, "it reads no answers"};
+  outbox_.SendNow(connection.id, Encode(Inspect(*service_, connection.application, inspect)));
   return std::nullopt;
 }
 
@@ -395,8 +405,8 @@ void Server::Announce(const Connection& connection) {
                    .ping_interval = succession_.ping_interval(),
                    .stamp = std::max(asked_at_, connection.greeted_at),
                    .pair = pair_,
-                   .answers_inquiries = true,
-                   .endpoints = endpoints_};
+                   .endpoints = endpoints_,
+                   .revision = frame::kRevision};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);

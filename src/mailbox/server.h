@@ -71,6 +71,7 @@ class Server {
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
+  std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
   bool Proves(const frame::LineageEnded& ended) const;

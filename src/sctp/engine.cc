@@ -193,7 +193,9 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
                          .peer_primary = steering.peer_primary,
                          .reached = {steering.HasReached(Side::kA), steering.HasReached(Side::kB)},
                          .reaches = {paths.WorkFrom(Side::kA), paths.WorkFrom(Side::kB)},
-                         .peer_failover = tcb->group.peer_failover});
+                         .peer_failover = tcb->group.peer_failover,
+                         .peer_window = association ? association->sender().peer_window() : 0,
+                         .outstanding_chunks = association ? association->sender().outstanding().size() : 0});
   }
   return described;
 }

@@ -29,6 +29,45 @@ def test_a_peer_that_freezes_is_down_and_then_up_again(near, far, peer, attach):
     assert application.next(hitless.PathChanged) == hitless.PathChanged(association, "127.0.0.2", up=True)
 
 
+def test_a_new_owner_is_told_which_addresses_are_down(near, far, peer, attach):
+    first = attach(near.socket)
+    up = first.next(hitless.Up)
+    far.signal(signal.SIGSTOP)
+    first.send(b"anyone?", up.association)
+    first.next(hitless.PathChanged)
+    first.client.await_acceptance(first.client.commit(), TIMEOUT_S)
+    first.client.close()
+    second = attach(near.socket)
+    assert [each.unreachable_addresses for each in second.next(hitless.Resumed).associations] == [["127.0.0.2"]]
+    assert [path.up for path in second.client.inspect(up.association, TIMEOUT_S).paths] == [False]
+    far.signal(signal.SIGCONT)
+    assert second.next(hitless.PathChanged).up
+    second.client.close()
+    assert [each.unreachable_addresses for each in attach(near.socket).next(hitless.Resumed).associations] == [[]]
+
+
+def test_the_figures_of_an_association_are_the_gateways(near, far, peer, attach):
+    application = attach(near.socket, auto_commit=False)
+    association = application.next(hitless.Up).association
+    client = application.client
+    application.send(b"there", association)
+    peer.next(hitless.Message)
+    peer.send(bytes(100))
+    application.next(hitless.Message)
+    while client.inspect(association, TIMEOUT_S).queued_bytes:
+        time.sleep(0.01)
+    far.signal(signal.SIGSTOP)
+    client.await_acceptance(client.send(hitless.Message(association, bytes(1000))), TIMEOUT_S)
+    figures = client.inspect(association, TIMEOUT_S)
+    assert (figures.unread_bytes, figures.queued_bytes, figures.unacknowledged_chunks) == (164, 1064, 1)
+    assert figures.peer_window > 1 << 20 and 1300 < figures.fragment_size < 1500
+    [path] = figures.paths
+    assert (path.peer_address, path.primary, path.confirmed, path.mtu) == ("127.0.0.2", True, True, 1500)
+    assert 0 < path.round_trip < path.rto and path.congestion_window >= 1500
+    with pytest.raises(hitless.NoAssociation):
+        client.inspect(association + 1)
+
+
 def test_the_descriptor_is_readable_just_while_there_is_work(near, peer, attach):
     client = attach(near.socket).client
     seen = []

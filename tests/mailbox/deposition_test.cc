@@ -56,6 +56,33 @@ TEST_F(NewWorker, TicketsThatWereDroppedAreToldFromThoseBeforeAndAfter) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("before", "after"));
 }
 
+TEST_F(Site, AcceptedNeverSpansATicketThatWasDropped) {
+  const AssociationId id = a().replica->Open();
+  Application& owner = StartOwner({.report_acceptance = true});
+  std::vector<std::pair<client::Ticket, client::Ticket>> ranges;
+  const auto listen = [&] {
+    Run(400ms);
+    std::vector<client::Event> events;
+    while (owner.core.readable()) owner.core.Receive(events, SIZE_MAX);
+    for (const client::Event& event : events) {
+      if (const auto* accepted = event.As<client::Accepted>()) ranges.emplace_back(accepted->first, accepted->ticket);
+    }
+  };
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(owner.Send(id, "before"), Status::kOk);
+  listen();
+  owner.silent = true;
+  Kill(StartOwner());
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(owner.Send(id, "dropped"), Status::kOk);
+  owner.silent = false;
+  listen();
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(owner.Send(id, "after"), Status::kOk);
+  listen();
+  ColdStart();
+  ASSERT_EQ(owner.Send(id, "lost"), Status::kOk);
+  listen();
+  EXPECT_THAT(ranges, ElementsAre(std::pair(1, 2), std::pair(5, 6), std::pair(8, 7)));
+}
+
 TEST_F(NewWorker, SendThatIsCarriedOutInTheTurnOfTheDepositionDoesNotComeBack) {
   Application& second = Start({.worker = true});
   machines[0].silent = true;

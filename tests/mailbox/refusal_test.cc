@@ -5,6 +5,15 @@
 namespace hitless::mailbox::testing {
 namespace {
 
+struct EarlyAttach {
+  static constexpr uint8_t kType = frame::Attach::kType;
+  frame::Attach attach{.term = 2, .instance = {7}, .incumbent = true};
+  static void Fields(auto& self, auto&& visit) {
+    const frame::Attach& a = self.attach;
+    visit(a.term, a.instance, a.resuming, a.received, a.accepted, a.credit, a.incumbent, a.worker);
+  }
+};
+
 // A client that does not use the library.
 class Refusals : public Site {
  protected:
@@ -239,6 +248,21 @@ TEST_F(Refusals, KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary) 
 }
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
+
+TEST_F(Refusals, LibraryThatPredatesVouchersIsToldToUpgrade) {
+  Write(frame::Hello{.application = "app"});
+  ExpectRefusedAndHarmless("upgrade it", EarlyAttach{});
+}
+
+TEST_F(Refusals, InspectionTellsNothingOfAnotherApplicationsAssociation) {
+  const AssociationId others = a().replica->Open("other");
+  Attach();
+  a().pipes[connection].to_client.clear();
+  Write(frame::Inspect{others}, frame::Inspect{id});
+  ByteView frames = a().pipes[connection].to_client;
+  EXPECT_THAT(DecodeRecordAs<frame::Inspected>(TakeRecord(frames).value()).value().paths, IsEmpty());
+  EXPECT_EQ(DecodeRecordAs<frame::Inspected>(TakeRecord(frames).value()).value().paths.size(), 1);
+}
 
 TEST_F(Refusals, AnythingBeforeHello) { ExpectRefusedAndHarmless("Hello must be", frame::Ping{}); }
 

@@ -66,42 +66,28 @@ TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
 
 TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromLibrary>, (LeastSizes{{1, 10},
-                                                                  {2, 8},
-                                                                  {3, 34},
+                                                                  {2, 17},
+                                                                  {3, 99},
                                                                   {4, 4},
                                                                   {5, 8},
                                                                   {6, 35},
                                                                   {7, 22},
                                                                   {8, 17},
+                                                                  {9, 8},
                                                                   {16, 51},
                                                                   {24, 12},
                                                                   {25, 16},
                                                                   {26, 20},
-                                                                  {27, 4},
+                                                                  {27, 29},
                                                                   {28, 8},
                                                                   {29, 8}}));
 }
 
 TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
-  EXPECT_EQ(kLeastSizes<mailbox::frame::FromGateway>, (LeastSizes{{32, 27},
-                                                                  {33, 5},
-                                                                  {34, 77},
-                                                                  {35, 49},
-                                                                  {36, 4},
-                                                                  {37, 8},
-                                                                  {38, 16},
-                                                                  {39, 60},
-                                                                  {40, 43},
-                                                                  {41, 44},
-                                                                  {42, 77},
-                                                                  {48, 17},
-                                                                  {49, 33},
-                                                                  {56, 82},
-                                                                  {57, 21},
-                                                                  {58, 20},
-                                                                  {59, 12},
-                                                                  {60, 8},
-                                                                  {61, 16}}));
+  EXPECT_EQ(
+      kLeastSizes<mailbox::frame::FromGateway>,
+      (LeastSizes{{32, 27}, {33, 5},  {34, 77}, {35, 49}, {36, 4},  {37, 8},  {38, 16}, {39, 60}, {40, 43}, {41, 44},
+                  {42, 77}, {48, 17}, {49, 33}, {50, 40}, {56, 82}, {57, 21}, {58, 20}, {59, 12}, {60, 8},  {61, 16}}));
 }
 
 }  // namespace

@@ -49,7 +49,8 @@ class Machine final : node::Environment {
         node_({.pair = {.side = side},
                .sctp = {.side = side,
                         .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
-                        .listeners = {{.port = kServicePort, .application = "bench"}}}},
+                        .listeners = {{.port = kServicePort, .application = "bench"}}},
+               .pair_name = "bench"},
               *this, surroundings.now) {
     surroundings.machines[Index(side)] = this;
     node_.OnApplicationOpened(kApplicationConnection, "bench");

@@ -44,8 +44,13 @@ class Client {
   // For an instance that is about to leave, and cannot wait for a slow peer: for the rest of this ownership each
   // association takes sends up to twice its send buffer, and no peer's budget applies.
   virtual void OpenReserve() = 0;
+  virtual void CloseReserve() = 0;                       // What it has taken stays queued.
   virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
   virtual Result Abort(Association association) = 0;
+
+  // Asks the primary. After kTimedOut the question stays open, and the next call for that association has its answer.
+  // A gateway of version 1 never answers.
+  virtual Status Inspect(Association association, Figures& figures, std::chrono::nanoseconds timeout) = 0;
 
   // These need a [[permit]] at the gateway. Listening and holds outlast takeovers and this instance, but not Lost.
   // Each `context` is the application's own and comes back in Answered; with zero there is no answer.
@@ -77,5 +82,8 @@ class Client {
 };
 
 const char* Describe(Status status);
+inline std::string Describe(const Result& result) {
+  return result.reason.empty() ? Describe(result.status) : result.reason;
+}
 
 }  // namespace hitless::client

@@ -1,8 +1,9 @@
 /* The C interface of the Hitless client library. hitless/types.h and hitless/client.h say what each name means, and
  * docs/writing-an-application.md is the guide.
  *
- * It is stable: no function or constant changes, hitless_options and hitless_event grow only at their ends, and the
- * other structures do not grow at all. Timeouts are in milliseconds, and a negative one is for ever. */
+ * It is stable: no function or constant changes, hitless_options, hitless_event, hitless_error and hitless_figures grow
+ * only at their ends, and the other structures do not grow at all. Timeouts are in milliseconds, and a negative one is
+ * for ever. */
 #ifndef HITLESS_HITLESS_H
 #define HITLESS_HITLESS_H
 
@@ -27,6 +28,20 @@ typedef enum {
   HITLESS_END_OF_SPOOL = 8,
   HITLESS_SPOOL_DAMAGED = 9,
 } hitless_status;
+
+typedef enum {
+  HITLESS_NO_MISTAKE = 0,
+  HITLESS_NO_SUCH_STREAM = 1,
+  HITLESS_EMPTY_MESSAGE = 2,
+  HITLESS_MESSAGE_TOO_LARGE = 3,
+  HITLESS_CHECKPOINT_TOO_LARGE = 4,
+  HITLESS_COMMIT_TOO_LARGE = 5,
+  HITLESS_NOT_PER_ASSOCIATION = 6,
+  HITLESS_BAD_ADDRESS = 7,
+  HITLESS_BAD_PORT = 8,
+  HITLESS_NO_CONTEXT = 9,
+  HITLESS_NO_SUCH_TICKET = 10,
+} hitless_mistake;
 
 typedef enum {
   HITLESS_MESSAGE = 0,
@@ -177,10 +192,39 @@ typedef struct {
   size_t abort_information_size;
   uint16_t abort_cause; /* DOWN */
   uint64_t sequence;
-  const hitless_progress* progress; /* RESUMED: the checkpoint of each of `associations` */
-  uint64_t generation;              /* RESUMED; WAL_RESUMED: its number */
-  uint32_t workers;                 /* RESUMED */
+  const hitless_progress* progress;         /* RESUMED: the checkpoint of each of `associations` */
+  uint64_t generation;                      /* RESUMED; WAL_RESUMED: its number */
+  uint32_t workers;                         /* RESUMED */
+  const char* const* unreachable_addresses; /* RESUMED: one list, separated by spaces, for each of `associations` */
+  uint64_t first_ticket;                    /* ACCEPTED */
 } hitless_event;
+
+typedef struct {
+  const char* reason;      /* in words; never NULL */
+  hitless_mistake mistake; /* with HITLESS_INVALID */
+  ptrdiff_t send;          /* of a commit: the index of the first send that is at fault, or -1 */
+} hitless_error;
+
+typedef struct {
+  const char* peer_address;
+  uint64_t round_trip_us;
+  uint64_t rto_us;
+  uint32_t congestion_window;
+  uint32_t mtu;
+  uint8_t primary;
+  uint8_t confirmed;
+  uint8_t up;
+} hitless_path;
+
+typedef struct {
+  uint32_t peer_window;
+  uint32_t unacknowledged_chunks;
+  uint64_t queued_bytes;
+  uint64_t unread_bytes;
+  uint32_t fragment_size;
+  const hitless_path* paths;
+  size_t path_count;
+} hitless_figures;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */
 hitless_client* hitless_open(const hitless_options* options, char* error, size_t error_size);
@@ -197,6 +241,8 @@ hitless_status hitless_commit(hitless_client* client, const hitless_message* sen
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
 /* After HITLESS_QUEUE_FULL on this thread: whose queue that is, or zero for the library's own. */
 uint64_t hitless_full_association(void);
+/* Why this thread's last call that returns a status did not give HITLESS_OK. It lasts until the next such call. */
+const hitless_error* hitless_last_error(void);
 hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
                                        const hitless_message* sends, size_t send_count, const void* checkpoint,
                                        size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
@@ -210,6 +256,9 @@ hitless_status hitless_connect(hitless_client* client, const char* addresses, ui
                                uint16_t local_port, const hitless_tuning* tuning, uint64_t* ticket);
 hitless_status hitless_hold_dial(hitless_client* client, const char* address, uint16_t port, int held, uint64_t context,
                                  uint64_t* ticket);
+/* The figures last until this thread's next such call. */
+hitless_status hitless_inspect(hitless_client* client, uint64_t association, int timeout_ms,
+                               const hitless_figures** figures);
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
 hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ticket);
 /* Consumes nothing. Commit the last batch first, if all of it is dealt with. */

@@ -102,7 +102,7 @@ enum class Status {
   kOk,
   kQueueFull,      // try again after a Writable event
   kNoAssociation,  // it has ended, or is shutting down
-  kInvalid,        // no such stream, an empty message, or one of the limits above
+  kInvalid,        // see Mistake
   kNotOwner,  // this instance has not received Resumed, or has had Deposed or Lost since; or it names another worker's
               // association
   kTimedOut,
@@ -112,11 +112,29 @@ enum class Status {
   kSpoolDamaged,  // its end, and some of it could not be read
 };
 
+// Why a request is kInvalid. To ask again in the same way is of no use.
+enum class Mistake {
+  kNone,
+  kNoSuchStream,  // the peer takes fewer: see Up::outbound_streams
+  kEmptyMessage,
+  kMessageTooLarge,
+  kCheckpointTooLarge,
+  kCommitTooLarge,     // in its sends, its bytes, its entries of progress or the events that it consumes
+  kNotPerAssociation,  // CommitProgress needs that option
+  kBadAddress,
+  kBadPort,
+  kNoContext,
+  kNoSuchTicket,
+};
+
 // A request that is not kOk has had no effect.
 struct [[nodiscard]] Result {
   Status status = Status::kOk;
   Ticket ticket = 0;
   Association full = 0;  // with kQueueFull: whose queue that is, or zero for the library's own
+  Mistake mistake = Mistake::kNone;
+  std::optional<size_t> send;  // of a refused commit: the index of the first send that is at fault, if one is
+  std::string reason;          // in words, if there is more to say than the status does
 
   explicit operator bool() const { return status == Status::kOk; }
 };
@@ -133,6 +151,8 @@ struct Up {
   uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
   std::vector<std::string> local_addresses;  // of both machines; the one that the handshake used comes first
   std::vector<uint8_t> checkpoint;           // only in Resumed and in a spool: that of its last Progress
+  // Only in Resumed: those of the peer's addresses that are down now. PathChanged events may follow that led to this.
+  std::vector<std::string> unreachable_addresses;
 };
 
 // Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every
@@ -233,10 +253,11 @@ struct Spooled {
   bool damaged = false;  // some of it cannot be read
 };
 
-// Every request up to `ticket` is safe from the failure of any one machine, except those that were open at a Lost or a
-// Deposed. The notices for those came before this event, and AwaitAcceptance tells them from the rest.
+// The requests from `first` to `ticket` are safe from the failure of any one machine. An earlier one that no Accepted
+// has named was open at a Lost or a Deposed, and its notices came before this event. After Lost the range may be empty.
 struct Accepted {
   Ticket ticket = 0;
+  Ticket first = 0;
 };
 
 // There is room again after kQueueFull: on this association or, if it is zero, in the library as a whole.
@@ -278,6 +299,28 @@ enum class Answer {
 struct Answered {
   uint64_t context = 0;
   Answer answer = Answer::kDone;
+};
+
+// One of the peer's addresses, by the best way that leads there (RFC 6458, 8.2.2).
+struct PathFigures {
+  std::string peer_address;
+  bool primary = false;
+  bool confirmed = false;
+  bool up = false;
+  std::chrono::microseconds round_trip{};  // smoothed; zero until the present primary has measured it
+  std::chrono::microseconds rto{};
+  uint32_t congestion_window = 0;
+  uint32_t mtu = 0;
+};
+
+// How an association stands at the gateway (RFC 6458, 8.2.1).
+struct Figures {
+  uint32_t peer_window = 0;            // zero, too, if the present primary has not heard it yet
+  uint32_t unacknowledged_chunks = 0;  // sent to the peer
+  uint64_t queued_bytes = 0;           // of unconfirmed sends; each counts as its size plus 64
+  uint64_t unread_bytes = 0;           // likewise, of messages that are not committed
+  uint32_t fragment_size = 0;          // a larger message is sent in pieces
+  std::vector<PathFigures> paths;
 };
 
 struct Event {

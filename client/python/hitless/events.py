@@ -38,6 +38,46 @@ class Answer(enum.Enum):
     CANCELLED = 6
 
 
+class Mistake(enum.Enum):
+    """Why a request is invalid."""
+
+    NO_SUCH_STREAM = 1
+    EMPTY_MESSAGE = 2
+    MESSAGE_TOO_LARGE = 3
+    CHECKPOINT_TOO_LARGE = 4
+    COMMIT_TOO_LARGE = 5
+    NOT_PER_ASSOCIATION = 6
+    BAD_ADDRESS = 7
+    BAD_PORT = 8
+    NO_CONTEXT = 9
+    NO_SUCH_TICKET = 10
+    # Only in Python.
+    EVENTS_NOT_TAKEN = 100
+    OUT_OF_RANGE = 101
+
+
+class PathFigures(NamedTuple):
+    """Times are in seconds."""
+
+    peer_address: str
+    primary: bool
+    confirmed: bool
+    up: bool
+    round_trip: float
+    rto: float
+    congestion_window: int
+    mtu: int
+
+
+class Figures(NamedTuple):
+    peer_window: int
+    unacknowledged_chunks: int
+    queued_bytes: int
+    unread_bytes: int
+    fragment_size: int
+    paths: list[PathFigures]
+
+
 class Progress(NamedTuple):
     """An association's events up to the sequence `through` are consumed."""
 
@@ -77,6 +117,7 @@ class Up(Event):
     context: int = 0
     local_addresses: list[str] = field(default_factory=list)
     checkpoint: bytes = b""
+    unreachable_addresses: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -134,7 +175,10 @@ class Spooled(Event):
 
 @dataclass
 class Accepted(Event):
+    """The requests from `first` to `ticket` are safe."""
+
     ticket: int
+    first: int = field(default=0, compare=False)
 
 
 @dataclass
@@ -190,6 +234,7 @@ def _associations(event: native.Event) -> list[Up]:
             event.contexts[index],
             event.local_addresses[index].decode().split(),
             _checkpoint(event.progress[index]),
+            event.unreachable_addresses[index].decode().split(),
         )
         for index, flat in enumerate(event.associations[: event.association_count])
     ]
@@ -232,13 +277,32 @@ _CONVERTERS = {
         _has(flat, native.LATE),
         _has(flat, native.DAMAGED),
     ),
-    native.ACCEPTED: lambda flat: Accepted(flat.ticket),
+    native.ACCEPTED: lambda flat: Accepted(flat.ticket, flat.first_ticket),
     native.WRITABLE: lambda flat: Writable(flat.association),
     native.ANSWERED: lambda flat: Answered(flat.contexts[0], Answer(flat.answer)),
     native.REACHABILITY: lambda flat: Reachability(_has(flat, native.REACHABLE), flat.refusal.decode(errors="replace")),
     native.WAL_RESUMED: lambda flat: WalResumed(flat.generation),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
 }
+
+
+def figures_from_native(flat: native.Figures) -> Figures:
+    paths = [
+        PathFigures(
+            path.peer_address.decode(),
+            bool(path.primary),
+            bool(path.confirmed),
+            bool(path.up),
+            path.round_trip_us / 1e6,
+            path.rto_us / 1e6,
+            path.congestion_window,
+            path.mtu,
+        )
+        for path in flat.paths[: flat.path_count]
+    ]
+    return Figures(
+        flat.peer_window, flat.unacknowledged_chunks, flat.queued_bytes, flat.unread_bytes, flat.fragment_size, paths
+    )
 
 
 def from_native(flat: native.Event) -> Event:

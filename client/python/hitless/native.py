@@ -1,7 +1,7 @@
 """hitless/hitless.h, restated for ctypes."""
 
 import ctypes
-from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_char_p, c_int, c_size_t, c_ssize_t, c_uint8, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
@@ -109,6 +109,37 @@ class Event(ctypes.Structure):
         ("progress", POINTER(Progress)),
         ("generation", c_uint64),
         ("workers", c_uint32),
+        ("unreachable_addresses", POINTER(c_char_p)),
+        ("first_ticket", c_uint64),
+    ]
+
+
+class Error(ctypes.Structure):
+    _fields_ = [("reason", c_char_p), ("mistake", c_int), ("send", c_ssize_t)]
+
+
+class PathFigures(ctypes.Structure):
+    _fields_ = [
+        ("peer_address", c_char_p),
+        ("round_trip_us", c_uint64),
+        ("rto_us", c_uint64),
+        ("congestion_window", c_uint32),
+        ("mtu", c_uint32),
+        ("primary", c_uint8),
+        ("confirmed", c_uint8),
+        ("up", c_uint8),
+    ]
+
+
+class Figures(ctypes.Structure):
+    _fields_ = [
+        ("peer_window", c_uint32),
+        ("unacknowledged_chunks", c_uint32),
+        ("queued_bytes", c_uint64),
+        ("unread_bytes", c_uint64),
+        ("fragment_size", c_uint32),
+        ("paths", POINTER(PathFigures)),
+        ("path_count", c_size_t),
     ]
 
 
@@ -130,6 +161,7 @@ descriptor = _function("descriptor", c_int, c_void_p)
 send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
 commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
 full_association = _function("full_association", c_uint64)
+last_error = _function("last_error", POINTER(Error))
 commit_progress = _function(
     "commit_progress",
     c_int,
@@ -149,6 +181,7 @@ listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning
 stop_listening = _function("stop_listening", c_int, c_void_p, c_uint16, _TICKET)
 connect = _function("connect", c_int, c_void_p, c_char_p, c_uint16, c_uint64, c_uint16, POINTER(Tuning), _TICKET)
 hold_dial = _function("hold_dial", c_int, c_void_p, c_char_p, c_uint16, c_int, c_uint64, _TICKET)
+inspect = _function("inspect", c_int, c_void_p, c_uint64, c_int, POINTER(POINTER(Figures)))
 mark = _function("mark", c_int, c_void_p, c_int, _TICKET)
 await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_int)
 read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))

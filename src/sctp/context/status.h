@@ -46,6 +46,8 @@ struct AssociationStatus {
   std::array<bool, 2> reached{};            // by Side: the peer has probed or used that address
   std::array<bool, 2> reaches{true, true};  // by Side: that machine has a path to the peer that works
   Duration peer_failover{};                 // from the peer group
+  uint32_t peer_window = 0;                 // these two are zero until this primary has woken the association
+  size_t outstanding_chunks = 0;
 };
 
 }  // namespace hitless::sctp

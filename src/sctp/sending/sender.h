@@ -44,6 +44,7 @@ class Sender {
     }
   }
   const Outstanding& outstanding() const { return outstanding_; }
+  uint32_t peer_window() const { return peer_window_; }
 
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();

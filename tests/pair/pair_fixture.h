@@ -10,7 +10,7 @@
 // Two nodes' rules and an arbiter, with no data behind them.
 namespace hitless::pair {
 
-inline constexpr Duration kUnansweredKnock = Config().arbiter_poll + 2 * Config().arbiter_timeout;
+inline const Duration kUnansweredKnock = Config().arbiter_poll + 2 * Config().arbiter_timeout;
 
 class World : public Random, public EventLog {
  public:

@@ -14,6 +14,7 @@ import pytest
 from rig import BIN, TIMEOUT_S, Gateway
 from test_examples import ECHOES
 
+_STAMP_SIZE = 20
 _PAYLOADS = [b"one", b"two" * 30_000, b"three"]
 
 
@@ -26,6 +27,21 @@ def _spool(folder, command, *arguments, status=0):
 
 def _listed(folder):
     return json.loads(_spool(folder, "list", "--json"))
+
+
+def _wal_files(folder):
+    """The files of the latest segment, in order. src/host/wal/wal_file.h has their format."""
+    places = {}
+    for file in (folder / "near-state").glob("*.wal"):
+        stamp = file.read_bytes()[:_STAMP_SIZE]
+        crc = int(file.stem, 16) ^ 0xFFFFFFFF
+        for byte in stamp:
+            crc ^= byte
+            for _ in range(8):
+                crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+        if crc == 0xB798B438:  # the residue of CRC32c
+            places[struct.unpack("<QQ", stamp[:16])] = file
+    return [file for (segment, _), file in sorted(places.items()) if segment == max(places)[0]]
 
 
 def _await(condition):
@@ -48,15 +64,16 @@ def received(folder, near, peer, attach):
     application.client.close()
     near.kill()
     # A later segment whose header is sound and whose snapshot is not: the WAL cannot be resumed.
-    segment = max((folder / "near-state").glob("*.wal"))
-    intact = segment.read_bytes()
+    intact = {file: file.read_bytes() for file in _wal_files(folder)}
+    segment = next(iter(intact))
     near.start()
     _await(lambda: not segment.exists())
     near.kill()
-    segment.write_bytes(intact)
-    later = max((folder / "near-state").glob("*.wal"))
+    later = _wal_files(folder)[0]
+    for file, content in intact.items():
+        file.write_bytes(content)
     damaged = bytearray(later.read_bytes())
-    damaged[10] ^= 1
+    damaged[_STAMP_SIZE + 10] ^= 1
     later.write_bytes(damaged)
     near.start()
     _await(lambda: [spool for spool in _listed(folder) if spool["state"] == "on-disk"])

@@ -7,17 +7,22 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <map>
+#include <random>
 
-#include "host/wal/segment_file.h"
+#include "host/wal/plain_segment.h"
 #include "loopback_pair.h"
 #include "node/recovery.h"
 
-// How much of the file that was last synced would outlive a loss of power.
-static std::atomic<off_t> durable_size = 0;
+// Runs in place of each sync. The sync fails if this returns false.
+static std::atomic<bool (*)(int file)> on_sync = nullptr;
 
 extern "C" int fdatasync(int file) {
-  durable_size = lseek(file, 0, SEEK_CUR);
+  if (const auto hook = on_sync.load(); hook && !hook(file)) {
+    errno = EIO;
+    return -1;
+  }
   return static_cast<int>(syscall(SYS_fdatasync, file));
 }
 
@@ -30,6 +35,9 @@ static int Step(long call, auto... arguments) {
 }
 
 extern "C" int unlink(const char* path) noexcept { return Step(SYS_unlinkat, AT_FDCWD, path, 0); }
+extern "C" int rename(const char* from, const char* to) noexcept {
+  return Step(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
+}
 extern "C" int chmod(const char* path, mode_t mode) noexcept { return Step(SYS_fchmodat, AT_FDCWD, path, mode); }
 extern "C" int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) noexcept {
   return Step(SYS_renameat2, from_folder, from, to_folder, to, flags);
@@ -40,25 +48,71 @@ namespace {
 
 using Contents = std::map<uint64_t, std::string>;
 
+constexpr size_t kSector = 512;
+
+std::string Load(const std::filesystem::path& path) {
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.str();
+}
+
+// It has no zero, and no period that a misplaced sector could hide in.
+std::string Noise(size_t size, unsigned seed) {
+  std::minstd_rand dice(seed);
+  std::string noise(size, 0);
+  for (char& byte : noise) byte = static_cast<char>(1 + dice() % 255);
+  return noise;
+}
+
 class WalTest : public testing::Test {
  protected:
-  // As a process would: recovers, works, and exits. Returns what it recovered.
+  ~WalTest() override { on_sync = nullptr; }
+
+  // As a process would: recovers, works, and exits. Returns what it recovered, without the zeros that may follow.
   Contents Live(const std::function<void(Wal&)>& work = [](Wal&) {}) {
     Wal wal(folder_.path(), 0, log_,
             {.synced =
-                 [&](std::vector<uint64_t> tickets) { synced_.insert(synced_.end(), tickets.begin(), tickets.end()); },
+                 [&](std::vector<uint64_t> tickets) {
+                   const std::lock_guard lock(mutex_);
+                   synced_.insert(synced_.end(), tickets.begin(), tickets.end());
+                   last_synced_ = tickets.back();
+                   last_synced_.notify_all();
+                 },
              .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
     Contents found;
-    EXPECT_TRUE(
-        wal.Recover([&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); }, [] {})
-            .ok());
+    const auto take = [&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); };
+    const auto on_unreadable = [&] { found.rbegin()->second.insert(0, "unreadable "); };
+    const auto on_revoked = [&] { found.rbegin()->second.insert(0, "revoked "); };
+    EXPECT_TRUE(wal.Recover(take, on_unreadable, on_revoked).ok());
+    for (auto& [segment, bytes] : found) bytes.erase(bytes.find_last_not_of('\0') + 1);
     work(wal);
     return found;
   }
 
+  void AppendAndWait(Wal& wal, uint64_t segment, const std::string& bytes) {
+    const uint64_t before = last_synced_;
+    wal.Append(segment, AsBytes(bytes), before + 1);
+    last_synced_.wait(before);
+  }
+
+  void WritePlain(uint64_t segment, const std::string& bytes) {
+    folder_.Write(PlainSegmentPath(folder_.path(), segment).filename().string(), bytes);
+  }
+  WalFolder Survey() const { return *WalFolder::Survey(folder_.path()); }
+  std::filesystem::path FileOf(uint64_t segment, int index = 0) const {
+    const SegmentFiles files = Survey().segments.at(segment);
+    return std::next(files.chain.begin(), index)->second;
+  }
+  bool HoldsNothing() const {
+    RemoveUnusedWalFiles(folder_.path());
+    return std::filesystem::is_empty(folder_.path());
+  }
+
   ScratchFolder folder_;
   RecordingLog log_;
+  std::mutex mutex_;
   std::vector<uint64_t> synced_, failed_;
+  std::atomic<uint64_t> last_synced_ = 0;
 };
 
 TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
@@ -78,7 +132,7 @@ TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
     wal.Remove(1, 2);
     wal.SyncRemovals(2);
   });
-  std::filesystem::create_directory(SegmentPath(folder_.path(), 2));  // which cannot be unlinked
+  std::filesystem::create_directory(PlainSegmentPath(folder_.path(), 2));  // which cannot be unlinked
   Live([](Wal& wal) {
     wal.Remove(2, 3);
     wal.SyncRemovals(3);
@@ -86,81 +140,74 @@ TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
 }
 
-TEST_F(WalTest, RevokedSegmentIsRecoveredAsSuchAndIsEmptyToAnEarlierVersion) {
+TEST_F(WalTest, RevokedSegmentOfEitherFormIsRecoveredAsSuch) {
+  WritePlain(1, "a");
+  Live([](Wal& wal) {
+    wal.Append(2, AsBytes("b"), 1);
+    for (int times = 0; times < 2; ++times) wal.Revoke(0, 3);
+    wal.Append(3, AsBytes("c"), 2);
+  });
+  EXPECT_TRUE(std::filesystem::is_empty(PlainSegmentPath(folder_.path(), 1)));
+  EXPECT_EQ(Live([](Wal& next) { next.Remove(0, 4); }), (Contents{{1, "revoked a"}, {2, "revoked b"}, {3, "c"}}));
+  EXPECT_TRUE(HoldsNothing());
+}
+
+TEST_F(WalTest, SegmentIsRemovedByTheProcessThatRevokedIt) {
   Live([](Wal& wal) {
     wal.Append(1, AsBytes("a"), 1);
-    for (int times = 0; times < 2; ++times) wal.Revoke(0, 2);
-    wal.Append(2, AsBytes("b"), 2);
+    wal.Revoke(0, 2);
+    wal.Remove(0, 2);
   });
-  EXPECT_TRUE(std::filesystem::is_empty(SegmentPath(folder_.path(), 1)));
-  std::string heard;
-  Wal wal(folder_.path(), 0, log_, {});
-  const auto take = [&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); };
-  EXPECT_TRUE(wal.Recover(
-                     take, [] {}, [&] { heard += " revoked "; })
-                  .ok());
-  EXPECT_EQ(heard, "a revoked b");
-  Live([](Wal& next) { next.Remove(0, 3); });
-  EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
+  EXPECT_TRUE(HoldsNothing());
 }
 
 // An earlier version removed only the empty file, and its number was then used again.
 TEST_F(WalTest, RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
-  Live([](Wal& wal) {
-    wal.Append(1, AsBytes("stale"), 1);
-    wal.Revoke(0, 2);
-  });
-  std::filesystem::remove(SegmentPath(folder_.path(), 1));
-  folder_.Write(SegmentPath(folder_.path(), 1).filename().string(), "");
-  std::string heard;
-  Wal wal(folder_.path(), 0, log_, {});
-  EXPECT_TRUE(wal.Recover([&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); }, [] {}).ok());
-  EXPECT_EQ(heard, "");
+  WritePlain(1, "stale");
+  Live([](Wal& wal) { wal.Revoke(0, 2); });
+  std::filesystem::remove(PlainSegmentPath(folder_.path(), 1));
+  WritePlain(1, "");
+  EXPECT_EQ(Live(), (Contents{{1, ""}}));
 }
 
 TEST_F(WalTest, RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes) {
+  WritePlain(1, "a");
   Live([](Wal& wal) {
-    wal.Append(1, AsBytes("acknowledged"), 1);
-    wal.Revoke(0, 2);
+    wal.Append(2, AsBytes("b"), 1);
+    wal.Revoke(0, 3);
   });
   for (const auto& file : std::filesystem::directory_iterator(folder_.path())) chmod(file.path().c_str(), 0600);
-  std::string heard;
-  Wal wal(folder_.path(), 0, log_, {});
-  const auto take = [&](uint64_t, ByteView piece) { heard.append(piece.begin(), piece.end()); };
-  const auto on_revoked = [&] { heard += " revoked"; };
-  EXPECT_TRUE(wal.Recover(
-                     take, [] {}, on_revoked)
-                  .ok());
-  EXPECT_EQ(heard, "acknowledged revoked");
+  EXPECT_EQ(Live(), (Contents{{1, "revoked a"}, {2, "revoked b"}}));
 }
 
 class CrashInARevocation : public WalTest, public testing::WithParamInterface<int> {
  protected:
   CrashInARevocation() {
-    Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+    WritePlain(1, "a");
     const pid_t child = fork();
     if (child == 0) {
       steps_until_crash = GetParam();
-      _exit(!RevokeSegment(segment_));
+      _exit(!RevokePlainSegment(segment_));
     }
     waitpid(child, nullptr, 0);
   }
 
-  const std::filesystem::path segment_ = SegmentPath(folder_.path(), 1);
+  const std::filesystem::path segment_ = PlainSegmentPath(folder_.path(), 1);
 };
 
 TEST_P(CrashInARevocation, LosesNothingAndTheNextProcessCompletesIt) {
-  EXPECT_EQ(Live([](Wal& wal) { wal.Revoke(0, 2); }), (Contents{{1, "a"}}));
-  EXPECT_TRUE(IsRevoked(segment_));
-  EXPECT_EQ(Live([](Wal& wal) { wal.Remove(0, 2); }), (Contents{{1, "a"}}));
-  EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
+  const bool was_complete = IsRevokedPlainSegment(segment_);
+  EXPECT_EQ(Live([](Wal& wal) { wal.Revoke(0, 2); }), (Contents{{1, was_complete ? "revoked a" : "a"}}));
+  EXPECT_TRUE(IsRevokedPlainSegment(segment_));
+  EXPECT_EQ(Live([](Wal& wal) { wal.Remove(0, 2); }), (Contents{{1, "revoked a"}}));
+  EXPECT_TRUE(HoldsNothing());
 }
 
 TEST_P(CrashInARevocation, LeavesNothingThatPassesForALaterSegment) {
   std::filesystem::remove(segment_);  // as an earlier version does
   Live([](Wal& wal) { wal.Append(1, {}, 2); });
   EXPECT_EQ(Live(), (Contents{{1, ""}}));
-  EXPECT_FALSE(IsRevoked(segment_));
+  EXPECT_FALSE(IsRevokedPlainSegment(segment_));
 }
 
 INSTANTIATE_TEST_SUITE_P(BeforeStep, CrashInARevocation, testing::Range(0, 4));
@@ -173,14 +220,21 @@ TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
 }
 
 TEST_F(WalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
-  std::vector<off_t> durable_when_reported;
-  durable_size = 0;
+  static std::atomic<bool> durable;
+  durable = false;
+  on_sync = [](int file) {
+    durable = Load("/proc/self/fd/" + std::to_string(file)).find("seven b") != std::string::npos;
+    return true;
+  };
+  std::vector<bool> durable_when_reported;
   {
-    Wal wal(folder_.path(), 0, log_,
-            {.synced = [&](std::vector<uint64_t>) { durable_when_reported.push_back(durable_size); }});
+    Wal wal(folder_.path(), 0, log_, {.synced = [&](std::vector<uint64_t>) {
+              durable_when_reported.push_back(durable);
+              on_sync = nullptr;
+            }});
     wal.Append(1, AsBytes("seven b"), 1);
   }
-  EXPECT_EQ(durable_when_reported, std::vector<off_t>{7});
+  EXPECT_EQ(durable_when_reported, std::vector<bool>{true});
 }
 
 TEST_F(WalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
@@ -194,30 +248,9 @@ TEST_F(WalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
   EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
 }
 
-TEST_F(WalTest, PreparedSegmentIsWrittenFromItsStartEvenIfSomebodyHasRemovedIt) {
-  if (IsInMemory(folder_.path())) GTEST_SKIP() << "Nothing is prepared in memory.";
-  Live([&](Wal& wal) {
-    for (const uint64_t segment : {1, 2}) {
-      const std::filesystem::path path = SegmentPath(folder_.path(), segment);
-      wal.Prepare(segment);
-      for (std::error_code absent; std::filesystem::file_size(path, absent) == 0 || absent;) std::this_thread::yield();
-      if (segment == 2) std::filesystem::remove(path);
-      wal.Append(segment, AsBytes("ab"), segment);
-    }
-  });
-  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
-  const Contents found = Live();
-  EXPECT_GT(found.at(1).size(), 2u);
-  EXPECT_EQ(found.at(1), "ab" + std::string(found.at(1).size() - 2, 0));
-  EXPECT_EQ(found.at(2), "ab");
-}
-
 TEST_F(WalTest, ExistingSegmentIsNeverOverwritten) {
   Live([](Wal& wal) { wal.Append(1, AsBytes("old"), 1); });
-  Live([](Wal& wal) {
-    wal.Prepare(1);
-    wal.Append(1, AsBytes("new"), 2);
-  });
+  Live([](Wal& wal) { wal.Append(1, AsBytes("new"), 2); });
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(Live(), (Contents{{1, "old"}}));
 }
@@ -239,24 +272,156 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   Live([&](Wal& wal) { wal.Append(1, segment, 1); });
   EXPECT_TRUE(is_sound());
 
-  std::filesystem::create_directory(SegmentPath(folder_.path(), 2));  // which opens, and then fails every read
+  std::filesystem::create_directory(PlainSegmentPath(folder_.path(), 2));  // which opens, and then fails every read
   EXPECT_FALSE(is_sound());
 }
 
 TEST_F(WalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
   rlimit usual;
   getrlimit(RLIMIT_FSIZE, &usual);
-  const rlimit tiny = {4, usual.rlim_max};
+  const rlimit tiny = {4 * kKiB, usual.rlim_max};
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &tiny);
   Live([](Wal& wal) {
-    wal.Append(1, AsBytes("too long"), 1);
+    wal.Append(1, AsBytes(Noise(5000, 1)), 1);
     wal.Append(1, {}, 2);
     wal.Append(2, AsBytes("fits"), 3);
   });
   setrlimit(RLIMIT_FSIZE, &usual);
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(synced_, std::vector<uint64_t>{3});
+}
+
+TEST_F(WalTest, SegmentWhoseSyncFailsInARecoveryIsReadAndCannotBeResumed) {
+  WritePlain(1, "a");
+  Live([](Wal& wal) { wal.Append(2, AsBytes("b"), 1); });
+  on_sync = [](int) { return false; };
+  EXPECT_EQ(Live(), (Contents{{1, "unreadable a"}, {2, "unreadable b"}}));
+}
+
+TEST_F(WalTest, FileThatCannotTellItsPlaceLeavesTheWalInDoubt) {
+  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  std::filesystem::create_directory(NewWalFilePath(folder_.path()));  // which opens, and then fails every read
+  EXPECT_EQ(Live(), (Contents{{1, "a"}, {2, "unreadable "}}));
+}
+
+TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
+  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  WritePlain(1, "b");
+  EXPECT_TRUE(absl::IsFailedPrecondition(WalFolder::Survey(folder_.path()).status()));
+}
+
+TEST_F(WalTest, AppendsOfEverySizeAreRecoveredFromAChainOfFiles) {
+  std::string all;
+  Live([&](Wal& wal) {
+    for (const size_t size : {1, 491, 492, 3936, 0, 2952, 1, 1'100'000, 9'000'000, 7, 3'000'000, 100}) {
+      all += Noise(size, size);
+      AppendAndWait(wal, 1, all.substr(all.size() - size));
+    }
+  });
+  EXPECT_GE(Survey().segments.at(1).chain.size(), 4u);
+  EXPECT_TRUE(Live() == (Contents{{1, all}}));
+}
+
+class LongSegment : public WalTest {
+ protected:
+  LongSegment() {
+    Live([&](Wal& wal) { wal.Append(1, AsBytes(bytes_), 1); });
+  }
+
+  const std::string bytes_ = Noise(2 * WalFile::kSize, 1);
+};
+
+TEST_F(LongSegment, ThatLacksAFileIsNotTakenForAShorterOne) {
+  std::filesystem::remove(FileOf(1, 1));
+  EXPECT_TRUE(Live().at(1).starts_with("unreadable " + bytes_.substr(0, 3 * kMiB)));
+}
+
+TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {
+  for (int steps = 0; !Survey().segments.empty(); ++steps) {
+    const pid_t child = fork();
+    if (child == 0) {
+      Wal wal(folder_.path(), 0, log_, {});
+      RemoveUnusedWalFiles(folder_.path());
+      wal.Recover([](uint64_t, ByteView) {}, [] {}).IgnoreError();
+      steps_until_crash = steps;
+      wal.Remove(0, 2);
+      wal.~Wal();
+      _exit(0);
+    }
+    waitpid(child, nullptr, 0);
+    for (const auto& [segment, bytes] : Live()) EXPECT_TRUE(bytes.empty() || bytes == bytes_) << steps;
+  }
+}
+
+// Segment 3 has overwritten the start of a file that segment 1 had filled. Their numbers differ in one bit.
+class RecycledFile : public WalTest {
+ protected:
+  void SetUp() override {
+    if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "Nothing is recycled in memory.";
+    Live([&](Wal& wal) {
+      AppendAndWait(wal, 1, Noise(WalFile::kSize / kSector * 492, 1));
+      // No file is made from now on, so that the stock has only the recycled one.
+      on_sync = [](int file) { return lseek(file, 0, SEEK_CUR) == 0; };
+      before_ = Load(FileOf(1));
+      wal.Remove(1, 2);
+      const uint64_t ticket = last_synced_;
+      wal.SyncRemovals(ticket + 1);
+      last_synced_.wait(ticket);
+      AppendAndWait(wal, 3, bytes_);
+    });
+    path_ = FileOf(3);
+    after_ = Load(path_);
+  }
+
+  Contents RecoverFrom(const std::string& file) {
+    std::ofstream(path_, std::ios::in) << file.substr(0, 2 * kTouched);
+    return Live();
+  }
+
+  static constexpr size_t kTouched = 8 * kKiB;
+  const std::string bytes_ = Noise(5000, 3);
+  std::filesystem::path path_;
+  std::string before_, after_;
+};
+
+TEST_F(RecycledFile, ShowsNothingOfWhatItHeldBefore) {
+  ASSERT_TRUE(after_.substr(kTouched) == before_.substr(kTouched));
+  EXPECT_EQ(Live(), (Contents{{3, bytes_}}));
+}
+
+TEST_F(RecycledFile, HasZerosForEachSectorThatAPowerCutKeptBack) {
+  for (size_t sector = 0; sector < 10; ++sector) {
+    std::string torn = after_, expected = bytes_;
+    torn.replace(sector * kSector, kSector, before_, sector * kSector, kSector);
+    expected.replace(sector * 492, 492, 492, '\0');
+    EXPECT_EQ(RecoverFrom(torn), (Contents{{3, expected}})) << sector;
+  }
+}
+
+TEST_F(RecycledFile, IsEmptyIfAPowerCutKeptEverySectorBack) { EXPECT_EQ(RecoverFrom(before_), Contents{}); }
+
+TEST_F(RecycledFile, LosesNothingToAFlippedBitInAStamp) {
+  for (const size_t sector : {0, 10}) {
+    for (size_t byte = 0; byte < 20; ++byte) {
+      std::string flipped = after_;
+      flipped[sector * kSector + byte] ^= 1 << byte % 8;
+      EXPECT_EQ(RecoverFrom(flipped), (Contents{{3, bytes_}})) << sector << ' ' << byte;
+    }
+  }
+}
+
+TEST_F(WalTest, SegmentMovesToAFileOfTheStockEvenIfSomebodyHasRemovedOne) {
+  if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
+  Live([&](Wal& wal) {
+    while (WalBytesIn(folder_.path()) < 4 * WalFile::kSize) std::this_thread::yield();
+    RemoveUnusedWalFiles(folder_.path());
+    while (!Survey().segments.contains(1) ||
+           std::filesystem::file_size(Survey().segments.at(1).chain.rbegin()->second) < WalFile::kSize) {
+      AppendAndWait(wal, 1, "a");
+    }
+  });
+  EXPECT_EQ(Live(), (Contents{{1, std::string(synced_.size(), 'a')}}));
 }
 
 }  // namespace

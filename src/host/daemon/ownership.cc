@@ -7,7 +7,7 @@
 #include "host/kernel/inspection.h"
 #include "host/spool/disk_folder.h"
 #include "host/system/durable_file.h"
-#include "host/wal/segment_file.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -29,9 +29,9 @@ std::filesystem::path OwnerFile(const std::filesystem::path& state_dir) {
 
 // Neither a WAL nor a spool names its pair. What cannot be listed may be either.
 bool MayHoldMessages(const std::filesystem::path& state_dir) {
-  const auto segments = ListSegments(state_dir);
+  const auto wal = WalFolder::Survey(state_dir);
   const auto spools = DiskFolder(SpoolPath(state_dir)).List();
-  return !segments.ok() || !segments->empty() || !spools || !spools->empty();
+  return !wal.ok() || !wal->segments.empty() || !wal->unreadable.empty() || !spools || !spools->empty();
 }
 
 // One address is enough: the other network may still be coming up.
@@ -97,6 +97,7 @@ bool MayBeginAlone(const std::filesystem::path& state_dir) {
 void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::error_code never_written;
   std::filesystem::remove(state_dir / kArbiterFile, never_written);
+  RemoveUnusedWalFiles(state_dir);
   if (MayHoldMessages(state_dir)) return;
   for (const char* file : {kPairFile, kLonePairFile}) std::filesystem::remove(state_dir / file, never_written);
 }

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "host/system/errors.h"
-#include "host/wal/segment_file.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -31,12 +31,7 @@ absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {
   if (absl::Status written = SyncOneBlock(folder / "trial"); !written.ok()) return written;
   size_t available = FreeRoom(folder);
   if (available >= room) return absl::OkStatus();
-  std::error_code error;
-  for (const uint64_t segment : ListSegments(folder).value_or(std::set<uint64_t>{})) {
-    const std::filesystem::path path = SegmentPath(folder, segment);
-    const uintmax_t size = std::filesystem::file_size(IsRevoked(path) ? RevokedPath(path) : path, error);
-    if (!error) available += size;
-  }
+  available += WalBytesIn(folder);
   if (available >= room) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("{} has room for {} MiB, and a WAL may need {}", folder.string(), available / kMiB, room / kMiB));

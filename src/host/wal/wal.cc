@@ -1,13 +1,15 @@
 #include "host/wal/wal.h"
 
 #include "host/system/durable_file.h"
-#include "host/system/errors.h"
 #include "host/system/process.h"
+#include "host/wal/plain_segment.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr size_t kMaxWaitingBytes = 512 * kMiB;
+// A sync of more is bound by the disk's bandwidth, which a file that is written twice would only waste.
+constexpr size_t kSmallSync = 256 * kKiB;
 
 }  // namespace
 
@@ -15,11 +17,11 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
     : folder_(std::move(folder)),
       log_(log),
       reports_(std::move(reports)),
-      remover_("wal-remove",
-               [this](std::span<Removal> removals) {
-                 for (const Removal& removal : removals)
-                   std::visit([this](const auto& each) { AsRemover(each); }, removal);
-               }),
+      stock_(folder_),
+      keeper_("wal-files",
+              [this](std::span<Chore> chores) {
+                for (const Chore& chore : chores) std::visit([this](const auto& each) { AsKeeper(each); }, chore);
+              }),
       writer_("wal", [this](std::span<Operation> operations) {
         for (const Operation& operation : operations) {
           std::visit([this](const auto& each) { Perform(each); }, operation);
@@ -32,19 +34,32 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
 
 absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
                           const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked) {
-  absl::StatusOr<std::set<uint64_t>> found = ListSegments(folder_);
+  absl::StatusOr<WalFolder> found = WalFolder::Survey(folder_);
   if (!found.ok()) return found.status();
-  segments_ = *std::move(found);
-  for (const uint64_t segment : segments_) {
-    const std::filesystem::path path = SegmentPath(folder_, segment);
-    const bool revoked = IsRevoked(path);
-    const absl::Status read =
-        ReadSegment(revoked ? RevokedPath(path) : path, [&](ByteView piece) { take(segment, piece); });
+  segments_ = std::move(found->segments);
+  const auto report = [&](const absl::Status& failure) {
+    log_.Write(Severity::kAlarm, "wal_unreadable", std::string(failure.message()));
+    on_unreadable();
+  };
+  const absl::Status names = segments_.empty() ? absl::OkStatus() : SyncFolder(folder_);
+  for (auto& [segment, files] : segments_) {
+    absl::Status read = files.Read(segment, [&, segment = segment](ByteView piece) { take(segment, piece); });
     if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
-    if (!read.ok()) log_.Write(Severity::kAlarm, "wal_unreadable", std::string(read.message()));
-    if (absl::IsDataLoss(read)) on_unreadable();
-    if (revoked) on_revoked();
+    read.Update(names);
+    files.suspect = !read.ok();
+    if (files.suspect) report(read);
+    if (files.IsRevoked()) on_revoked();
   }
+  // A file that cannot tell its place may be the WAL's last. It counts as one more segment, and goes as they do.
+  for (const auto& [path, failure] : found->unreadable) {
+    const uint64_t segment = segments_.empty() ? 1 : segments_.rbegin()->first + 1;
+    segments_[segment] = {.chain = {{0, path}}, .suspect = true};
+    take(segment, {});
+    report(failure);
+  }
+  // An unused file may have stray sectors of a write that a power cut tore, so it too needs a new name.
+  for (const std::filesystem::path& path : found->unused) keeper_.Push(Removal{{.chain = {{0, path}}}});
+  Restock();
   return absl::OkStatus();
 }
 
@@ -61,77 +76,121 @@ void Wal::Perform(const Appending& appending) {
   if (current_ != appending.segment) {
     Sync();
     current_ = appending.segment;
-    absl::StatusOr<SegmentFile> created =
-        IsPrepared(*current_) ? prepared_->Open() : SegmentFile::Create(SegmentPath(folder_, *current_));
-    prepared_.reset();
-    segments_.insert(*current_);
-    if (!created.ok()) return Fail(created.status());
-    file_ = *std::move(created);
+    if (segments_.contains(*current_)) return Fail(absl::AlreadyExistsError("the segment exists already"));
+    if (const absl::Status begun = BeginFile({*current_, 0}, stock_.Take()); !begun.ok()) return Fail(begun);
   }
   if (!file_) return;
   if (!appending.bytes) return Fail(absl::UnavailableError("the disk does not keep up"));
-  if (const absl::Status written = file_->Append(*appending.bytes); !written.ok()) return Fail(written);
+  if (const absl::Status written = Write(*appending.bytes); !written.ok()) return Fail(written);
   unsynced_tickets_.push_back(appending.ticket);
+  unsynced_bytes_ += appending.bytes->size();
 }
 
-void Wal::Perform(const Preparing& preparing) {
-  if (segments_.lower_bound(preparing.segment) != segments_.end() || IsInMemory(folder_)) return;
-  segments_.insert(preparing.segment);
-  prepared_.emplace(SegmentPath(folder_, preparing.segment));
-  writer_.Push(Growing{});
+// A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
+absl::Status Wal::Write(ByteView bytes) {
+  absl::Status status;
+  if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
+    if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
+  }
+  while (status.ok() && bytes.size() > file_->room()) {
+    const size_t fitting = file_->room();
+    status = file_->Append(bytes.first(fitting));
+    bytes = bytes.subspan(fitting);
+    if (status.ok()) status = file_->Sync();
+    if (status.ok()) status = BeginFile(file_->end(), stock_.Take());
+  }
+  return status.ok() ? file_->Append(bytes) : status;
 }
 
-// It goes to the back of the queue after each piece, so that an append can end it.
-void Wal::Perform(Growing) {
-  if (prepared_ && !stopping_ && prepared_->Grow()) writer_.Push(Growing{});
+// Somebody may have tidied a file of the stock away.
+absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock) {
+  absl::StatusOr<WalFile> file;
+  if (from_stock) file = WalFile::Overwrite(*from_stock, place);
+  if (!file.ok()) file = WalFile::Create(folder_, place);
+  if (!file.ok()) return file.status();
+  HITLESS_ASSERT(segments_[place.segment].chain.emplace(place.offset, file->path()).second);
+  file_ = *std::move(file);
+  return absl::OkStatus();
 }
 
 // Oldest first, so that what a crash leaves has no hole.
 void Wal::Perform(const Removing& removing) {
   Sync();
   auto segment = segments_.lower_bound(removing.first);
-  for (; segment != segments_.end() && *segment < removing.end; segment = segments_.erase(segment)) {
-    if (current_ == *segment) file_.reset();
-    if (IsPrepared(*segment)) prepared_.reset();
-    remover_.Push(SegmentPath(folder_, *segment));
+  for (; segment != segments_.end() && segment->first < removing.end; segment = segments_.erase(segment)) {
+    if (current_ == segment->first) file_.reset();
+    keeper_.Push(Removal{std::move(segment->second)});
   }
 }
 
 void Wal::Perform(const Revoking& revoking) {
   Sync();
-  for (auto one = segments_.lower_bound(revoking.first); one != segments_.end() && *one < revoking.end; ++one) {
-    if (current_ == *one) file_.reset();
-    remover_.Push(Revocation{SegmentPath(folder_, *one)});
+  for (auto one = segments_.lower_bound(revoking.first); one != segments_.end() && one->first < revoking.end; ++one) {
+    if (current_ == one->first) file_.reset();
+    keeper_.Push(Revocation{one->second});
   }
-}
-
-void Wal::AsRemover(const Revocation& revocation) {
-  if (!RevokeSegment(revocation.path)) AsRemover(revocation.path);
-}
-
-void Wal::AsRemover(const std::filesystem::path& path) {
-  unlink(RevokedPath(path).c_str());
-  if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
-  removal_failed_ = true;
-  log_.Write(Severity::kWarning, "wal_not_removed", std::string(SystemError("remove " + path.string()).message()));
-}
-
-void Wal::AsRemover(SyncingRemovals syncing) {
-  const absl::Status synced = SyncFolder(folder_);
-  if (!synced.ok()) log_.Write(Severity::kWarning, "wal_not_removed", std::string(synced.message()));
-  if (synced.ok() && !removal_failed_) reports_.synced({syncing.ticket});
 }
 
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
   reports_.synced(std::exchange(unsynced_tickets_, {}));
+  if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
 }
 
 void Wal::Fail(const absl::Status& why) {
   file_.reset();
   unsynced_tickets_.clear();
+  if (const auto segment = segments_.find(*current_); segment != segments_.end()) segment->second.suspect = true;
   reports_.failed(*current_, std::string(why.message()));
+}
+
+// The first file's going removes the segment, and must be durable before any other goes.
+void Wal::AsKeeper(const Removal& removal) {
+  const SegmentFiles& files = removal.files;
+  stock_.Trim();
+  for (const auto& [offset, path] : files.chain) {
+    if (offset == 0 && path != RevokedPath(path) && !Check(RemoveFile(RevokedPath(path)))) return;
+    if (!Check(files.plain || files.suspect ? RemoveFile(path) : stock_.Recycle(path))) return;
+    if (offset == 0 && files.chain.size() > 1 && !Check(stock_.Settle())) return;
+  }
+  stock_.Settle().IgnoreError();
+}
+
+void Wal::AsKeeper(const Revocation& revocation) {
+  if (!revocation.files.chain.contains(0)) return;
+  const std::filesystem::path& path = revocation.files.chain.at(0);
+  const bool revoked = revocation.files.plain ? RevokePlainSegment(path)
+                                              : rename(path.c_str(), RevokedPath(path).c_str()) == 0 || errno == ENOENT;
+  if (!revoked) AsKeeper(Removal{revocation.files});
+}
+
+void Wal::AsKeeper(SyncingRemovals syncing) {
+  const absl::Status synced = stock_.Settle();
+  if (!synced.ok()) log_.Write(Severity::kWarning, "wal_not_removed", std::string(synced.message()));
+  if (synced.ok() && !removal_failed_) reports_.synced({syncing.ticket});
+}
+
+void Wal::AsKeeper(Restocking) {
+  stock_.Trim();
+  GrowStock();
+}
+
+// It goes to the back of the queue after each piece, so that no removal waits for more than one.
+void Wal::AsKeeper(Growing) {
+  if (!stopping_ && waiting_bytes_ < kSmallSync && stock_.Grow()) return keeper_.Push(Growing{});
+  growing_ = false;
+}
+
+void Wal::GrowStock() {
+  if (stock_.IsShort() && !growing_.exchange(true)) keeper_.Push(Growing{});
+}
+
+bool Wal::Check(const absl::Status& removal) {
+  if (removal.ok()) return true;
+  removal_failed_ = true;
+  log_.Write(Severity::kWarning, "wal_not_removed", std::string(removal.message()));
+  return false;
 }
 
 }  // namespace hitless::host

@@ -5,7 +5,8 @@
 
 #include "base/event_log.h"
 #include "host/system/worker.h"
-#include "host/wal/prepared_segment.h"
+#include "host/wal/file_stock.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 
@@ -23,14 +24,16 @@ class Wal {
   Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports);
   ~Wal() { stopping_ = true; }
 
-  // Hands over what an earlier process left, in order. `on_unreadable` follows the pieces of a segment that could not
-  // be read to its end, which would otherwise pass for one that a crash had cut short.
+  // Hands over what an earlier process left, in order; zeros may follow a segment's last append. `on_unreadable`
+  // follows the pieces of a segment that could not be read to its end, or whose sync has reported an error. That one
+  // would otherwise pass for one that a crash had cut short.
   absl::Status Recover(
       const std::function<void(uint64_t segment, ByteView piece)>& take, const std::function<void()>& on_unreadable,
       const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
-  void Prepare(uint64_t segment) { writer_.Push(Preparing{segment}); }
+  // Fits the stock of files to the free room. Call it now and then.
+  void Restock() { keeper_.Push(Restocking{}); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
   void Revoke(uint64_t first_segment, uint64_t end_segment) { writer_.Push(Revoking{first_segment, end_segment}); }
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
@@ -41,10 +44,6 @@ class Wal {
     std::optional<Bytes> bytes;  // nothing if too much was waiting
     uint64_t ticket;
   };
-  struct Preparing {
-    uint64_t segment;
-  };
-  struct Growing {};
   struct Removing {
     uint64_t first;
     uint64_t end;
@@ -53,45 +52,57 @@ class Wal {
     uint64_t first;
     uint64_t end;
   };
-  struct Revocation {
-    std::filesystem::path path;
-  };
   struct SyncingRemovals {
     uint64_t ticket;
   };
-  using Operation = std::variant<Appending, Preparing, Growing, Removing, Revoking, SyncingRemovals>;
-  using Removal = std::variant<std::filesystem::path, Revocation, SyncingRemovals>;
+  using Operation = std::variant<Appending, Removing, Revoking, SyncingRemovals>;
+
+  struct Removal {
+    SegmentFiles files;
+  };
+  struct Revocation {
+    SegmentFiles files;
+  };
+  struct Restocking {};
+  struct Growing {};
+  using Chore = std::variant<Removal, Revocation, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
-  void Perform(const Preparing& preparing);
-  void Perform(Growing);
   void Perform(const Removing& removing);
   void Perform(const Revoking& revoking);
-  void Perform(SyncingRemovals syncing) { remover_.Push(syncing); }
-  void AsRemover(const std::filesystem::path& path);
-  void AsRemover(const Revocation& revocation);
-  void AsRemover(SyncingRemovals syncing);
-  bool IsPrepared(uint64_t segment) const { return prepared_ && *segments_.rbegin() == segment; }
+  void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
+  absl::Status Write(ByteView bytes);
+  absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
   void Sync();
   void Fail(const absl::Status& why);
+
+  void AsKeeper(const Removal& removal);
+  void AsKeeper(const Revocation& revocation);
+  void AsKeeper(SyncingRemovals syncing);
+  void AsKeeper(Restocking);
+  void AsKeeper(Growing);
+  void GrowStock();
+  bool Check(const absl::Status& removal);
 
   const std::filesystem::path folder_;
   EventLog& log_;
   const Reports reports_;
+  FileStock stock_;
   std::atomic<size_t> waiting_bytes_ = 0;
+  std::atomic<bool> growing_ = false;  // the keeper has a Growing in its queue
   std::atomic<bool> stopping_ = false;
 
   // The writer's own.
-  std::set<uint64_t> segments_;
+  std::map<uint64_t, SegmentFiles> segments_;
   std::optional<uint64_t> current_;
-  std::optional<SegmentFile> file_;          // nothing once the current segment has failed
-  std::optional<PreparedSegment> prepared_;  // the last of `segments_`, until its first append
+  std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;
+  size_t unsynced_bytes_ = 0;
 
-  bool removal_failed_ = false;  // the remover's own
+  bool removal_failed_ = false;  // the keeper's own
 
-  // Freeing a large file takes the kernel long enough to matter to a commit.
-  Worker<Removal> remover_;
+  // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.
+  Worker<Chore> keeper_;
   Worker<Operation> writer_;
 };
 

@@ -1,0 +1,50 @@
+# The WAL lies in recycled files
+
+A segment of the WAL is a chain of 4 MiB files that have been written before, so that a sync only overwrites. Each sector bears a stamp
+with a salted CRC, and a sector with any other stamp reads as zeros. The core's reader therefore sees what it saw in a zeroed file, and has not changed.
+
+## The problem
+
+The WAL set the latency. Each sync of a growing file waits for the file system's own journal. On the drill's disk a durable append of 4 KB took
+900 µs at the median, against 145 to 168 µs over blocks that had been written before. Space that was only allocated took 804 to 840 µs.
+Only a successor's first 16 MiB were written beforehand.
+
+To write zeros ahead of every byte doubles what the disk must take. A file that has been used needs no zeros, but its old records must not pass for new ones.
+
+## Telling old bytes from new
+
+| option | why, or why not |
+| --- | --- |
+| The records' CRC, which starts from the segment's number | It calls a recycled file corrupt whenever the two numbers differ in one bit, because the stale record passes for a flipped bit (measured). |
+| The same CRC, started from a random salt | That mends the one case. But every clean end is then followed by rubbish, so each restart reports a torn write and searches megabytes for a later entry. And the test for a flipped bit accepts 8 L of the 2³² syndromes for a record of L bytes, so rubbish that announces a megabyte is called corrupt once in 500 (computed, not measured). The simulator's disk would need stale bytes too. |
+| **A salted stamp on each sector** | It costs 20 bytes in 512. The stamp is out of reach of any payload. A torn write leaves zeros, which the reader and the simulator know already. |
+
+Two salts never give the same CRC for the same bytes, so a stale stamp is never valid. A stamp that is wrong in one bit is accepted:
+otherwise one flipped bit in the last sector would shorten the WAL unnoticed.
+
+The salt is the file's name, and the stamp says where in the WAL the file belongs. So the rename that empties a file is made in the background, long before
+anybody knows what the file is for, and a commit never waits for a change of metadata. A name that told the segment would have needed a rename and a sync of the folder on the path of a commit.
+
+## Smaller choices
+
+- **The last block is written again** until it is full, as the page cache did before. Padding each sync to 4 KB would make the files of a quiet gateway 40 times as large as its log.
+- **A chain, and not one file for each segment.** A segment has no bound, and its first life would be slow unless 160 MiB were written at every start.
+  The stamp has an offset and not an index, so a file can end anywhere. The writer thus changes files between two syncs, at no cost, and leaves a growing file as soon as the stock has one.
+- **A segment exists while its first file does.** Removing the last file first would let a crash leave an earlier state of a WAL that the record still names.
+- **Buffered writes.** `O_DIRECT` was no faster here (below), does not work on every file system, and hides a missing sync from the drill's power cut.
+
+## A sync that has failed
+
+Linux reports a failed write once, marks the pages clean, and goes on serving them from its cache. A recovery used to log a failed sync and resume all the same.
+Now such a segment is read, so that it can be spooled, and is never resumed. A second recovery would get no error, so every recovery drops the file's cached pages after its sync, and reads what the disk has.
+
+## Measurements
+
+`rated` at half scale for 10 s, with lean peers, on eight cores of a machine whose other cores were compiling. The load generator itself ran 9 ms late in every run, so only the medians mean anything.
+
+| | p50, ms |
+| --- | --- |
+| growing file | 2.84 |
+| recycled, buffered | 1.58, and 1.54 without real-time priority |
+| recycled, `O_DIRECT` and `fdatasync` | 2.78, and 2.47 without real-time priority |
+| memory alone | 0.80 |

@@ -1,0 +1,101 @@
+#include "host/wal/file_stock.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <mutex>
+
+#include "host/system/durable_file.h"
+#include "host/system/errors.h"
+
+namespace hitless::host {
+namespace {
+
+// These last most of a second at the rated load, and through the backlog of a takeover at any.
+constexpr size_t kLeastFiles = 4;
+// With the default slack, these hold a whole segment of 100,000 associations.
+constexpr size_t kMostFiles = 64;
+constexpr size_t kRoomPerByteInStock = 8;
+
+}  // namespace
+
+absl::Status RemoveFile(const std::filesystem::path& path) {
+  return unlink(path.c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : SystemError("remove " + path.string());
+}
+
+FileStock::FileStock(std::filesystem::path folder) : folder_(std::move(folder)) { Trim(); }
+
+size_t FileStock::size() const {
+  const std::lock_guard lock(mutex_);
+  return ready_.size();
+}
+
+std::optional<std::filesystem::path> FileStock::Take() {
+  const std::lock_guard lock(mutex_);
+  if (ready_.empty()) return std::nullopt;
+  std::filesystem::path path = std::move(ready_.back());
+  ready_.pop_back();
+  return path;
+}
+
+bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
+
+absl::Status FileStock::Recycle(const std::filesystem::path& path) {
+  std::error_code absent;
+  if (size() + renamed_.size() >= limit_ || std::filesystem::file_size(path, absent) != WalFile::kSize) {
+    return RemoveFile(path);
+  }
+  std::filesystem::path renamed = NewWalFilePath(folder_);
+  if (rename(path.c_str(), renamed.c_str()) != 0) return RemoveFile(path);
+  renamed_.push_back(std::move(renamed));
+  return absl::OkStatus();
+}
+
+absl::Status FileStock::Settle() {
+  absl::Status synced = SyncFolder(folder_);
+  for (std::filesystem::path& path : std::exchange(renamed_, {})) {
+    if (synced.ok()) {
+      const std::lock_guard lock(mutex_);
+      ready_.push_back(std::move(path));
+    } else {
+      RemoveFile(path).IgnoreError();
+    }
+  }
+  return synced;
+}
+
+bool FileStock::Grow() {
+  constexpr size_t kPiece = 256 * kKiB;
+  if (!unfinished_) {
+    Trim();
+    if (!IsShort()) return false;
+    std::filesystem::path path = NewWalFilePath(folder_);
+    FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    unfinished_ = {std::move(path), std::move(file)};
+  }
+  const int file = unfinished_->file.get();
+  const Bytes zeros(kPiece);
+  if (write(file, zeros.data(), kPiece) != std::ssize(zeros) || fdatasync(file) != 0) {
+    if (unfinished_->file.valid()) RemoveFile(unfinished_->path).IgnoreError();
+    unfinished_.reset();
+    limit_ = 0;  // until the next Trim()
+    return false;
+  }
+  posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);  // Nobody will read them.
+  if ((unfinished_->size += kPiece) < WalFile::kSize) return true;
+  renamed_.push_back(std::exchange(unfinished_, std::nullopt)->path);
+  return Settle().ok();
+}
+
+void FileStock::Trim() {
+  struct statfs system = {};
+  const bool has_use = statfs(folder_.c_str(), &system) == 0 && system.f_type != TMPFS_MAGIC;
+  const size_t room = system.f_bavail * static_cast<size_t>(system.f_bsize) + size() * WalFile::kSize;
+  limit_ = has_use ? std::min(kMostFiles, room / kRoomPerByteInStock / WalFile::kSize) : 0;
+  while (size() > limit_) {
+    if (const std::optional<std::filesystem::path> path = Take()) RemoveFile(*path).IgnoreError();
+  }
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "host/system/mutex.h"
+#include "host/wal/wal_file.h"
+
+namespace hitless::host {
+
+// Files that are ready to be overwritten: each has its full size on the disk, and a durable name that has never been
+// used. Space that is merely allocated would gain nothing. The stock never takes more than a small share of the free
+// room, and there is none in memory, where a sync costs nothing.
+//
+// Take() and IsShort() are for any thread, and never wait for the disk. The rest is for one thread.
+class FileStock {
+ public:
+  explicit FileStock(std::filesystem::path folder);
+
+  std::optional<std::filesystem::path> Take();
+  // Whether Grow() has anything to do.
+  bool IsShort() const;
+
+  // Empties the file, by giving it a new name or by removing it. It joins the stock at the next Settle().
+  absl::Status Recycle(const std::filesystem::path& path);
+  // Syncs the folder.
+  absl::Status Settle();
+  // Writes one piece of a new file, which is all that a sync of the WAL can then find ahead of it. Returns whether to
+  // go on.
+  bool Grow();
+  // Measures the free room, and gives up the files that no longer have a right to it.
+  void Trim();
+
+ private:
+  size_t size() const;
+
+  const std::filesystem::path folder_;
+  std::atomic<size_t> limit_ = 0;
+  mutable Mutex mutex_;
+  std::vector<std::filesystem::path> ready_;
+  std::vector<std::filesystem::path> renamed_;
+  struct Unfinished {
+    std::filesystem::path path;
+    FileDescriptor file;
+    size_t size = 0;
+  };
+  std::optional<Unfinished> unfinished_;
+};
+
+// It is no error if the file has gone already.
+absl::Status RemoveFile(const std::filesystem::path& path);
+
+}  // namespace hitless::host

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "base/bytes.h"
+#include "host/system/file_descriptor.h"
+
+// A segment of the WAL is a stream of bytes, which lies in a chain of files. The files are used again and again,
+// because a sync that only overwrites does not wait for the file system's own log.
+//
+// A file's name is a random salt, which is drawn anew for each use. Every sector of 512 bytes begins with a stamp: the
+// segment, the offset in it at which the file begins, and a CRC32c of both that starts from the salt. The stream's
+// bytes fill the rest. A sector without the file's stamp reads as zeros, so a used file is as good as a zeroed one once
+// it has been renamed, whichever sectors a power cut lets through. See journal/recycled-wal-files.md.
+namespace hitless::host {
+
+using TakePiece = std::function<void(ByteView piece)>;
+
+struct PlaceInWal {
+  uint64_t segment = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const PlaceInWal&) const = default;
+};
+
+// With a salt that no file in `folder` has.
+std::filesystem::path NewWalFilePath(const std::filesystem::path& folder);
+bool IsWalFile(const std::filesystem::path& path);
+// What the first file of a segment is called once that has been revoked.
+std::filesystem::path RevokedPath(std::filesystem::path path);
+
+// Syncs the file, and then hands over what the disk itself holds of it. The error is FailedPrecondition if this user
+// may not open it. It is DataLoss if some of it was not read, or may not be on the disk: all that can be read is handed
+// over even then.
+absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take);
+
+// Nothing, if the file has not been written under its present name. The errors are those of ReadFromDisk().
+absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path);
+// Hands over the stream's bytes, and perhaps zeros after them. `size` is known if another file continues this one.
+absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
+                         const TakePiece& take);
+
+// A file that is being written. After any failure it must be given up: the kernel may have thrown away what it could
+// not write, and would let the next sync succeed.
+class WalFile {
+ public:
+  static constexpr size_t kSize = 4 * kMiB;
+
+  // One that grows as it is written, and is slow to sync.
+  static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
+  // One of kSize, whose name is durable and has not been used.
+  static absl::StatusOr<WalFile> Overwrite(const std::filesystem::path& path, PlaceInWal place);
+
+  // At most room().
+  absl::Status Append(ByteView bytes);
+  // Makes all appends durable, and the file's name with them.
+  absl::Status Sync();
+
+  const std::filesystem::path& path() const { return path_; }
+  PlaceInWal end() const { return {place_.segment, place_.offset + size_}; }
+  bool empty() const { return size_ == 0; }
+  size_t room() const;
+  bool grows() const { return grows_; }
+
+ private:
+  // Only whole ones are written, or the kernel would first have to read what they replace.
+  struct Block {
+    std::array<uint8_t, 4 * kKiB> bytes;
+  };
+
+  WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, bool grows);
+  void AddBlock();
+  absl::Status WriteBlocks();
+
+  FileDescriptor file_;
+  std::filesystem::path path_;
+  PlaceInWal place_;
+  Bytes stamp_;
+  bool grows_;
+  bool name_is_durable_;
+  size_t size_ = 0;  // of the stream
+  // Those that have yet to be written, or to be filled. A block is written again whenever it has gained bytes.
+  std::vector<Block> blocks_;
+  size_t first_block_ = 0;
+};
+
+}  // namespace hitless::host

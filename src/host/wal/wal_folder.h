@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "host/wal/wal_file.h"
+
+namespace hitless::host {
+
+// The files of one segment.
+struct SegmentFiles {
+  // By the offset at which each begins. A segment exists for as long as the file at offset 0 does, so that one step
+  // removes it, and a crash never leaves an earlier part of it.
+  std::map<uint64_t, std::filesystem::path> chain;
+  bool plain = false;    // its one file is of version 1.0.0
+  bool suspect = false;  // the disk has failed on one of its files, so none is used again
+
+  bool IsRevoked() const;
+  // The errors are those of ReadFromDisk().
+  absl::Status Read(uint64_t segment, const TakePiece& take) const;
+};
+
+// What a folder holds of a WAL.
+struct WalFolder {
+  // Fails if any file might hold messages that a recovery would pass over, and could be mended by the operator.
+  static absl::StatusOr<WalFolder> Survey(const std::filesystem::path& folder);
+
+  std::map<uint64_t, SegmentFiles> segments;
+  std::vector<std::filesystem::path> unused;
+  std::map<std::filesystem::path, absl::Status> unreadable;  // so that not even their segment is known
+};
+
+// Of all the WAL's files, used or not.
+size_t WalBytesIn(const std::filesystem::path& folder);
+// Removes the files that hold nothing.
+void RemoveUnusedWalFiles(const std::filesystem::path& folder);
+
+}  // namespace hitless::host

@@ -1,0 +1,56 @@
+"""Stored data opens, whole, in every later version. Each archive has the files that record.py got from that commit."""
+
+import tarfile
+from pathlib import Path
+
+import hitless
+import pytest
+from site_of_three import PAYLOADS, TIMEOUT_S, Site, receive, until
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.split(".")[0])
+def stored(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("s")  # A Unix socket's path must be short.
+    with tarfile.open(request.param) as archive:
+        for member in archive:
+            member.uid = member.gid = 0
+            archive.extract(member, folder)
+    return folder
+
+
+def read_spool(application):
+    (spooled,) = receive(application, hitless.Spooled)
+    events = []
+    while batch := list(application.read_spool(TIMEOUT_S)):
+        events += batch
+    return spooled.checkpoint, [event.payload for event in events if isinstance(event, hitless.Message)]
+
+
+def test_wal_that_the_record_names_is_resumed(stored):
+    with Site(stored / "wal") as site:
+        site.start("arbiter", "a")
+        until(lambda: site.ask("a", "status").get("role") == "primary")
+        assert site.ask("a", "status")["reason"] == "resumed"
+        with site.attach("a") as application:
+            resumed, *messages = receive(application, (hitless.Resumed, hitless.Message), 1 + len(PAYLOADS))
+        assert resumed.checkpoint == b"state"
+        assert [(each.stream, each.payload) for each in messages] == [(1, payload) for payload in PAYLOADS]
+
+
+def test_wal_that_no_record_names_is_spooled(stored):
+    with Site(stored / "wal") as site:
+        (site.folder / "arbiter").rename(site.folder / "lost")
+        site.start("arbiter", "a", "b")
+        until(lambda: site.ask("a", "status").get("protected"))
+        with site.attach("a") as application:
+            assert read_spool(application) == (b"state", PAYLOADS)
+
+
+def test_spool_is_read_from_its_cursor(stored):
+    with Site(stored / "spool") as site:
+        site.start("arbiter", "a", "b")
+        until(lambda: site.ask("a", "status").get("protected"))
+        with site.attach("a") as application:
+            assert read_spool(application) == (b"state", PAYLOADS[2:])

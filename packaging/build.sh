@@ -9,6 +9,7 @@ cd "$(dirname "$0")/.."
 rm -rf "$folder/source" "$folder"/*.deb "$folder"/*.changes "$folder"/*.buildinfo
 mkdir -p "$folder/source"
 git ls-files -z | xargs -0 cp --parents --no-dereference --target-directory "$folder/source"
+git describe --always --dirty --abbrev=8 --exclude='*' >"$folder/source/cmake/commit.txt"
 
 cd "$folder/source"
 mv packaging/debian .

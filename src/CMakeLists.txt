@@ -20,7 +20,10 @@ hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFe
 
 hitless_layer(cli hitless_host CLI11::CLI11 PkgConfig::pcap)
 set_source_files_properties(cli/main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Tests link the rest.
-add_executable(hitless $<TARGET_OBJECTS:hitless_cli>)
+# Only the program itself knows its commit, so a new one costs one small file and one link.
+add_custom_target(hitless_commit BYPRODUCTS commit.cc
+                  COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -P ${PROJECT_SOURCE_DIR}/cmake/Commit.cmake)
+add_executable(hitless $<TARGET_OBJECTS:hitless_cli> ${CMAKE_CURRENT_BINARY_DIR}/commit.cc)
 target_link_libraries(hitless PRIVATE hitless_cli)
 if(HITLESS_WHOLE_PROGRAM)
   target_link_options(hitless PRIVATE -flto=auto -O3 -Wno-stringop-overflow -Wno-stringop-overread)

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/pair.h"
+#include "host/version.h"
 
 namespace hitless::cli {
 namespace {
@@ -37,12 +38,12 @@ std::string DefaultConfigFile() {
 class CommandLine {
  public:
   CommandLine() {
-    app_.set_version_flag("--version", HITLESS_VERSION);
+    app_.set_version_flag("--version", host::Version());
     app_.require_subcommand(1);
     app_.footer(
         "Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration. From status: 3 unprotected, "
         "4 messages wait for an application that is not attached.");
-    app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << HITLESS_VERSION << '\n'; });
+    app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << host::Version() << '\n'; });
     AddSettingUp();
     AddArbiter();
     AddSpares();

@@ -1,6 +1,7 @@
 """What operators bring from other systems: SIGHUP, a role hook, maintenance, and messages that name the mistake."""
 
 import json
+import re
 import signal
 from pathlib import Path
 
@@ -121,4 +122,6 @@ def test_commands_find_the_file_that_was_named_and_every_field_of_the_status_is_
     assert "differs" not in run("taskset", "1", "hitless", "doctor", "site/b/../a/hitless.toml").stdout
     assert "switchover" in run("hitless").stderr
     assert run("hitless", "version").stdout == run("hitless", "--version").stdout
+    commit = (Path(__file__).parents[2] / ".git").exists()
+    assert re.match(r"\d+\.\d+\.\d+" + r"\+[0-9a-f]{7}" * commit, run("hitless", "version").stdout)
     assert "Did you mean `status`?" in run("hitless", "stauts").stderr

@@ -8,6 +8,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "host/spool/spool_json.h"
+#include "host/version.h"
 
 namespace hitless::host {
 namespace {
@@ -185,7 +186,7 @@ void AddStrangers(const node::Status& status, Scrape& scrape) {
 }
 
 void AddProcess(const Report& report, Scrape& scrape) {
-  scrape.Gauge("build_info", "The version that is running", 1, {{"version", HITLESS_VERSION}});
+  scrape.Gauge("build_info", "The version that is running", 1, {{"version", Version()}});
   scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
   scrape.Gauge("loop_realtime", "Whether the loop may take real-time priority", report.realtime);
   scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));

@@ -4,6 +4,7 @@
 
 #include "host/arbiter/record_json.h"
 #include "host/spool/spool_json.h"
+#include "host/version.h"
 #include "node/link_health.h"
 
 namespace hitless::host {
@@ -125,12 +126,9 @@ Report Report::Of(Daemon& daemon) {
 }
 
 std::string Report::ToJson() const {
-  Json json = {{"pair", pair},
-               {"node", machines.at(Index(side)).name},
-               {"single", machines.size() == 1},
-               {"version", HITLESS_VERSION},
-               {"started_ms", started.time_since_epoch() / 1ms},
-               {"role", ToString(status.role)}};
+  Json json = {
+      {"pair", pair},         {"node", machines.at(Index(side)).name},          {"single", machines.size() == 1},
+      {"version", Version()}, {"started_ms", started.time_since_epoch() / 1ms}, {"role", ToString(status.role)}};
   AddRecord(*this, json);
   json.update({
       {"protected", status.is_protected},

@@ -15,6 +15,7 @@
 #include "host/system/channel.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
+#include "host/version.h"
 
 namespace hitless::host {
 namespace {
@@ -141,7 +142,7 @@ void Lookout::OnReloaded(const Config& config) {
 std::string Lookout::StatusJson() const {
   const std::lock_guard lock(mutex_);
   nlohmann::ordered_json json = {{"spare", repertoire_.name()},
-                                 {"version", HITLESS_VERSION},
+                                 {"version", Version()},
                                  {"state", pairs_in_sight_ > 0 ? "idle" : "no-arbiter"},
                                  {"pairs", repertoire_.pairs().size()},
                                  {"pairs_in_sight", pairs_in_sight_.load()}};

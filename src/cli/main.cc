@@ -294,7 +294,7 @@ class CommandLine {
     CLI::App* command = WithJson(Add(
         verb, help, [this, verb](Config config) { return Direct(config, verb, target_, format()); }, About::kPair));
     CLI::App* whom = command->add_option_group("Whom")->require_option(1);
-    CLI::Option* peer = Option(whom, "--peer", "NAME", target_.peer, "A peer, by its name or an address");
+    CLI::Option* peer = Option(whom, "--peer", "NAME", target_.peer, "A peer, by its name, an address or a network");
     if (std::string_view(verb) != "unblock") Option(whom, "--id", "ID", target_.id, "Or one association");
     Option(command, "--peer-port", "PORT", target_.peer_port, "Only with this SCTP port at the peer")->needs(peer);
     Option(command, "--local-port", "PORT", target_.local_port, "Only with this one here")->needs(peer);

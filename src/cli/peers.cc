@@ -1,5 +1,4 @@
-#include <absl/algorithm/container.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/pair.h"
 
@@ -29,12 +28,6 @@ std::vector<std::string> PeerRow(const Json& peer) {
           SizeText(peer.at("outbound_bytes"))};
 }
 
-// A gateway that starts with another file cannot refuse it, as a reload does.
-bool HasLostItsName(const Json& block, const Json& peers) {
-  return !IpAddress::Parse(Text(block.at("peer"))) &&
-         absl::c_none_of(peers, [&](const Json& peer) { return peer.at("name") == block.at("peer"); });
-}
-
 void PrintPeers(const Json& list) {
   Table table = {
       {"PEER", "STATE", "UP FOR", "ASSOCIATIONS", "FAILED", "RECEIVED", "SENT", "RESENT", "INBOUND", "OUTBOUND"}};
@@ -42,8 +35,9 @@ void PrintPeers(const Json& list) {
   PrintTable(table);
   if (list.at("unlisted") != 0) fmt::print("\nAnd {} more without a name.\n", Text(list.at("unlisted")));
   for (const Json& block : list.at("blocks")) {
-    const bool idle = HasLostItsName(block, list.at("peers"));
-    fmt::print("\n{}: {}\n", idle ? "This block does nothing, as no peer has that name" : "Blocked", TargetText(block));
+    const auto networks = block.value("networks", std::vector<std::string>{});
+    const bool by_name = host::IsName(Text(block.at("peer"))) && !networks.empty();
+    fmt::print("\nBlocked: {}{}\n", TargetText(block), by_name ? fmt::format(" ({})", fmt::join(networks, ", ")) : "");
   }
   for (const Json& source : list.at("throttled_strangers"))
     fmt::print("\nFlooded with packets of no association from {}.\n", Text(source));

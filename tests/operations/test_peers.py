@@ -68,17 +68,14 @@ def test_a_reload_does_not_lift_a_block(make_site):
     gateway = _lone_gateway_with_names(make_site)
     gateway.ask("block", "--peer", "east")
     _rename_east(gateway)
-    assert "would lift the block on east" in gateway.ask("reload", expect=1)["error"]
-    assert _peers(gateway)["east"]["state"] == "blocked"
-    assert "Blocked: --peer east" in gateway.text("peers")
-
-    gateway.ask("block", "--peer", PEER)
-    gateway.ask("unblock", "--peer", "east")
     gateway.ask("reload")
     assert _peers(gateway)["orient"]["state"] == "blocked"
+    assert f"Blocked: --peer east ({PEER}/32)" in gateway.text("peers")
+
+    gateway.ask("unblock", "--peer", "east")
+    assert _peers(gateway)["orient"]["state"] == "down"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-reload-lifts-a-block.md")
 def test_a_block_outlasts_a_restart_with_another_name(make_site):
     gateway = _lone_gateway_with_names(make_site)
     gateway.ask("block", "--peer", "east")
@@ -89,14 +86,44 @@ def test_a_block_outlasts_a_restart_with_another_name(make_site):
     assert _peers(gateway)["orient"]["state"] == "blocked"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-reload-lifts-a-block.md")
 def test_a_block_outlasts_a_reload_that_moves_the_address(make_site):
     gateway = _lone_gateway_with_names(make_site)
     gateway.ask("block", "--peer", "east")
     _rename_east(gateway)
     gateway.config.write_text(gateway.config.read_text() + '\n[peer.east]\naddresses = ["192.0.2.9"]\n')
-    is_refused = gateway.host.run("hitless", "reload", gateway.config).returncode != 0
-    assert _peers(gateway)["east" if is_refused else "orient"]["state"] == "blocked"
+    gateway.ask("reload")
+    assert [_peers(gateway)[name]["state"] for name in ("east", "orient")] == ["blocked", "blocked"]
+
+
+def test_a_network_is_blocked_as_a_whole(make_site):
+    gateway = _lone_gateway_with_names(make_site)
+    gateway.ask("block", "--peer", "192.0.2.128/25")
+    assert [name for name, peer in _peers(gateway).items() if peer["state"] == "blocked"] == ["west"]
+    gateway.ask("unblock", "--peer", "192.0.2.128/25")
+    assert gateway.ask("peers")["blocks"] == []
+
+
+def test_blocks_outlast_a_cold_start_by_a_machine_that_missed_commands(make_site):
+    site = make_site(settings=_NAMES + '[peer.north]\naddresses = ["192.0.2.7"]\n')
+    site.start()
+
+    def blocked():
+        return [block["peer"] for block in site.a.ask("peers")["blocks"]]
+
+    site.a.ask("block", "--peer", "east")
+    site.a.ask("block", "--peer", "west")
+    eventually(lambda: "west" in "".join(note.read_text() for note in site.a.config.parent.glob("state/blocks.json")))
+    site.a.kill()
+    eventually(lambda: site.b.get("/primary")[0] == 200)
+    site.b.ask("unblock", "--peer", "west")
+    site.b.ask("block", "--peer", "north")
+    site.b.kill()
+    site.a.config.write_text(site.a.config.read_text().replace("[failover]", "[failover]\ncold_start_after_ms = 2500"))
+    site.a.start()
+    eventually(lambda: site.a.get("/primary")[0] == 200)
+    assert site.a.ask("status", expect=3)["reason"] == "cold-start" and blocked() == ["east", "west"]
+    site.b.start()
+    eventually(lambda: blocked() == ["east", "north"])
 
 
 def test_a_named_peer_is_blocked_once_all_its_addresses_are(make_site):

@@ -208,6 +208,58 @@ TEST_P(Peers, BlockOfOneAssociationSparesThePeersOthersAndHoldsAtItsOtherAddress
   EXPECT_EQ(TryToConnect(peer), Lines{});
 }
 
+TEST_P(Peers, BlockByNameKeepsItsAddressesWhenTheNameGoes) {
+  NamePeer();
+  Give(Directive::kBlock, {.name = "east"});
+  gateway.config.peers.clear();
+  gateway.engine().Reconfigure(gateway.now());
+  MaybeHandOver();
+  EXPECT_EQ(TryToConnect(peer), Lines{"ABORT cause 12"});
+}
+
+TEST_P(Peers, BlockOfANetworkHoldsForEachOfItsHosts) {
+  Give(Directive::kBlock, Selector::Of(kPeer.ToString() + "/8"));
+  MaybeHandOver();
+  EXPECT_EQ(TryToConnect(peer), Lines{"ABORT cause 12"});
+}
+
+TEST_P(Peers, BlockOfAnEarlierLineageIsInForceUntilItIsLifted) {
+  gateway.config.known_blocks.in_force = {{.id = 7, .whom = {.address = kPeer}}};
+  gateway.HandOver();
+  gateway.Flush();
+  EXPECT_EQ(TryToConnect(peer), Lines{"ABORT cause 12"});
+  Give(Directive::kUnblock, {.address = kPeer});
+  MaybeHandOver();
+  gateway.Flush();
+  EXPECT_EQ(TryToConnect(peer), Lines{});
+}
+
+TEST(Blocks, CopiesAgreeInWhicheverOrderTheyMeet) {
+  const Selector east{.name = "east"}, west{.name = "west"};
+  Blocks one{.in_force = {{.id = 1, .whom = east}, {.id = 2, .whom = west}}}, other = one;
+  one.Lift(east);
+  one.Lift(west);
+  other.Lift(west);
+  other.in_force.push_back({.id = 3, .whom = west});
+  Blocks both = one;
+  both.Merge(other);
+  other.Merge(one);
+  EXPECT_EQ(both, other);
+  EXPECT_EQ(both.in_force, (std::vector<Block>{{.id = 3, .whom = west}}));
+}
+
+TEST(Blocks, OldestBlockCanBeLiftedThoughTheListOfLiftedOnesIsFull) {
+  const Blocks note{.in_force = {{.id = 1, .whom = {.name = "east"}}}};
+  Blocks blocks = note;
+  for (uint64_t id = 2; id < Blocks::kMostLifted + 3; ++id) {
+    blocks.in_force.push_back({.id = id, .whom = {.name = "west"}});
+    blocks.Lift({.name = "west"});
+  }
+  blocks.Lift({.name = "east"});
+  blocks.Merge(note);
+  EXPECT_EQ(blocks.size(), 0u);
+}
+
 TEST_P(Peers, BlockedPeerIsNotDialled) {
   Give(Directive::kBlock, {.address = kPeer});
   StartDialing();

@@ -47,6 +47,9 @@ class Daemon {
   // These are for the loop's thread.
   void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
   void SetMaintenance(std::optional<std::string> reason);
+  // Takes what this node's state and `more` say of blocks into the note and the engine. The result is ready once the
+  // note has been saved.
+  std::shared_future<void> LearnBlocks(const sctp::Blocks& more = {});
   const std::optional<std::string>& maintenance() const { return maintenance_; }
   std::chrono::system_clock::time_point started() const { return started_; }
   const Config& config() const { return config_; }
@@ -62,6 +65,7 @@ class Daemon {
   void NoteOwnershipOnce();
   void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
+  void KeepBlocks(Instant now);
   void KeepArbiterNote();
   absl::Status RefuseSide();
   bool MayStop(Instant now);
@@ -81,6 +85,10 @@ class Daemon {
   bool noted_alone_ = false;
   bool noted_with_mate_ = false;
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
+  sctp::Blocks blocks_seen_;  // in the node's state
+  Instant blocks_seen_at_ = kLongAgo;
+  Instant blocks_offered_at_ = kLongAgo;
+  std::atomic<bool> offering_blocks_ = false;
   AdminServer admin_;
   // What must not hold up the loop, in order. The disk and the operator's hook must not wait for each other.
   using Chore = std::function<void()>;

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "host/daemon/block_note.h"
 #include "host/kernel/inspection.h"
 #include "host/spool/disk_folder.h"
 #include "host/system/durable_file.h"
@@ -99,7 +100,8 @@ void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::filesystem::remove(state_dir / kArbiterFile, never_written);
   RemoveUnusedWalFiles(state_dir);
   if (MayHoldMessages(state_dir)) return;
-  for (const char* file : {kPairFile, kLonePairFile}) std::filesystem::remove(state_dir / file, never_written);
+  for (const char* file : {kPairFile, kLonePairFile, kBlocksFile})
+    std::filesystem::remove(state_dir / file, never_written);
 }
 
 }  // namespace hitless::host

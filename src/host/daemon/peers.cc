@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "host/admin/client.h"
+#include "host/daemon/block_note.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
@@ -14,22 +16,16 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration kDirectiveTimeout = 5s;
 constexpr Duration kDirectivePoll = 2ms;
+constexpr Duration kNoteTimeout = 1s;  // A bad disk is reported by itself, and the block is in force all the same.
 
-PeerList::Peer PeerOf(const sctp::Selector& whole, const sctp::PeerAccount* account,
-                      const sctp::Directives& directives) {
+PeerList::Peer PeerOf(const sctp::Selector& whole, std::span<const IpNetwork> networks,
+                      const sctp::PeerAccount* account, const sctp::Blocks& blocks) {
+  const auto is_blocked = [&](const IpNetwork& network) { return blocks.Cover(network); };
   return {.name = whole.ToString(),
           .named = !whole.name.empty(),
-          .blocked = absl::c_linear_search(directives.blocks, whole),
+          .blocked = blocks.Has(whole) || absl::c_all_of(networks, is_blocked),
           .inbound_bytes = account ? account->inbound_bytes() : 0,
           .counters = account ? account->counters : sctp::PeerCounters{}};
-}
-
-// Whether each of its addresses has a block of its own. Nobody blocks a whole network one by one.
-bool IsBlockedByAddress(const sctp::NamedPeer& named, const sctp::Directives& directives) {
-  return !named.addresses.empty() && absl::c_all_of(named.addresses, [&](const IpNetwork& network) {
-    return network == IpNetwork::Parse(network.address.ToString()) &&
-           absl::c_linear_search(directives.blocks, sctp::Selector{.address = network.address});
-  });
 }
 
 std::string_view StateOf(const PeerList::Peer& peer, const Census::Peer& links) {
@@ -38,9 +34,7 @@ std::string_view StateOf(const PeerList::Peer& peer, const Census::Peer& links) 
 }
 
 Json JsonOf(const sctp::Selector& whom) {
-  return {{"peer", whom.name.empty() ? whom.address.ToString() : whom.name},
-          {"peer_port", whom.peer_port},
-          {"local_port", whom.local_port}};
+  return {{"peer", whom.peer()}, {"peer_port", whom.peer_port}, {"local_port", whom.local_port}};
 }
 
 // Whom a command means: {"id": 7}, or {"peer": "east"} with any of "peer_port" and "local_port".
@@ -51,11 +45,10 @@ struct Target {
   static std::optional<Target> Parse(const std::string& body) try {
     const Json json = Json::parse(body);
     const std::string peer = json.value("peer", "");
-    const std::optional<IpAddress> address = IpAddress::Parse(peer);
-    const Target target{{json.value("id", uint64_t{0})},
-                        {address ? "" : peer, address.value_or(IpAddress{}), json.value<uint16_t>("peer_port", 0),
-                         json.value<uint16_t>("local_port", 0)}};
-    if (target.id == AssociationId{} ? !address && !IsName(peer) : !peer.empty()) return std::nullopt;
+    const Target target{
+        {json.value("id", uint64_t{0})},
+        sctp::Selector::Of(peer, json.value<uint16_t>("peer_port", 0), json.value<uint16_t>("local_port", 0))};
+    if (target.id == AssociationId{} ? !IpNetwork::Parse(peer) && !IsName(peer) : !peer.empty()) return std::nullopt;
     return target;
   } catch (const Json::exception&) {
     return std::nullopt;
@@ -77,7 +70,7 @@ Given GiveOnLoop(Daemon& daemon, sctp::Directive directive, Target target) {
   }
   // A block can be lifted even after its name has left the configuration.
   const auto is_meant = [&](const sctp::NamedPeer& peer) { return peer.name == whom.name; };
-  if (!whom.name.empty() && directive != sctp::Directive::kUnblock &&
+  if (IsName(whom.name) && directive != sctp::Directive::kUnblock &&
       absl::c_none_of(daemon.config().node.sctp.peers, is_meant)) {
     return {whom, fmt::format("the configuration has no [peer.{}]", whom.name)};
   }
@@ -90,13 +83,13 @@ PeerList PeerList::Of(Daemon& daemon) {
   const sctp::Store& store = daemon.gateway().node().store();
   PeerList list{.blocks = store.directives().blocks};
   for (const sctp::NamedPeer& named : daemon.config().node.sctp.peers) {
-    list.peers.push_back(PeerOf({.name = named.name}, store.accounts().Find(named.name), store.directives()));
-    list.peers.back().blocked |= IsBlockedByAddress(named, store.directives());
+    list.peers.push_back(PeerOf({.name = named.name}, named.addresses, store.accounts().Find(named.name), list.blocks));
   }
   list.unlisted = store.accounts().unnamed().size();
   for (const auto& [address, account] : store.accounts().unnamed()) {
     if (store.accounts().unnamed().size() - list.unlisted == kMostUnnamed) break;
-    list.peers.push_back(PeerOf({.address = address}, account.get(), store.directives()));
+    const sctp::Selector whole{.address = address};
+    list.peers.push_back(PeerOf(whole, whole.OwnNetworks(), account.get(), list.blocks));
     --list.unlisted;
   }
   return list;
@@ -122,7 +115,10 @@ std::string PeerList::ToJson(const Census& census, const std::vector<node::Offen
     sctp::PeerCounters::Each(peer.counters,
                              [&](const char* name, const char*, uint64_t value) { entry["counters"][name] = value; });
   }
-  for (const sctp::Selector& block : blocks) json["blocks"].push_back(JsonOf(block));
+  for (const sctp::Block& block : blocks.in_force) {
+    Json& networks = json["blocks"].emplace_back(JsonOf(block.whom))["networks"] = Json::array();
+    for (const IpNetwork& network : block.networks) networks.push_back(network.ToString());
+  }
   for (const node::Offender& offender : offenders) {
     if (offender.stranger) json["throttled_strangers"].push_back(offender.name);
   }
@@ -131,7 +127,8 @@ std::string PeerList::ToJson(const Census& census, const std::vector<node::Offen
 
 AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::string& body) {
   const std::optional<Target> target = Target::Parse(body);
-  if (!target) return AdminReply::Error(400, "give either an association's `id`, or a `peer` by its name or address");
+  if (!target)
+    return AdminReply::Error(400, "give either an association's `id`, or a `peer` by its name, address or network");
   const std::optional<Given> given =
       daemon.OnLoop([&daemon, directive, target] { return GiveOnLoop(daemon, directive, *target); });
   if (const auto* refusal = given ? std::get_if<std::string>(&given->outcome) : nullptr)
@@ -141,10 +138,27 @@ AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::s
        std::this_thread::sleep_for(kDirectivePoll)) {
     const auto receipt = std::get<node::Node::Receipt>(given->outcome);
     if (daemon.OnLoop([&daemon, receipt] { return daemon.gateway().node().IsSafe(receipt); }).value_or(false)) {
+      const auto noted = daemon.OnLoop([&daemon] { return daemon.LearnBlocks(); });
+      if (noted) noted->wait_for(kNoteTimeout);
       return {.body = JsonOf(given->whom).dump()};
     }
   }
   return AdminReply::Error(503, "it may or may not have taken effect; look at `hitless peers`, and give it again");
+}
+
+AdminReply TellBlocks(Daemon& daemon) {
+  const auto known = daemon.OnLoop([&daemon] { return daemon.config().node.sctp.known_blocks; });
+  return known ? AdminReply{.body = BlocksToJson(*known)} : AdminReply::Error(503, "the loop does not respond");
+}
+
+AdminReply FetchBlocks(Daemon& daemon) {
+  const std::optional<Config> config = daemon.OnLoop([&daemon] { return daemon.config(); });
+  if (!config || config->node.pair.single) return AdminReply::Error(409, "there is no mate to ask");
+  const absl::StatusOr<std::string> text = AdminClient::Remote(*config, config->mate()).Command("/blocks");
+  const absl::StatusOr<sctp::Blocks> blocks = text.ok() ? BlocksFromJson(*text) : text.status();
+  if (!blocks.ok()) return AdminReply::Error(409, std::string(blocks.status().message()));
+  daemon.OnLoop([&daemon, blocks = *blocks] { return daemon.LearnBlocks(blocks); });
+  return {.body = "{}"};
 }
 
 }  // namespace hitless::host

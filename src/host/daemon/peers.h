@@ -23,10 +23,14 @@ struct PeerList {
 
   std::vector<Peer> peers;
   size_t unlisted = 0;
-  std::vector<sctp::Selector> blocks;
+  sctp::Blocks blocks;
 };
 
 // Carries out the command in `body`, and returns once it would survive the failure of this machine. Not for the loop.
 AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::string& body);
+
+// Between the two machines. The first says all that this one knows of blocks, and the second asks the mate for that.
+AdminReply TellBlocks(Daemon& daemon);
+AdminReply FetchBlocks(Daemon& daemon);
 
 }  // namespace hitless::host

@@ -1,6 +1,5 @@
 #include "host/daemon/reload.h"
 
-#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -43,20 +42,6 @@ bool KeysKeepThePairTogether(const Config& config, const std::vector<std::string
          });
 }
 
-// A block by name holds only while the configuration has that name.
-absl::Status CheckBlocksHold(const std::vector<sctp::Selector>& blocks, const Config& running, const Config& loaded) {
-  for (const sctp::Selector& block : blocks) {
-    const auto is_meant = [&](const sctp::NamedPeer& peer) { return peer.name == block.name; };
-    if (absl::c_any_of(running.node.sctp.peers, is_meant) && absl::c_none_of(loaded.node.sctp.peers, is_meant)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "nothing was changed, because that would lift the block on {}. Unblock it first; to keep the peer out "
-          "meanwhile, block its addresses one by one, or leave it out of the `allow` lists",
-          block.ToString()));
-    }
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
@@ -87,10 +72,6 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
         "nothing was changed, because those keys would split the pair. Take each step on both machines before the "
         "next: add the new key as spare_key_file, exchange the two, and remove the spare");
   }
-
-  const auto blocks = daemon.OnLoop([&daemon] { return daemon.gateway().node().store().directives().blocks; });
-  if (!blocks) return unresponsive;
-  if (absl::Status held = CheckBlocksHold(*blocks, *running, *loaded); !held.ok()) return held;
 
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);

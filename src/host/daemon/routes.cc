@@ -163,6 +163,8 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);
   command("/settings", &Routes::PostSettings);
+  server.AddCommand("/blocks", [&daemon](const AdminRequest&) { return TellBlocks(daemon); });
+  server.AddCommand("/blocks/fetch", [&daemon](const AdminRequest&) { return FetchBlocks(daemon); });
   using enum sctp::Directive;
   for (const auto& [path, directive] : {std::pair("/block", kBlock), {"/unblock", kUnblock}, {"/reset", kReset}}) {
     server.AddCommand(path, [&daemon, directive = directive](const AdminRequest& request) {

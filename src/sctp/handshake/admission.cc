@@ -11,7 +11,7 @@ Admission Admit(const Context& context, std::span<const IpAddress> addresses, ui
   const size_t limit = (named ? named->limits : context.config.peer_limits).max_associations.value_or(free);
 
   Admission admission = Admission::kGranted;
-  if (store.directives().Blocks({named ? named->name : std::string_view(), addresses, peer_port, local_port})) {
+  if (store.directives().blocks.Match({named ? named->name : std::string_view(), addresses, peer_port, local_port})) {
     admission = Admission::kBlocked;
   } else if (!replaces && account && account->associations >= limit) {
     admission = Admission::kPeerIsFull;

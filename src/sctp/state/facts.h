@@ -144,8 +144,16 @@ struct Reaffiliated {
 
 struct DirectivesChanged {
   static constexpr uint8_t kType = 27;
-  Directives directives;
-  static void Fields(auto& self, auto&& visit) { visit(self.directives); }
+  std::vector<Selector> blocked;  // all that version 1.0.0 reads and writes of the blocks
+  std::vector<Directives::Reset> resets;
+  Blocks blocks;
+
+  static DirectivesChanged To(const Directives& directives) {
+    DirectivesChanged fact{.resets = directives.resets, .blocks = directives.blocks};
+    for (const Block& block : directives.blocks.in_force) fact.blocked.push_back(block.whom);
+    return fact;
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.blocked, self.resets, Appended(self.blocks)); }
 };
 
 // These two concern no association. A snapshot restates the standing orders with them, too.

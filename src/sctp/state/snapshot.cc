@@ -29,7 +29,7 @@ Snapshot::Snapshot(const Store& store, Recorder& out, Reuser* reuser)
   if (!store.founded()) return;
   out_.Record(Founded{store.secret(), store.next_id(), store.first_since_wal()});
   RecordLeftovers(store, std::vector(store.leftovers().begin(), store.leftovers().end()), out_);
-  if (!store.directives().empty()) out_.Record(DirectivesChanged{store.directives()});
+  if (!store.directives().empty()) out_.Record(DirectivesChanged::To(store.directives()));
   const auto& tombstones = store.tombstones().oldest_first();
   out_.Record(TombstonesRestated{store.tombstones().floor(), {tombstones.begin(), tombstones.end()}});
   for (const auto& [port, listening] : store.orders().listening) out_.Record(ListeningChanged{port, listening});

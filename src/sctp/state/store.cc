@@ -174,7 +174,10 @@ bool Store::On(const Reaffiliated& fact) {
 }
 
 bool Store::On(const DirectivesChanged& fact) {
-  directives_ = fact.directives;
+  directives_ = {fact.blocks, fact.resets};
+  if (fact.blocks.in_force.empty()) {
+    for (const Selector& whom : fact.blocked) directives_.blocks.in_force.push_back({.whom = whom});
+  }
   return true;
 }
 

@@ -11,27 +11,67 @@ constexpr size_t kVisitsForAnEnding = 8;
 constexpr Duration kPeerSweepStep = 1ms;
 constexpr Duration kAfterTheTakeover = 1s;  // Names can wait until the backlog has gone.
 
+bool HasNothingToEnforce(const Context& context) {
+  const Directives& directives = context.store.directives();
+  return directives.resets.empty() && directives.blocks.size() + context.config.known_blocks.size() == 0;
+}
+
 }  // namespace
 
 PeerSweep::PeerSweep(Context& context, AssociationTable& association_table)
     : context_(context),
       association_table_(association_table),
-      next_step_(context.now + (context.store.directives().empty() ? kAfterTheTakeover : 0s)) {}
+      next_step_(context.now + (HasNothingToEnforce(context) ? kAfterTheTakeover : 0s)) {}
+
+// The store's directives, with the blocks that this machine knows from elsewhere, and with every address that the
+// present configuration gives to a blocked name.
+Directives PeerSweep::Completed(Directives directives) const {
+  for (Block& block : directives.blocks.in_force) {
+    if (block.id == 0) block.id = context_.random.Next() | 1;
+  }
+  directives.blocks.Merge(context_.config.known_blocks);
+  for (Block& block : directives.blocks.in_force) {
+    block.Widen(block.whom.OwnNetworks());
+    const auto named = std::ranges::find(context_.config.peers, block.whom.name, &NamedPeer::name);
+    if (named != context_.config.peers.end()) block.Widen(named->addresses);
+  }
+  return directives;
+}
+
+void PeerSweep::RecallBlocks() {
+  const Blocks& before = context_.store.directives().blocks;
+  const Directives directives = Completed(context_.store.directives());
+  if (directives.blocks == before) return;
+  for (const Block& block : directives.blocks.in_force) {
+    if (before.Has(block.whom)) continue;
+    context_.log.Write(Severity::kWarning, "peer_blocked",
+                       fmt::format("The operator's earlier block on {} is in force again.", block.whom.ToString()));
+  }
+  context_.recorder.Record(DirectivesChanged::To(directives));
+}
 
 std::optional<std::string> PeerSweep::Give(Directive directive, const Selector& whom) {
-  Directives directives = context_.store.directives();
+  Directives directives = Completed(context_.store.directives());
+  size_t of_its_kind = 0;
   if (directive == Directive::kUnblock) {
-    if (std::erase(directives.blocks, whom) == 0)
-      return fmt::format("there is no block on exactly {}", whom.ToString());
+    if (!directives.blocks.Lift(whom)) return fmt::format("there is no block on exactly {}", whom.ToString());
   } else if (directive == Directive::kReset) {
     directives.resets.push_back({whom, context_.store.next_id()});
-  } else if (!absl::c_linear_search(directives.blocks, whom)) {
-    directives.blocks.push_back(whom);
+    of_its_kind = directives.resets.size();
+  } else {
+    // It takes the place of an equal one, which a machine that is away may know to have been lifted.
+    Block block{.whom = whom};
+    for (const Block& earlier : directives.blocks.in_force) {
+      if (earlier.whom == whom) block.Widen(earlier.networks);
+    }
+    directives.blocks.Lift(whom);
+    directives.blocks.in_force.push_back(std::move(block));
+    of_its_kind = directives.blocks.size();
   }
-  if (std::max(directives.blocks.size(), directives.resets.size()) > Directives::kLimit) {
+  if (of_its_kind > Directives::kLimit) {
     return fmt::format("no more than {} can be in force at once", Directives::kLimit);
   }
-  context_.recorder.Record(DirectivesChanged{std::move(directives)});
+  context_.recorder.Record(DirectivesChanged::To(Completed(std::move(directives))));
   constexpr std::string_view kEvents[] = {"peer_blocked", "peer_unblocked", "peer_reset"};
   constexpr std::string_view kVerbs[] = {"blocked", "unblocked", "reset"};
   const auto index = static_cast<size_t>(directive);
@@ -48,6 +88,7 @@ void PeerSweep::Begin() {
 
 Instant PeerSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
+  if (walked_ == AssociationId{}) RecallBlocks();
   for (size_t visits = 0; visits < kPeerVisitsPerStep;) {
     const Tcb* const tcb = context_.store.table().After(walked_);
     if (!tcb) {
@@ -69,7 +110,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
   for (const PeerAddress& address : tcb.addresses.list) addresses.push_back(address.ip);
   const Selector::Candidate candidate{tcb.peer.name, addresses, tcb.identity.peer_port, tcb.identity.local_port};
   const Directives& directives = context_.store.directives();
-  const bool blocked = directives.Blocks(candidate);
+  const bool blocked = directives.blocks.Match(candidate);
   if (!blocked && !directives.Resets(candidate, tcb.id)) return 1;
 
   const size_t returned = tcb.outbound.sends().size() + tcb.held.chunks().size();
@@ -82,7 +123,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
 void PeerSweep::Finish() {
   context_.memory.OnAllReviewed();
   const Directives& directives = context_.store.directives();
-  if (!directives.resets.empty()) context_.recorder.Record(DirectivesChanged{{.blocks = directives.blocks}});
+  if (!directives.resets.empty()) context_.recorder.Record(DirectivesChanged::To({.blocks = directives.blocks}));
 }
 
 }  // namespace hitless::sctp

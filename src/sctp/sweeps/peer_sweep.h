@@ -17,6 +17,8 @@ class PeerSweep {
   Instant Step();
 
  private:
+  Directives Completed(Directives directives) const;
+  void RecallBlocks();
   // Returns how much work that was, in visits.
   size_t Visit(const Tcb& tcb);
   void Finish();

@@ -7,6 +7,7 @@
 
 #include "base/names.h"
 #include "base/time.h"
+#include "sctp/types/blocks.h"
 #include "sctp/types/datagram.h"
 
 namespace hitless::sctp {
@@ -114,6 +115,7 @@ struct Config {
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;
   std::vector<NamedPeer> peers;
+  Blocks known_blocks;     // from this or any earlier lineage
   PeerLimits peer_limits;  // of those without a name
   std::optional<size_t> peer_send_memory;
   // A broken invariant in one association's volatile state ends that association, and not both machines. That gain has

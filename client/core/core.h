@@ -82,6 +82,7 @@ class Core {
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
   SpoolReader spools_{inbox_, losses_};
   Ticket last_ticket_ = 0;
+  bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.
 };
 
 }  // namespace hitless::client

@@ -97,7 +97,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption()}});
   };
   return_sends();
-  for (size_t bytes = 0; !entries_.empty() && has_room(); return_sends()) {
+  for (size_t bytes = 0; has_entry() && has_room(); return_sends()) {
     Entry& entry = entries_.front();
     if (const Message* message = entry.event.As<Message>()) bytes += message->payload.size();
     if (bytes > kMaxBytesInCommit) break;
@@ -172,7 +172,7 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 }
 
 bool Inbox::readable() const {
-  return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
+  return has_entry() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
          spooled_ || IsWalResumptionDue() || (report_acceptance_ && to_report_ > reported_);
 }
 

@@ -48,6 +48,8 @@ class Inbox {
   std::vector<uint8_t> TakeRoom();
   void Commit(Place through);
   void Depose();
+  // While the application is to finish what it has, it gets no more deliveries.
+  void HoldDeliveries(bool held) { held_ = held; }
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
@@ -89,6 +91,7 @@ class Inbox {
 
   void NoteGap(Ticket through, Status status);
   Accepted NextAccepted() const;
+  bool has_entry() const { return !entries_.empty() && (!held_ || entries_.front().own); }
   bool IsReturnDue() const;
   uint64_t wal_resumption() const { return wal_resumptions_.front(); }  // of the lineage that is being read
   bool IsWalResumptionDue() const {
@@ -121,6 +124,7 @@ class Inbox {
   Ticket to_report_ = 0;   // by Accepted, which never names a ticket that was dropped
   Ticket reported_ = 0;
   bool owner_ = false;
+  bool held_ = false;
 };
 
 }  // namespace hitless::client

@@ -25,6 +25,11 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
       {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr});
 }
 
+bool Tally::HoldsAnyThrough(mailbox::DeliveryNumber number) const {
+  const auto holds = [&](const auto& entry) { return entry.first != 0 && !entry.second.UpTo(number.value).empty(); };
+  return std::ranges::any_of(queues_, holds);
+}
+
 std::vector<Progress> Tally::Everything() const {
   std::vector<Progress> progress;
   for (const auto& [association, queue] : queues_) {

@@ -57,6 +57,11 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
 
 void Attachment::OnCredit(uint32_t bytes) { credit_ = std::min<int64_t>(credit_ + bytes, frame::kMaxCredit); }
 
+Duration Attachment::IdleFor(Instant now) {
+  idleness_.Look(now, mailbox_, share_, delivered_, requests_.consumed());
+  return idleness_.length();
+}
+
 Instant Attachment::Flush(Instant now) {
   output_.clear();
   const Instant deadline = Report(now, output_);
@@ -80,6 +85,10 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last || offered || welcomes) {
     accepted_ = last;
     AppendRecord(out, frame::Accepted{accepted_, Vouch()});
+  }
+  if (yielding_ == Yielding::kToAsk) {
+    yielding_ = Yielding::kAsked;
+    AppendRecord(out, frame::YieldAsked{});
   }
   if (const auto verify = std::exchange(to_verify_, std::nullopt)) {
     // This fact changes nothing. But the answer now waits for the standby, which a deposed primary no longer has.
@@ -248,7 +257,7 @@ bool Attachment::HasRoom(size_t looks) const {
 
 void Attachment::EncodeNext(const Delivery& delivery) {
   delivered_ = delivered_.next();
-  if (share_.is_workers() && !share_.Has(delivery.association())) return;
+  if (share_.is_workers() && !IsOurs(delivery)) return;
   const size_t start = output_.size();
   delivery.Visit([&]<typename Content>(const Content& content) {
     AppendRecord(output_, frame::Delivered<Content>{delivered_, content});

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mailbox/requests.h"
+#include "mailbox/unconsumed.h"
 
 namespace hitless::mailbox {
 
@@ -30,12 +31,17 @@ class Attachment {
   void OnVerify(const frame::Verify& verify) { to_verify_ = verify; }
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
 
+  void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
+  Duration IdleFor(Instant now);  // Call it at short intervals.
+
   // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.
   Instant Flush(Instant now);
   // Sends deliveries whose offer has passed the gate. Returns whether it stopped only for lack of time.
   bool Deliver();
 
  private:
+  enum class Yielding : uint8_t { kNo, kToAsk, kAsked };
+
   struct Offer {
     GateMark mark;
     DeliveryNumber through;
@@ -54,6 +60,7 @@ class Attachment {
   size_t EncodeInOrder();
   bool HasRoom(size_t looks) const;
   void EncodeNext(const Delivery& delivery);
+  bool IsOurs(const Delivery& delivery) const { return mailbox_.position().Gives(share_, delivery); }
   void SkipConsumed();
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
@@ -78,6 +85,8 @@ class Attachment {
   size_t roll_call_unread_ = 0;  // at most this many of its bytes are in the gate, or wait for the connection
   GateMark roll_call_mark_;
   bool welcomed_ = false;
+  Yielding yielding_ = Yielding::kNo;
+  Idleness idleness_;
 
   DeliveryNumber delivered_;
   DeliveryNumber deliverable_;

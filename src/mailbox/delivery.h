@@ -4,6 +4,8 @@
 #include <variant>
 
 #include "base/checksum.h"
+#include "base/codec.h"
+#include "mailbox/share.h"
 #include "sctp/types/user.h"
 
 // What a mailbox holds for its application. Each kind has a number, which is added to the type of the record that
@@ -58,9 +60,10 @@ struct Answered {
   static constexpr uint8_t kKind = 9;
   uint64_t context = 0;
   sctp::Answer answer = sctp::Answer::kDone;
+  WorkerId asker;  // zero if a sole owner asked
 
   friend bool operator==(const Answered&, const Answered&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.context, self.answer); }
+  static void Fields(auto& self, auto&& visit) { visit(self.context, self.answer, Appended(self.asker)); }
 };
 
 struct PathChanged {
@@ -115,6 +118,12 @@ class Delivery {
       if constexpr (requires { content.association; }) id = content.association;
     });
     return id;
+  }
+
+  // Zero unless it is the answer to a worker.
+  WorkerId asker() const {
+    const Answered* const answered = received() ? nullptr : std::get_if<Answered>(&notice());
+    return answered ? answered->asker : WorkerId{};
   }
 
   friend bool operator==(const Delivery& a, const Delivery& b) {

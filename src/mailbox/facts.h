@@ -25,12 +25,18 @@ struct Position {
   uint64_t generation = 0;  // grows whenever the workers change
   std::vector<Seat> seats;
   std::vector<FormerSeat> former_seats;  // the latest, oldest first
+  std::vector<WorkersConnect> connects;  // by association
 
   // A sole owner's, if that worker has no seat.
   Share ShareOf(WorkerId worker) const {
     const auto seat = std::ranges::find(seats, worker, &Seat::worker);
     if (seat == seats.end()) return {};
     return {static_cast<uint32_t>(seat - seats.begin()), static_cast<uint32_t>(seats.size())};
+  }
+  // An answer goes to the worker that asked, and to the first seat if that one has gone.
+  bool Gives(Share share, const Delivery& delivery) const {
+    const AssociationId id = delivery.association();
+    return id != AssociationId{} ? share.Has(id) : ShareOf(delivery.asker()).seat == share.seat;
   }
   InstanceId HolderOf(WorkerId worker) const {
     const Share share = ShareOf(worker);
@@ -56,7 +62,8 @@ struct Position {
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
-          self.aside, Appended(self.generation), Appended(self.seats), Appended(self.former_seats));
+          self.aside, Appended(self.generation), Appended(self.seats), Appended(self.former_seats),
+          Appended(self.connects));
   }
 };
 
@@ -95,8 +102,11 @@ struct Requested {
   static constexpr uint8_t kType = 66;
   std::string application;
   RequestNumber through;
-  uint32_t seat = 0;  // if there are workers
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, Appended(self.seat)); }
+  uint32_t seat = 0;                     // if there are workers
+  std::optional<AssociationId> connect;  // if the last was a worker's, and has begun this handshake
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.application, self.through, Appended(self.seat), Appended(self.connect));
+  }
 };
 
 struct Committed {

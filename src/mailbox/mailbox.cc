@@ -67,6 +67,22 @@ bool Mailbox::CountRequests(RequestNumber through, uint32_t seat) {
   return true;
 }
 
+bool Mailbox::BeginConnect(AssociationId id, uint32_t seat) {
+  std::vector<WorkersConnect>& connects = position_.connects;
+  if (seat >= position_.seats.size() || (!connects.empty() && id <= connects.back().association)) return false;
+  connects.push_back({id, position_.seats[seat].worker});
+  return true;
+}
+
+WorkerId Mailbox::EndConnect(AssociationId id) {
+  std::vector<WorkersConnect>& connects = position_.connects;
+  const auto connect = std::ranges::lower_bound(connects, id, {}, &WorkersConnect::association);
+  if (connect == connects.end() || connect->association != id) return {};
+  const WorkerId asker = connect->asker;
+  connects.erase(connect);
+  return asker;
+}
+
 bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
   const auto lie_in = [](const std::vector<DeliveryNumber>& numbers, DeliveryNumber after, DeliveryNumber last) {
     return numbers.empty() || (std::ranges::adjacent_find(numbers, std::greater_equal()) == numbers.end() &&

@@ -34,6 +34,8 @@ class Mailbox {
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
   [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
+  [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);
+  WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
   // Moves what it consumes to `consumed`.
   [[nodiscard]] bool Commit(const Committed& commit, std::vector<Delivery>& consumed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);

@@ -238,8 +238,14 @@ struct Inspect {
   static void Fields(auto& self, auto&& visit) { visit(self.association); }
 };
 
+// From revision 1. Answers YieldAsked. The instance is deposed here, so the requests that follow are dropped.
+struct Yield {
+  static constexpr uint8_t kType = 10;
+  static void Fields(auto&, auto&&) {}
+};
+
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect>;
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, Yield>;
 
 // From the gateway.
 
@@ -334,7 +340,16 @@ struct Deposed {
   static constexpr uint8_t kType = 36;
   uint32_t term = 0;
   std::optional<RequestNumber> last_request;  // that was carried out, if the instance was attached until now
-  static void Fields(auto& self, auto&& visit) { visit(self.term, Appended(self.last_request)); }
+  bool until_it_receives = false;  // Its application seems stuck, so the library is not to bid before that receives.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, Appended(self.last_request), Appended(self.until_it_receives));
+  }
+};
+
+// From revision 1. The workers are about to change.
+struct YieldAsked {
+  static constexpr uint8_t kType = 51;
+  static void Fields(auto&, auto&&) {}
 };
 
 struct Accepted {
@@ -467,6 +482,6 @@ struct Inspected {
 using FromGateway =
     std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
                  Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
-                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled, Inspected>;
+                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled, Inspected, YieldAsked>;
 
 }  // namespace hitless::mailbox::frame

@@ -108,9 +108,19 @@ Requests::Outcome Requests::Execute(const frame::Order& request) {
     return Refusal{Fault::kOverrun, "too many answers are not committed"};
   }
   last_ = request.number;
+  const bool connects = order.kind == sctp::Order::Kind::kConnect;
+  // The next id is one of this worker's share, so that the association is its own.
+  const sctp::Store& associations = service_.associations;
+  if (connects && !share_.Has(associations.next_id()))
+    service_.engine.SkipIdsTo(share_.FirstFrom(associations.next_id()));
+  const AssociationId id = associations.next_id();
   const sctp::Answer answer = service_.engine.Take(application_, order);
-  const bool under_way = order.kind == sctp::Order::Kind::kConnect && answer == sctp::Answer::kDone;
-  if (order.context != 0 && !under_way) service_.recorder.Record(OrderAnswered{application_, {order.context, answer}});
+  if (connects && answer == sctp::Answer::kDone) {
+    if (share_.is_workers()) service_.recorder.Record(Requested{application_, last_, share_.seat, id});
+  } else if (order.context != 0) {
+    const WorkerId asker = share_.is_workers() ? mailbox_.position().seats[share_.seat].worker : WorkerId{};
+    service_.recorder.Record(OrderAnswered{application_, {order.context, answer, asker}});
+  }
   return {};
 }
 
@@ -123,7 +133,9 @@ void Requests::SetAsideThrough(DeliveryNumber through) { RecordCommit(through, s
 
 void Requests::RecordCommit(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection) {
   Recorder& log = service_.recorder;
+  const size_t before = mailbox_.size() + mailbox_.aside().size();
   log.Record(Committed{application_, through, checkpoint, std::move(selection), log.unreplicated_commits()});
+  consumed_ += before - mailbox_.size() - mailbox_.aside().size();
 }
 
 bool Requests::IsSpent(RequestNumber number) {
@@ -202,7 +214,7 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
   const auto& [set_aside, consumed, checkpoints] = *commit.selection;
   const auto is_ours = [&](DeliveryNumber number) {
     const Delivery* const delivery = mailbox_.Find(number);
-    return delivery && number <= mailbox_.position().offered && share_.Has(delivery->association());
+    return delivery && number <= mailbox_.position().offered && mailbox_.position().Gives(share_, *delivery);
   };
   const auto fits = [&](const AssociationCheckpoint& each) {
     return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;

@@ -25,6 +25,7 @@ class Requests {
   // Records how far the requests have got. It must come in the turn that executed them.
   void Settle();
   RequestNumber last() const { return last_; }
+  uint64_t consumed() const { return consumed_; }  // deliveries
   // Moves the cursor and consumes nothing.
   void SetAsideThrough(DeliveryNumber through);
 
@@ -51,6 +52,7 @@ class Requests {
   Share share_;
   Counters& counters_;
   RequestNumber last_;
+  uint64_t consumed_ = 0;
   std::vector<AssociationId> reopened_;
 };
 

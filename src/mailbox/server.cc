@@ -128,6 +128,10 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    return Outcome();
                  },
                  [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
+                 [&](const frame::Yield&) {
+                   if (attachment) Depose(connection);
+                   return Outcome();
+                 },
                  [&](const frame::Inquiry& inquiry) -> Outcome {
                    if (inquiry.sends.size() > frame::kMaxInquiry)
                      return Refusal{Fault::kMalformed, "an inquiry is too long"};
@@ -289,7 +293,9 @@ bool Server::EndDisputersAssociations() {
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   const Position& position = service_->store.PositionOf(candidate.application);
   const bool is_worker = candidate.candidacy->worker != WorkerId{};
-  if (!is_worker && !position.seats.empty()) return kNever;
+  const bool has_seat = position.ShareOf(candidate.candidacy->worker).is_workers();
+  // While there are workers, ReviewWorkers seats the newcomers.
+  if (!position.seats.empty() && (!has_seat || regrouping_since_.contains(candidate.application))) return kNever;
   const InstanceId holder = position.HolderOf(candidate.candidacy->worker);
   if (IsEarlierTry(candidate.candidacy->instance, holder)) {  // It was held up on a connection that has been given up.
     candidate.candidacy.reset();
@@ -356,8 +362,8 @@ void Server::Begin(Connection& connection, const frame::Attach& attach, Share sh
                                 Line{outbox_, connection.id}, counters_);
 }
 
-void Server::Depose(Connection& connection) {
-  frame::Deposed deposed{term_};
+void Server::Depose(Connection& connection, bool until_it_receives) {
+  frame::Deposed deposed{.term = term_, .until_it_receives = until_it_receives};
   if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
   Detach(connection);
   outbox_.Send(connection.id, Encode(deposed));
@@ -385,6 +391,8 @@ void Server::Withdraw(Instant now) {
 void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
+  regrouping_since_.clear();
+  ages_.clear();
   saw_later_state_ = false;
   later_lineage_began_ = {};
   succession_.OnTermBegan(now);
@@ -426,6 +434,7 @@ Instant Server::Flush(Instant now) {
   if (now >= asked_at_ + frame::kRoleInterval) {
     AskAll(now);
     if (service_) FreeReplicatedCommits();
+    if (service_) WatchConsumption(now);
   }
   if (!disputers_.empty() && DoAllDispute()) saw_later_state_ = true;
   const bool more_to_end = !saw_later_state_ && EndDisputersAssociations();
@@ -434,7 +443,7 @@ Instant Server::Flush(Instant now) {
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
       if (!mailbox.position().seats.empty())
-        deadline = std::min(deadline, DismissSilentWorkers(now, name, mailbox.position()));
+        deadline = std::min(deadline, ReviewWorkers(now, name, mailbox.position()));
     }
   }
   for (const auto& [id, connection] : connections_) {
@@ -511,6 +520,7 @@ std::vector<ApplicationStatus> Server::Describe() const {
       ApplicationStatus& status = by_name[name];
       status.uncommitted = mailbox.size() + mailbox.aside().size();
       status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
+      if (const auto age = ages_.find(name); age != ages_.end()) status.oldest_unconsumed = age->second.age();
       status.checkpoint_size = mailbox.position().checkpoint.size();
     }
   }

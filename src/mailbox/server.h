@@ -12,6 +12,7 @@
 #include "mailbox/service.h"
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
+#include "mailbox/unconsumed.h"
 #include "mailbox/worker_timeout.h"
 #include "sctp/state/facts.h"
 #include "sctp/types/config.h"
@@ -32,6 +33,11 @@ class Server {
   void SetKeys(std::vector<sctp::Secret> keys) { keys_ = std::move(keys); }
   // As in frame::Role.
   void SetEndpoints(std::vector<std::string> endpoints) { endpoints_ = std::move(endpoints); }
+
+  // By application: for how long an instance that has a message may consume nothing, before another takes its place.
+  void SetStuckAfter(std::map<std::string, Duration> deadlines) { stuck_after_ = std::move(deadlines); }
+  // Gives the mailbox to a twin that is waiting, or returns why not.
+  std::optional<std::string> HandOver(Instant now, const std::string& application);
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
   void OnOpened(ConnectionId id, std::string application);
@@ -87,8 +93,13 @@ class Server {
   void OnWorkerAttach(Connection& connection, const frame::Attach& attach);
   void AdmitWorker(Connection& connection, frame::Attach attach);
   void Regroup(const std::string& application, std::vector<WorkerId> workers);
-  Instant DismissSilentWorkers(Instant now, const std::string& application, const Position& position);
-  void Depose(Connection& connection);
+  Instant ReviewWorkers(Instant now, const std::string& application, const Position& position);
+  Instant ListStayingWorkers(Instant now, const std::string& application, const Position& position,
+                             std::vector<WorkerId>& staying) const;
+  bool AskWorkersToYield(const std::string& application, const Position& position, std::span<const WorkerId> staying);
+  void WatchConsumption(Instant now);
+  bool Replace(Instant now, Connection& stuck);
+  void Depose(Connection& connection, bool until_it_receives = false);
   void AnswerInquiry(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();
@@ -113,6 +124,9 @@ class Server {
   SendMemory send_memory_;
   Succession succession_;
   WorkerTimeout worker_timeout_;
+  std::map<std::string, Instant> regrouping_since_;  // the applications whose workers have been asked to yield
+  std::map<std::string, Duration> stuck_after_;
+  std::map<std::string, MessageAge> ages_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;
   bool saw_later_state_ = false;

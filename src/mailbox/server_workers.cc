@@ -1,10 +1,18 @@
 // How the server seats an application's workers. server.cc has the rest.
 #include <fmt/core.h>
 
+#include <set>
+
 #include "mailbox/connection.h"
 #include "mailbox/server.h"
 
 namespace hitless::mailbox {
+namespace {
+
+// The shares of the others wait meanwhile, so a worker that takes longer to yield is treated like a silent one.
+constexpr Duration kTimeToYield = 1s;
+
+}  // namespace
 
 void Server::OnWorkerAttach(Connection& connection, const frame::Attach& attach) {
   const Position& position = service_->store.PositionOf(connection.application);
@@ -18,16 +26,13 @@ void Server::OnWorkerAttach(Connection& connection, const frame::Attach& attach)
   }
 }
 
-// A newcomer begins a generation. A worker that bids again, because one has begun, finds its seat waiting.
+// The first worker begins a generation. One that bids again, because one has begun, finds its seat waiting.
 void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
   const std::string& application = connection.application;
   const auto position = [&]() -> const Position& { return service_->store.PositionOf(application); };
-  if (!position().ShareOf(attach.worker).is_workers()) {
-    if (position().seats.size() == kMaxWorkers) return;
-    std::vector<WorkerId> workers = position().workers();
-    workers.push_back(attach.worker);
+  if (position().seats.empty()) {
     worker_timeout_.OnJoined(connection.last_heard, attach.worker);
-    Regroup(application, std::move(workers));
+    Regroup(application, {attach.worker});
   }
   for (const auto& [id, other] : connections_) {
     if (other->attachment && other->application == application && other->instance == attach.worker) Depose(*other);
@@ -44,6 +49,7 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
   for (const auto& [id, connection] : connections_) {
     if (connection->attachment && connection->application == application) Depose(*connection);
   }
+  regrouping_since_.erase(application);
   BeforeOwnerChanges(application);
   log_.Write(
       Severity::kInfo, "application_owner_changed",
@@ -51,8 +57,57 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
   service_->recorder.Record(Regrouped{application, std::move(workers)});
 }
 
-// The last workers keep their seats, however silent, until somebody is there to take them.
-Instant Server::DismissSilentWorkers(Instant now, const std::string& application, const Position& position) {
+// A generation ends in two steps. Each worker that stays is asked to yield, and does so once it has consumed the causes
+// of what it has sent. When all have bid again, the shares change. So nothing that they have sent is caused again.
+Instant Server::ReviewWorkers(Instant now, const std::string& application, const Position& position) {
+  std::vector<WorkerId> workers;
+  const Instant deadline = ListStayingWorkers(now, application, position, workers);
+  const size_t staying = workers.size();
+  for (const auto& [id, connection] : connections_) {
+    if (connection->application != application || !connection->candidacy) continue;
+    const WorkerId worker = connection->candidacy->worker;
+    const bool is_new = !position.ShareOf(worker).is_workers() && std::ranges::count(workers, worker) == 0;
+    if (worker != WorkerId{} && is_new && workers.size() < kMaxWorkers) workers.push_back(worker);
+  }
+  if (staying == position.seats.size() && staying == workers.size()) {
+    regrouping_since_.erase(application);
+    return deadline;
+  }
+  const Instant at_the_latest = regrouping_since_.try_emplace(application, now).first->second + kTimeToYield;
+  if (AskWorkersToYield(application, position, std::span(workers).first(staying))) {
+    if (now < at_the_latest) return std::min(deadline, at_the_latest);
+    log_.Write(Severity::kWarning, "worker_overruled",
+               fmt::format("A worker of '{}' did not yield within {} ms, so what it has sent outside a commit may be "
+                           "caused again.",
+                           application, kTimeToYield / 1ms));
+  }
+  for (const Seat& seat : position.seats) {
+    if (std::ranges::count(workers, seat.worker) == 0) worker_timeout_.OnDismissed(now, seat.worker);
+  }
+  for (const WorkerId newcomer : std::span(workers).subspan(staying)) worker_timeout_.OnJoined(now, newcomer);
+  Regroup(application, std::move(workers));
+  return now;
+}
+
+// Returns whether one may still be at work. So may one that is not attached, because it has yet to resume here.
+bool Server::AskWorkersToYield(const std::string& application, const Position& position,
+                               std::span<const WorkerId> staying) {
+  std::set<WorkerId> at_work;
+  for (const WorkerId worker : staying) {
+    if (position.HolderOf(worker) != InstanceId{}) at_work.insert(worker);
+  }
+  for (const auto& [id, connection] : connections_) {
+    if (connection->application != application || !at_work.contains(connection->instance)) continue;
+    const bool can_yield = connection->revision > 0;
+    if (connection->attachment && can_yield) connection->attachment->AskToYield();
+    if (connection->candidacy || (connection->attachment && !can_yield)) at_work.erase(connection->instance);
+  }
+  return !at_work.empty();
+}
+
+// The last workers keep their seats, however silent, until somebody is there to take them. Returns when to look again.
+Instant Server::ListStayingWorkers(Instant now, const std::string& application, const Position& position,
+                                   std::vector<WorkerId>& staying) const {
   Instant witnessed = kLongAgo;
   bool has_successor = false;
   for (const auto& [id, connection] : connections_) {
@@ -60,24 +115,22 @@ Instant Server::DismissSilentWorkers(Instant now, const std::string& application
     witnessed = std::max(witnessed, connection->heard_before);
     has_successor = true;
   }
-  if (!has_successor) return kNever;
+  if (!has_successor) {
+    staying = position.workers();
+    return kNever;
+  }
 
   // A silence counts only if another worker was heard twice in its second half. Otherwise we were not reading.
   Instant deadline = kNever;
-  std::vector<WorkerId> staying;
   for (const Seat& seat : position.seats) {
     const OwnerSigns signs = SignsOf(application, seat.worker);
     const Instant gone = std::max(succession_.GoneAt(signs), signs.last_heard + worker_timeout_.At(now));
     if (now < gone) deadline = std::min(deadline, gone);
     if (now < gone || !succession_.IsWitnessed(signs, witnessed - worker_timeout_.At(now) / 2)) {
       staying.push_back(seat.worker);
-    } else {
-      worker_timeout_.OnDismissed(now, seat.worker);
     }
   }
-  if (staying.size() == position.seats.size()) return deadline;
-  Regroup(application, std::move(staying));
-  return now;
+  return deadline;
 }
 
 }  // namespace hitless::mailbox

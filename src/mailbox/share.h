@@ -29,13 +29,23 @@ struct FormerSeat {
 };
 inline constexpr size_t kMaxFormerSeats = 2 * kMaxWorkers;
 
-// The associations that go with one seat, for one generation. The first seat also has what concerns no association.
+// A handshake that a worker has ordered, and that is under way.
+struct WorkersConnect {
+  AssociationId association;
+  WorkerId asker;
+
+  friend bool operator==(const WorkersConnect&, const WorkersConnect&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.asker); }
+};
+
+// The associations that go with one seat, for one generation.
 struct Share {
   uint32_t seat = 0;
   uint32_t seats = 0;  // zero for a sole owner, who has everything
 
   bool is_workers() const { return seats != 0; }
   bool Has(AssociationId id) const { return !is_workers() || id.value % seats == seat; }
+  AssociationId FirstFrom(AssociationId id) const { return id + (seat + seats - id.value % seats) % seats; }
 };
 
 }  // namespace hitless::mailbox

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
+
 namespace hitless::mailbox {
 
 struct ApplicationStatus {
@@ -13,6 +15,7 @@ struct ApplicationStatus {
   size_t uncommitted = 0;
   size_t not_yet_offered = 0;
   size_t checkpoint_size = 0;
+  Duration oldest_unconsumed{};  // the age of that message, as far as this primary has seen; zero if there is none
 };
 
 }  // namespace hitless::mailbox

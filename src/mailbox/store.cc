@@ -46,7 +46,8 @@ bool Store::Change(const Seated& fact) {
 bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
 
 bool Store::Change(const Requested& fact) {
-  return Find(fact.application) && Open(fact.application).CountRequests(fact.through, fact.seat);
+  return Find(fact.application) && Open(fact.application).CountRequests(fact.through, fact.seat) &&
+         (!fact.connect || Open(fact.application).BeginConnect(*fact.connect, fact.seat));
 }
 
 bool Store::Change(const Committed& fact) {
@@ -88,6 +89,7 @@ bool Store::MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNu
 }
 
 void Store::OnUp(const std::string& application, const sctp::AssociationInfo& info) {
+  Open(application).EndConnect(info.id);
   Open(application).Append(Up{info});
 }
 
@@ -114,8 +116,9 @@ void Store::OnPathChanged(const std::string& application, AssociationId id, cons
   Open(application).Append(PathChanged{id, peer, up});
 }
 
-void Store::OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) {
-  Open(application).Append(Answered{context, answer});
+void Store::OnConnectFailed(const std::string& application, AssociationId id, uint64_t context, sctp::Answer answer) {
+  Mailbox& mailbox = Open(application);
+  mailbox.Append(Answered{context, answer, mailbox.EndConnect(id)});
 }
 
 bool Store::Change(const OrderAnswered& fact) {

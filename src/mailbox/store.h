@@ -48,7 +48,8 @@ class Store : public sctp::User {
   void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason, sctp::MayBeMissing missing,
               const sctp::AbortCause& cause) override;
   void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;
-  void OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) override;
+  void OnConnectFailed(const std::string& application, AssociationId id, uint64_t context,
+                       sctp::Answer answer) override;
 
   friend bool operator==(const Store& a, const Store& b) { return a.mailboxes_ == b.mailboxes_; }
 

@@ -26,6 +26,9 @@ class Succession {
   void OnTermBegan(Instant now) { term_began_ = now; }
   void OnDeparted(InstanceId instance);  // its connection has closed
 
+  bool IsAlive(Instant now, Instant last_heard) const {
+    return now < GoneAt({.attached = true, .last_heard = last_heard});
+  }
   // When the owner counts as gone, unless it is heard again.
   Instant GoneAt(const OwnerSigns& signs) const;
   // The silence may be our own, if we were paused or not reading. It counts once somebody else has been heard twice.

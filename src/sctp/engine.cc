@@ -95,6 +95,10 @@ Answer Engine::Take(const std::string& application, const Order& order) {
   return parts_->orders.Take(application, order);
 }
 
+void Engine::SkipIdsTo(AssociationId next) {
+  parts_->context.recorder.Record(Founded{parts_->context.store.secret(), next});
+}
+
 void Engine::Shutdown(AssociationId id) {
   if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->association_table.Attend(*tcb).Shutdown();
 }

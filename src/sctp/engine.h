@@ -39,6 +39,8 @@ class Engine {
   // The order must be valid. For a connect, kDone says only that the handshake has begun.
   Answer Take(const std::string& application, const Order& order);
 
+  void SkipIdsTo(AssociationId next);  // The next association gets that one.
+
   // These four do nothing for an association that has closed.
   void Shutdown(AssociationId id);
   void Abort(AssociationId id);

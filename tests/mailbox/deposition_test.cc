@@ -18,13 +18,15 @@ class NewWorker : public Site {
     Run();
     first->Drain();
   }
-  // The first worker makes a request just as the gateway admits another. Nothing fails.
+  // The first worker makes a request just after it has yielded to another. Nothing fails.
   void Meanwhile(auto&& request) {
     first->silent = true;
     Start({.worker = true});
     Run(10ms);
-    request();
     first->silent = false;
+    first->Step(now, machines);  // It hears that it is to yield.
+    first->core.Flush(now);
+    request();
     Run(20ms);
   }
 

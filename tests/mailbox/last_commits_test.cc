@@ -115,14 +115,16 @@ TEST_F(OwnerThatLivesOn, KnownBugKeepsNothingThatTheSpoolRepeats) {
 TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   Application& worker = StartOwner({.worker = true});
   worker.Drain();
-  ASSERT_EQ(worker.Send(id, "accepted"), Status::kOk);
+  ASSERT_EQ(worker.Commit({{id, "accepted"}}, ""), Status::kOk);
   Run();
   worker.silent = true;
   Start({.worker = true});
   Run(10ms);
-  ASSERT_EQ(worker.Send(id, "dropped"), Status::kOk);
   worker.silent = false;
-  Run(1ms);
+  worker.Step(now, machines);  // It hears that it is to yield.
+  worker.core.Flush(now);
+  ASSERT_EQ(worker.Send(id, "dropped"), Status::kOk);
+  Run(2ms);
   ColdStart();
   Run(1s);
   EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
@@ -132,6 +134,7 @@ TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
   Application& worker = StartOwner({.worker = true});
   worker.Drain();
   ASSERT_EQ(worker.Send(id, "accepted"), Status::kOk);
+  ASSERT_EQ(worker.Commit({}, ""), Status::kOk);
   Run();
   Kill(StartOwner({.worker = true}));
   Run(300ms);

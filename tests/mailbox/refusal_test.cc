@@ -125,6 +125,8 @@ TEST_F(Vouchers, OfALaterGenerationProvesNothingAgainstAnEarlierSeat) {
   bid({7}, {1});
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
   bid({8}, {2});
+  Run(1100ms);  // The first worker has not resumed, and is overruled.
+  ASSERT_EQ(a().replica->mailboxes.PositionOf("app").generation, 2);
   bid({7}, {1});
   Write(frame::Commit{.first = {1}, .selection = Selection{}});
   const frame::MailboxVoucher voucher = Latest<frame::Accepted>().voucher.value();

@@ -318,6 +318,148 @@ TEST_F(Workers, SpoolOfALostLineageListsTheSendsOfAWorkerThatHasDied) {
   EXPECT_EQ(std::ranges::count_if(spooled, is_others), 1);
 }
 
+// One worker answers by plain sends, and commits afterwards. Others come and go at the worst moment.
+class PlainWorker : public Workers {
+ protected:
+  PlainWorker() {
+    Staff(2, 6);
+    plain = workers.front().application;
+    id = FirstOf(workers.front());
+    a().replica->Arrive(id, "ask");
+    Run();
+    std::vector<Event> events;
+    plain->core.Receive(events, SIZE_MAX);
+    EXPECT_EQ(plain->Send(id, "answer"), Status::kOk);
+    progress = {id.value, events.at(0).sequence};
+  }
+  void FinishAndExpectOneAnswer() {
+    a().replica->Arrive(id, "next");
+    Run(300ms);
+    EXPECT_THAT(plain->Receive(), IsEmpty());
+    EXPECT_EQ(plain->core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kOk);
+    Run();
+    Work(50ms);
+    EXPECT_THAT(primary->replica->Confirm(id), ElementsAre("answer", "next=1"));
+    EXPECT_EQ(primary->replica->mailboxes.PositionOf("app").seats.size(), workers.size());
+  }
+
+  Gateway* primary = &a();
+  Application* plain = nullptr;
+  AssociationId id;
+  client::Progress progress;
+};
+
+TEST_F(PlainWorker, RepeatsNoSendWhenAnotherComes) {
+  Hire();
+  Run();
+  FinishAndExpectOneAnswer();
+}
+
+TEST_F(PlainWorker, RepeatsNoSendWhenAnotherGoes) {
+  Fire(workers.back());
+  Run();
+  FinishAndExpectOneAnswer();
+}
+
+TEST_F(PlainWorker, RepeatsNoSendWhenAnotherComesAsThePrimaryDies) {
+  Hire();
+  Run();
+  plain->silent = true;
+  TakeOver();
+  Run(20ms);
+  plain->silent = false;
+  Run(20ms);
+  EXPECT_EQ(plain->core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kOk);
+  Run();
+  Work(50ms);
+  EXPECT_THAT(b().replica->Confirm(id), ElementsAre("answer"));
+  EXPECT_EQ(b().replica->mailboxes.PositionOf("app").seats.size(), 3);
+}
+
+TEST_F(PlainWorker, ThatNeverCommitsHoldsUpTheOthersForOneSecond) {
+  Hire();
+  Run(1010ms);
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 3);
+  EXPECT_THAT(plain->Receive(1), ElementsAre("deposed"));
+}
+
+TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {
+  Counter& newcomer = Hire();
+  Run();
+  Fire(newcomer);
+  Run();
+  const AssociationId others = FirstOf(workers.back());
+  a().replica->Arrive(others, "ask");
+  Run(20ms);
+  workers.back().Work();
+  Run();
+  EXPECT_THAT(a().replica->Confirm(others), ElementsAre("ask=1"));
+  FinishAndExpectOneAnswer();
+}
+
+class WorkersOrders : public Workers {
+ protected:
+  WorkersOrders() {
+    a().config.permits = {{.application = "app"}};
+    Staff(3, 0);
+  }
+  static void Connect(Counter& worker, uint16_t port) {
+    const client::Peer peer{{"192.0.2.10"}, port};
+    ASSERT_TRUE(worker.application->core.Order(client::ToOrder(sctp::Order::Kind::kConnect, port, 0, peer)));
+  }
+  static Lines AnswersOf(Counter& worker) {
+    Lines lines = worker.application->Drain();
+    std::erase_if(lines, [](const std::string& line) { return !line.starts_with("answered"); });
+    return lines;
+  }
+};
+
+TEST_F(WorkersOrders, EachIsAnsweredToItsAskerAndConsumedByIt) {
+  uint16_t port = 3000;
+  for (Counter& worker : workers) {
+    ++port;
+    ASSERT_TRUE(worker.application->core.Order(client::ToOrder(sctp::Order::Kind::kListen, port, port)));
+  }
+  Run();
+  port = 3000;
+  for (Counter& worker : workers) {
+    EXPECT_THAT(AnswersOf(worker), ElementsAre("answered " + std::to_string(++port) + " 0"));
+    EXPECT_EQ(worker.application->Commit({}, ""), Status::kOk);
+  }
+  Run();
+  const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
+  EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
+}
+
+TEST_F(WorkersOrders, ConnectOpensAnAssociationOfTheAskersShare) {
+  for (uint16_t port = 1; port <= 4; ++port) Connect(workers.back(), port);
+  Run();
+  const Position& position = a().replica->mailboxes.PositionOf("app");
+  ASSERT_EQ(position.connects.size(), 4);
+  for (const auto& [association, asker] : position.connects) {
+    EXPECT_TRUE(position.ShareOf(asker).Has(association));
+    EXPECT_NE(a().replica->associations.table().Find(association), nullptr);
+  }
+}
+
+TEST_F(WorkersOrders, FailedConnectIsAnsweredToItsAskerAfterANewGenerationAndATakeover) {
+  Counter& asker = workers.back();
+  Connect(asker, 7);
+  Run();
+  Hire();
+  Work();
+  TakeOver();
+  Work();
+  const Position& position = b().replica->mailboxes.PositionOf("app");
+  b().replica->Record(sctp::Closed{position.connects.at(0).association, sctp::CloseReason::kPeerAborted});
+  Run();
+  for (Counter& worker : workers) EXPECT_EQ(AnswersOf(worker), &worker == &asker ? Lines{"answered 7 4"} : Lines{});
+  EXPECT_THAT(position.connects, IsEmpty());
+  Fire(asker);
+  Run(20ms);
+  EXPECT_THAT(AnswersOf(workers.front()), ElementsAre("answered 7 4 (seen?)"));
+}
+
 class WorkersInTurmoil : public Workers, public ::testing::WithParamInterface<int> {};
 
 // Workers come, go, sleep and wake, with commits on their way. The follower lags, and takes over at some moment.

@@ -101,7 +101,7 @@ bool Store::On(const Closed& fact) {
     --associations_up_;
     tcb->account->counters.associations_failed += fact.reason != CloseReason::kShutdown;
   } else if (tcb->connect_context != 0) {
-    user_.OnConnectFailed(tcb->application, tcb->connect_context, AnswerFor(fact.reason));
+    user_.OnConnectFailed(tcb->application, fact.id, tcb->connect_context, AnswerFor(fact.reason));
   }
   const bool graceful = fact.reason == CloseReason::kShutdown;
   const bool peer_knows =

@@ -106,7 +106,7 @@ class User {
   // No path leads to one of the peer's addresses any more, or one does again (RFC 6458, 6.1.2).
   virtual void OnPathChanged(const std::string& /*application*/, AssociationId, const IpAddress&, bool /*up*/) {}
   // For a handshake that an order began.
-  virtual void OnConnectFailed(const std::string& /*application*/, uint64_t /*context*/, Answer) {}
+  virtual void OnConnectFailed(const std::string& /*application*/, AssociationId, uint64_t /*context*/, Answer) {}
 };
 
 }  // namespace hitless::sctp

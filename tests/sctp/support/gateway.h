@@ -27,7 +27,9 @@ struct Inbox : User {
   void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
               const AbortCause& cause) override;
   void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;
-  void OnConnectFailed(const std::string&, uint64_t context, Answer answer) override { answers[context] = answer; }
+  void OnConnectFailed(const std::string&, AssociationId, uint64_t context, Answer answer) override {
+    answers[context] = answer;
+  }
 
   std::vector<std::string> texts() const;
 

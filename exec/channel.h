@@ -13,6 +13,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "own_call.h"
+
 // What the preloaded library and the sidecar share. docs/exec.md has the picture.
 //
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
@@ -214,6 +216,8 @@ struct Commons {
   std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it
   std::atomic<uint32_t> last_receipt;
   std::array<ReceiptSlot, ReceiptUse::kSlots> receipts;
+
+  FenceCommons fence;
 
   std::atomic<uint32_t> sockets_used;  // no slot beyond these has been
   std::array<SocketSlot, kSlots> sockets;

@@ -1,15 +1,34 @@
 #pragma once
 
+#include <sys/stat.h>
+
+#include <array>
+#include <atomic>
 #include <cstdint>
 
+// How the preloaded library spares a system call the round trip through the seccomp filter and the sidecar.
 namespace hitless::exec {
 
-// The seccomp filter passes a system call that bears this mark in the upper half of its first argument. That argument
-// must be a descriptor, of which the kernel reads only the lower half. libc never leaves the mark in a register, since
-// it sets the first argument of each call anew.
+// The filter passes a call that bears this mark in the upper half of its first argument. That argument must be a
+// descriptor, of which the kernel reads only the lower half. libc never leaves the mark in a register, since it sets
+// the first argument of each call anew.
 inline constexpr uint64_t kOwnCallMark = uint64_t{0x48584f43} << 32;
 inline constexpr uint64_t kOwnCallMask = uint64_t{UINT32_MAX} << 32;
 
 inline uint64_t OwnCall(int descriptor) { return kOwnCallMark | static_cast<uint32_t>(descriptor); }
+
+// Names a file, pipe or socket. It is never zero.
+inline uint64_t IdentityOf(const struct stat& file) { return (uint64_t{file.st_dev} << 40 ^ file.st_ino) | 1ULL << 63; }
+
+// What the sidecar's fence tells the library.
+struct FenceCommons {
+  std::atomic<uint64_t>& PlaceOf(uint64_t identity) { return inside[identity % inside.size()]; }
+  bool holds_output() const { return output_passed != output_taken; }
+
+  // Bytes of standard output and error. No later write may overtake those that the sidecar has yet to pass on.
+  std::atomic<uint64_t> output_taken, output_passed;
+  // Some of the pipes and sockets that have been found to lead only to the program itself.
+  std::array<std::atomic<uint64_t>, 1024> inside;
+};
 
 }  // namespace hitless::exec

@@ -140,6 +140,7 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
 }  // namespace
 
 bool HasSidecar() { return TheSidecar().address_size != 0; }
+bool HasCommons() { return commons != nullptr; }
 Commons& TheCommons() { return *commons; }
 SocketSlot& Handle::slot() const { return TheCommons().sockets[index]; }
 

@@ -22,6 +22,7 @@ struct Handle {
 };
 
 bool HasSidecar();
+bool HasCommons();
 Commons& TheCommons();  // once there is a Handle
 
 std::optional<Handle> Find(int descriptor);

@@ -7,6 +7,7 @@
 #include <cstdarg>
 
 #include "preload/calls.h"
+#include "preload/effects.h"
 #include "preload/holds.h"
 
 namespace {
@@ -29,6 +30,12 @@ auto Route(int descriptor, auto&& ours, Theirs&& theirs) -> decltype(theirs()) {
   Route(                                                                                 \
       descriptor, [&]([[maybe_unused]] const Handle& handle) -> Result { return ours; }, \
       [&] { return HITLESS_NEXT(name)(descriptor __VA_OPT__(, ) __VA_ARGS__); })
+
+// Likewise for a call that writes. `unfenced` is the same as a system call, for when the fence would let it pass.
+#define HITLESS_ROUTE_WRITE(name, ours, unfenced, descriptor, ...)      \
+  Route(                                                                \
+      descriptor, [&](const Handle& handle) -> Result { return ours; }, \
+      [&] { return PassesFence(descriptor) ? unfenced : HITLESS_NEXT(name)(descriptor, __VA_ARGS__); })
 
 Result ReceiveInto(const Handle& handle, const iovec* pieces, int count, int flags = 0, sockaddr* from = nullptr,
                    socklen_t* from_size = nullptr) {
@@ -203,18 +210,23 @@ ssize_t __recvfrom_chk(int fd, void* data, size_t size, size_t room, int flags, 
 
 ssize_t sendto(int fd, const void* data, size_t size, int flags, const sockaddr* to, socklen_t to_size) {
   const iovec piece{const_cast<void*>(data), size};
-  return HITLESS_ROUTE(sendto, SendFrom(handle, &piece, 1, flags, to, to_size), fd, data, size, flags, to, to_size);
+  return HITLESS_ROUTE_WRITE(sendto, SendFrom(handle, &piece, 1, flags, to, to_size),
+                             CallUnfenced(SYS_sendto, fd, data, size, flags, to, to_size), fd, data, size, flags, to,
+                             to_size);
 }
 ssize_t send(int fd, const void* data, size_t size, int flags) {
   const iovec piece{const_cast<void*>(data), size};
-  return HITLESS_ROUTE(send, SendFrom(handle, &piece, 1, flags), fd, data, size, flags);
+  return HITLESS_ROUTE_WRITE(send, SendFrom(handle, &piece, 1, flags), CallUnfenced(SYS_sendto, fd, data, size, flags),
+                             fd, data, size, flags);
 }
 ssize_t write(int fd, const void* data, size_t size) {
   const iovec piece{const_cast<void*>(data), size};
-  return HITLESS_ROUTE(write, SendFrom(handle, &piece, 1), fd, data, size);
+  return HITLESS_ROUTE_WRITE(write, SendFrom(handle, &piece, 1), CallUnfenced(SYS_write, fd, data, size), fd, data,
+                             size);
 }
 ssize_t writev(int fd, const iovec* pieces, int count) {
-  return HITLESS_ROUTE(writev, SendFrom(handle, pieces, count), fd, pieces, count);
+  return HITLESS_ROUTE_WRITE(writev, SendFrom(handle, pieces, count), CallUnfenced(SYS_writev, fd, pieces, count), fd,
+                             pieces, count);
 }
 ssize_t sendmsg(int fd, const msghdr* message, int flags) {
   return HITLESS_ROUTE(sendmsg, Send(handle, *message, flags), fd, message, flags);

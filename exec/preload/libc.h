@@ -47,7 +47,8 @@ inline Result RawSend(int descriptor, const msghdr* message, int flags) {
 }
 
 // A system call that the seccomp filter passes. As libc's own, it is a point of cancellation, and sets errno.
-long CallUnfenced(long number, int descriptor, const void* second, size_t third);
+long CallUnfenced(long number, int descriptor, const void* second, size_t third, int fourth = 0,
+                  const void* fifth = nullptr, size_t sixth = 0);
 inline ssize_t CancellableSend(int descriptor, const msghdr* message, int flags) {
   return CallUnfenced(SYS_sendmsg, descriptor, message, flags);
 }

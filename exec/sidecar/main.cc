@@ -4,9 +4,9 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "fence/fence.h"
 #include "sidecar/door.h"
 #include "sidecar/executable.h"
-#include "sidecar/fence.h"
 #include "sidecar/program.h"
 #include "sidecar/stack.h"
 
@@ -78,6 +78,15 @@ int Fail(std::string_view why) {
   return kOwnFailure;
 }
 
+// While each send waits for the pair, nothing is ever open.
+class EverySendWaits : public OpenWork {
+  bool IsAllSafe() const override { return true; }
+  Fate FateOf(uint64_t) const override { return Fate::kSafe; }
+  uint64_t Await(Urgency) override { return 0; }
+  void FenceEverySend(std::string_view) override {}
+  void NoteStir() override {}
+};
+
 // The one thread's loop. It ends when the program has, and the gateway has all that the program did.
 class Supervisor {
  public:
@@ -97,10 +106,12 @@ class Supervisor {
 
   void Run(const std::string& library) {
     for (Instant due = Now(); stack_->phase() != Stack::Phase::kLeft || program_.is_running(); due = stack_->Turn()) {
+      due = std::min(due, fence_.Turn());
       Steer(library);
       if (Now() >= publish_at_) PublishCounters();
       for (const epoll_event& event : poller_.Wait(due)) Dispatch(event);
     }
+    fence_.Finish();
     PublishCounters();
     if (const std::string summary = Summary(stack_->counters()); !summary.empty()) Log("In all: {}.", summary);
   }
@@ -139,6 +150,7 @@ class Supervisor {
       fence_.OnStarted();
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
+    if (fence_.must_end_program()) program_.Refuse();
     program_.EndFailedStart(settings_.claim_within / 2);  // A twin is left time for the associations.
     if (program_.has_ended()) stack_->OnProgramEnded();
     if (stack_->phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
@@ -176,8 +188,7 @@ class Supervisor {
       case Poller::Source::kCaller:
         return door_.OnRequest(static_cast<int>(number));
       case Poller::Source::kFence:
-        if (!fence_.OnCalls()) program_.Refuse();
-        return;
+        return fence_.OnCalls();
       case Poller::Source::kSignals:
         if (program_.OnSignals()) Stop();
         if (program_.has_ended()) stack_->OnProgramEnded();
@@ -196,7 +207,8 @@ class Supervisor {
   Commons& commons_;
   int commons_file_;
   Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
-  Fence fence_{poller_};
+  EverySendWaits work_;
+  Fence fence_{poller_, work_, commons_.fence, commons_file_};
   std::optional<Stack> stack_;
   bool orphaned_ = false;
   std::vector<Visit> early_visits_;  // for the next stack

@@ -5,6 +5,7 @@
 
 import contextlib
 import ctypes
+import functools
 import errno
 import hashlib
 import os
@@ -249,7 +250,18 @@ def reach(address, port):
     return Remote(connection.Client((address, port)), 0)
 
 
+def _write_unfenced(descriptor, data):
+    """A reply is the test's look into the program, and no effect of it. So it bears the mark of exec/own_call.h."""
+    write = {"x86_64": 1, "aarch64": 64}[os.uname().machine]
+    marked = ctypes.c_long(0x48584F43 << 32 | descriptor)
+    written = ctypes.CDLL(None).syscall(write, marked, bytes(data), ctypes.c_size_t(len(data)))
+    if written < 0:
+        raise BrokenPipeError
+    return written
+
+
 def _serve(line):
+    line._send = functools.partial(line._send, write=_write_unfenced)
     objects = [Machine()]
     while line.poll(None):
         try:

@@ -82,8 +82,12 @@ SCHEDULER = r"""
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
+// It speaks while the sidecar is stopped, so it passes the fence as the library does (exec/own_call.h).
+char line[99];
+#define dprintf(to, ...) syscall(SYS_write, 0x48584f43L << 32 | to, line, (long)sprintf(line, __VA_ARGS__))
 sigjmp_buf first, second;
 ucontext_t start, other;
 char text[9];

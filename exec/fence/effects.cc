@@ -1,0 +1,242 @@
+#include "fence/effects.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <seccomp.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+
+#include <climits>
+#include <filesystem>
+#include <fstream>
+#include <span>
+
+namespace hitless::exec {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Inode numbers of pipes and sockets are used again, though only after billions of others.
+constexpr Duration kRememberFor = 60s;
+constexpr size_t kMostRemembered = 1 << 16;
+
+// The number of a call means something else in another architecture's table.
+int NumberOf(const seccomp_notif& call) { return call.data.arch == seccomp_arch_native() ? call.data.nr : -1; }
+int IntegerOf(const seccomp_notif& call, int argument) { return static_cast<int>(call.data.args[argument]); }
+pid_t ThreadOf(const seccomp_notif& call) { return static_cast<pid_t>(call.pid); }
+std::string PathOf(pid_t thread, int descriptor) { return fmt::format("/proc/{}/fd/{}", thread, descriptor); }
+
+uint64_t IdentityAt(const fs::path& path) {
+  struct stat file {};
+  return stat(path.c_str(), &file) == 0 ? IdentityOf(file) : 0;
+}
+
+// The link in /proc has the permissions with which the file was opened.
+bool MayBeOpenFor(const fs::path& link, mode_t permission) {
+  struct stat status {};
+  return lstat(link.c_str(), &status) != 0 || (status.st_mode & permission) != 0;
+}
+
+std::vector<fs::path> EntriesOf(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator each(folder, error); each != fs::directory_iterator(); each.increment(error)) {
+    entries.push_back(each->path());
+  }
+  return entries;
+}
+
+// Zero if the thread has gone.
+pid_t StatusField(pid_t thread, std::string_view name) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(name)) return std::stoi(line.substr(name.size()));
+  }
+  return 0;
+}
+
+// The sidecar is a subreaper, so all of the program's processes stay its descendants.
+bool IsOfProgram(pid_t thread) {
+  while (thread > 0 && (thread = StatusField(thread, "PPid:")) != getpid()) {
+  }
+  return thread > 0;
+}
+
+bool Reads(pid_t process, uint64_t pipe) {
+  return std::ranges::any_of(EntriesOf(fmt::format("/proc/{}/fd", process)), [&](const fs::path& link) {
+    return IdentityAt(link) == pipe && MayBeOpenFor(link, S_IRUSR);
+  });
+}
+
+bool AnyDescendantReads(pid_t process, uint64_t pipe) {
+  for (const fs::path& thread : EntriesOf(fmt::format("/proc/{}/task", process))) {
+    std::ifstream children(thread / "children");
+    for (pid_t child = 0; children >> child;) {
+      if (Reads(child, pipe) || AnyDescendantReads(child, pipe)) return true;
+    }
+  }
+  return false;
+}
+
+// A pipe that the sidecar can read was made outside, and the program has only inherited it.
+bool IsOwnPipe(pid_t thread, uint64_t pipe) {
+  return !Reads(getpid(), pipe) && (Reads(thread, pipe) || AnyDescendantReads(getpid(), pipe));
+}
+
+// Only a Unix socket has a peer's credentials. Those of a pair are its maker's.
+bool IsOwnSocket(pid_t thread, int descriptor, uint64_t identity) {
+  const Descriptor process(static_cast<int>(syscall(SYS_pidfd_open, StatusField(thread, "Tgid:"), 0)));
+  const Descriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (IdentityAt(PathOf(getpid(), copy.get())) != identity) return false;
+  if (getsockopt(copy.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return false;
+  return peer.pid == getpid() || IsOfProgram(peer.pid);
+}
+
+bool ReadMemory(pid_t thread, std::span<const iovec> from, void* to, size_t size) {
+  const iovec local{to, size};
+  return process_vm_readv(thread, &local, 1, from.data(), from.size(), 0) == static_cast<ssize_t>(size);
+}
+
+iovec Remote(uint64_t address, size_t size) {
+  return {reinterpret_cast<void*>(address), size};  // NOLINT(performance-no-int-to-ptr): it is another process's
+}
+
+bool ReadMemory(pid_t thread, iovec from, void* to) { return ReadMemory(thread, {&from, 1}, to, from.iov_len); }
+
+bool EnclosesDescriptors(const seccomp_notif& call) {
+  constexpr size_t kMostControl = 64 << 10;
+  msghdr message{};
+  if (!ReadMemory(ThreadOf(call), Remote(call.data.args[1], sizeof message), &message)) return false;
+  std::vector<char> control(std::min<size_t>(message.msg_controllen, kMostControl));
+  if (control.empty() || !ReadMemory(ThreadOf(call), {message.msg_control, control.size()}, control.data()))
+    return false;
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) return true;
+  }
+  return false;
+}
+
+bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 3); }
+
+}  // namespace
+
+bool OpensSctp(const seccomp_notif& call) {
+  constexpr int kTypeMask = 0xf;
+  const int family = IntegerOf(call, 0), type = IntegerOf(call, 1) & kTypeMask, protocol = IntegerOf(call, 2);
+  if (NumberOf(call) != SYS_socket || (family != AF_INET && family != AF_INET6) || type == SOCK_RAW) return false;
+  return protocol == IPPROTO_SCTP || (protocol == 0 && type == SOCK_SEQPACKET);
+}
+
+std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most) {
+  std::vector<iovec> pieces{Remote(call.data.args[1], call.data.args[2])};
+  if (NumberOf(call) == SYS_writev) {
+    if (call.data.args[2] > IOV_MAX) return std::nullopt;
+    pieces.resize(call.data.args[2]);
+    if (!ReadMemory(ThreadOf(call), Remote(call.data.args[1], pieces.size() * sizeof(iovec)), pieces.data())) {
+      return std::nullopt;
+    }
+  }
+  size_t size = 0;
+  for (const iovec& piece : pieces) {
+    if (piece.iov_len > most - size) return std::nullopt;
+    size += piece.iov_len;
+  }
+  std::string text(size, 0);
+  if (!ReadMemory(ThreadOf(call), pieces, text.data(), size)) return std::nullopt;
+  return text;
+}
+
+Effects::Effects(FenceCommons& commons, int commons_file)
+    : commons_(commons),
+      commons_identity_(IdentityAt(PathOf(getpid(), commons_file))),
+      output_identity_(IdentityAt(PathOf(getpid(), STDOUT_FILENO))),
+      error_identity_(IdentityAt(PathOf(getpid(), STDERR_FILENO))) {}
+
+std::string_view Effects::EscapeOf(const seccomp_notif& call) {
+  switch (NumberOf(call)) {
+    case -1:
+      return "it runs code of another architecture";
+    case SYS_io_uring_setup:
+      return "it uses io_uring";
+    case SYS_mmap:
+      return MapsSharedFile(call) ? "it has a shared mapping of a file" : "";
+    case SYS_shmat:
+      return (IntegerOf(call, 2) & SHM_RDONLY) == 0 ? "it uses System V shared memory" : "";
+    case SYS_sendmsg:
+      return PassesDescriptorsOut(call) ? "it has passed a descriptor to another program" : "";
+    default:
+      return {};
+  }
+}
+
+// The filter passes mappings that are private or anonymous. One that may only be read can be made writable later.
+bool Effects::MapsSharedFile(const seccomp_notif& call) const {
+  const std::string link = PathOf(ThreadOf(call), IntegerOf(call, 4));
+  return IdentityAt(link) != commons_identity_ && MayBeOpenFor(link, S_IWUSR);
+}
+
+// From then on a pipe, a socket or an eventfd that seems to be the program's own may have a reader outside.
+bool Effects::PassesDescriptorsOut(const seccomp_notif& call) {
+  return EnclosesDescriptors(call) && ReachOf(call) != Reach::kInside;
+}
+
+Reach Effects::ReachOf(const seccomp_notif& call) {
+  switch (NumberOf(call)) {
+    case SYS_write:
+    case SYS_writev:
+      return ReachOfWrite(ThreadOf(call), IntegerOf(call, 0), /*may_be_held=*/true);
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+    case SYS_shutdown:
+      return ReachOfWrite(ThreadOf(call), IntegerOf(call, 0), /*may_be_held=*/false);
+    case SYS_kill:
+    case SYS_tkill:
+    case SYS_tgkill:
+    case SYS_rt_sigqueueinfo:
+    case SYS_rt_tgsigqueueinfo:
+      return IsOfProgram(IntegerOf(call, 0)) ? Reach::kInside : Reach::kOutside;
+    case SYS_socket:
+    case SYS_mmap:
+    case SYS_shmat:
+      return Reach::kInside;
+    default:
+      return Reach::kOutside;
+  }
+}
+
+Reach Effects::ReachOfWrite(pid_t thread, int descriptor, bool may_be_held) {
+  struct stat file {};
+  if (stat(PathOf(thread, descriptor).c_str(), &file) != 0) return Reach::kOutside;
+  const uint64_t identity = IdentityOf(file);
+  if (!IsNullDevice(file) && (identity == output_identity_ || identity == error_identity_)) {
+    const bool is_error = identity == error_identity_ && (descriptor == STDERR_FILENO || identity != output_identity_);
+    return !may_be_held ? Reach::kOutside : is_error ? Reach::kStandardError : Reach::kStandardOutput;
+  }
+  if (Now() >= forget_at_ || leads_inside_.size() >= kMostRemembered) {
+    forget_at_ = Now() + kRememberFor;
+    leads_inside_.clear();
+    for (std::atomic<uint64_t>& each : commons_.inside) each = 0;
+  }
+  const auto [known, is_new] = leads_inside_.try_emplace(identity);
+  if (is_new) known->second = LeadsInside(thread, descriptor, file);
+  if (known->second) commons_.PlaceOf(identity) = identity;
+  return known->second ? Reach::kInside : Reach::kOutside;
+}
+
+// Whoever reads there has inherited the filter, so its own effects wait in their turn.
+bool Effects::LeadsInside(pid_t thread, int descriptor, const struct stat& file) {
+  if (S_ISSOCK(file.st_mode)) return IsOwnSocket(thread, descriptor, IdentityOf(file));
+  std::error_code error;
+  const std::string target = fs::read_symlink(PathOf(thread, descriptor), error);
+  if (target.starts_with("pipe:")) return IsOwnPipe(thread, IdentityOf(file));
+  return target == "anon_inode:[eventfd]" || IsNullDevice(file);
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <linux/seccomp.h>
+
+#include <optional>
+#include <string>
+
+#include "own_call.h"
+#include "sidecar/system.h"
+
+// What a system call that the filter has stopped would do. The sidecar looks at the caller through /proc, and may lack
+// the permission. Whatever it cannot make out counts as reaching the outside.
+namespace hitless::exec {
+
+enum class Reach {
+  kInside,  // only the program's own processes can learn of it
+  kStandardOutput,
+  kStandardError,
+  kOutside,
+};
+
+bool OpensSctp(const seccomp_notif& call);
+// The bytes of a `write` or `writev`, if they can be read and are at most so many.
+std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most);
+
+class Effects {
+ public:
+  Effects(FenceCommons& commons, int commons_file);
+
+  // How the call lets the program have effects without any further call, as the end of a sentence. Empty if it does
+  // not.
+  std::string_view EscapeOf(const seccomp_notif& call);
+  Reach ReachOf(const seccomp_notif& call);
+
+ private:
+  bool MapsSharedFile(const seccomp_notif& call) const;
+  bool PassesDescriptorsOut(const seccomp_notif& call);
+  Reach ReachOfWrite(pid_t thread, int descriptor, bool may_be_held);
+  bool LeadsInside(pid_t thread, int descriptor, const struct stat& file);
+
+  FenceCommons& commons_;
+  uint64_t commons_identity_;
+  uint64_t output_identity_, error_identity_;
+  absl::flat_hash_map<uint64_t, bool> leads_inside_;  // by identity
+  Instant forget_at_ = kLongAgo;
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "fence/effects.h"
+#include "fence/filter.h"
+#include "fence/held_output.h"
+#include "fence/open_work.h"
+#include "sidecar/poller.h"
+
+namespace hitless::exec {
+
+// Nobody outside the program may learn of a read or a send that can still be undone.
+//
+// The filter stops each system call that could be seen from outside. The fence lets it go on once all that the program
+// had read and sent before it is safe. A write to standard output or error returns at once instead, and its bytes wait.
+class Fence {
+ public:
+  Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_file);
+
+  void Confine() const { filter_.Install(); }  // in the child that is to become the program
+  void OnStarted();
+  void OnCalls();
+  // Call it whenever a fate may have changed. Returns when it is next due in any case.
+  Instant Turn();
+  // Once no fate can change any more. It passes on the rest of the output.
+  void Finish();
+
+  // A thread that waits here sleeps, but is not at rest. Ask this after looking at the threads.
+  bool HasWaiters() const { return !waiters_.empty() || filter_.HasCall(); }
+  // The program has asked for what it cannot be given. The reason has been logged.
+  bool must_end_program() const { return must_end_program_; }
+
+ private:
+  struct Waiter {
+    uint64_t call = 0;
+    uint64_t mark = 0;
+    uint64_t output = 0;  // FenceCommons::output_taken when it came
+  };
+
+  void OnCall(const seccomp_notif& call);
+  bool HoldOutput(const seccomp_notif& call, int stream);
+  void Refuse(const seccomp_notif& call);
+
+  Poller& poller_;
+  OpenWork& work_;
+  FenceCommons& commons_;
+  Filter filter_;
+  Effects effects_;
+  HeldOutput output_;
+  std::deque<Waiter> waiters_;  // in the order of their marks
+  bool must_end_program_ = false;
+};
+
+}  // namespace hitless::exec

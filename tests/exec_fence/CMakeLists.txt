@@ -1,0 +1,1 @@
+hitless_unit_tests(exec_fence hitless_fence)

@@ -1,0 +1,238 @@
+// The fence with real processes and a real filter. The test decides the fate of the work.
+#include "fence/fence.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "channel.h"
+
+namespace hitless::exec {
+namespace {
+
+using Fate = OpenWork::Fate;
+namespace fs = std::filesystem;
+
+struct ScriptedWork : OpenWork {
+  bool IsAllSafe() const override { return FateOf(mark) == Fate::kSafe; }
+  Fate FateOf(uint64_t of) const override { return fates.contains(of) ? fates.at(of) : Fate::kOpen; }
+  uint64_t Await(Urgency urgency) override {
+    ++(urgency == Urgency::kEffect ? effects : outputs);
+    return mark;
+  }
+  void FenceEverySend(std::string_view why) override { unseen = why; }
+  void NoteStir() override {}
+
+  uint64_t mark = 1;
+  std::map<uint64_t, Fate> fates;
+  int effects = 0, outputs = 0;
+  std::string unseen;
+};
+
+std::string TextOf(const fs::path& file) { return {std::istreambuf_iterator(std::ifstream(file).rdbuf()), {}}; }
+void Put(int descriptor, std::string_view text) { syscall(SYS_write, descriptor, text.data(), text.size()); }
+
+class FenceTest : public ::testing::Test {
+ protected:
+  FenceTest() {
+    fs::create_directory(folder);
+    fflush(nullptr);
+    const Descriptor output(open((folder / "output").c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+    dup2(output.get(), STDOUT_FILENO);
+    fence.emplace(poller, work, commons, commons_file.get());
+  }
+  ~FenceTest() override {
+    if (child != 0) kill(child, SIGKILL), waitpid(child, nullptr, 0);
+    fence.reset();
+    fflush(nullptr);
+    if (HasFailure()) Put(own_output.get(), Output());
+    dup2(own_output.get(), STDOUT_FILENO);
+    fs::remove_all(folder);
+  }
+
+  void Start(const std::function<void()>& program) {
+    if ((child = fork()) == 0) {
+      fence->Confine();
+      program();
+      _exit(0);
+    }
+    fence->OnStarted();
+  }
+  // Until the program has ended, or the condition holds.
+  void RunUntil(const std::function<bool()>& condition) {
+    for (const Instant deadline = Now() + 30s; child != 0 && !condition();) {
+      ASSERT_LT(Now(), deadline);
+      if (!poller.Wait(Now() + 1ms).empty()) fence->OnCalls();
+      fence->Turn();
+      if (waitpid(child, nullptr, WNOHANG) == child) child = 0;
+    }
+  }
+  bool IsStopped(const std::function<void()>& program) {
+    Start(program);
+    RunUntil([&] { return work.effects != 0; });
+    return child != 0 && fence->HasWaiters();
+  }
+  void RunToEnd() {
+    RunUntil([] { return false; });
+  }
+  void MakeSafe() {
+    work.fates[work.mark] = Fate::kSafe;
+    RunToEnd();
+  }
+  std::string Output() const { return TextOf(folder / "output"); }
+  Descriptor Ledger() const { return Descriptor(open(ledger.c_str(), O_RDWR | O_CREAT, 0600)); }
+
+  const fs::path folder = fs::temp_directory_path() / fmt::format("hitless-fence-{}", getpid());
+  const fs::path ledger = folder / "ledger";
+  const Descriptor own_output{dup(STDOUT_FILENO)};
+  const Descriptor commons_file{memfd_create("commons", 0)};
+  Poller poller;
+  ScriptedWork work;
+  FenceCommons commons{};
+  std::optional<Fence> fence;
+  pid_t child = 0;
+};
+
+TEST_F(FenceTest, StdioReachesAFileOnlyOnceTheEarlierWorkIsSafe) {
+  const Descriptor file = Ledger();
+  ASSERT_TRUE(IsStopped([&] { dprintf(file.get(), "entry"); }));
+  EXPECT_EQ(TextOf(ledger), "");
+  MakeSafe();
+  EXPECT_EQ(TextOf(ledger), "entry");
+}
+
+TEST_F(FenceTest, EffectOfUndoneWorkNeverHappens) {
+  ASSERT_TRUE(IsStopped([&] { mkdir(ledger.c_str(), 0700); }));
+  work.fates[1] = Fate::kVoid;
+  fence->Turn();
+  EXPECT_TRUE(fence->must_end_program());
+  EXPECT_FALSE(fs::exists(ledger));
+}
+
+TEST_F(FenceTest, CreatingAFileIsAnEffect) {
+  EXPECT_TRUE(IsStopped([&] { Ledger(); }));
+  EXPECT_FALSE(fs::exists(ledger));
+}
+
+TEST_F(FenceTest, SignalToAnotherProgramIsAnEffect) {
+  EXPECT_TRUE(IsStopped([] { kill(getppid(), SIGWINCH); }));
+}
+
+TEST_F(FenceTest, InheritedPipeLeadsOutsideThoughTheProgramHasBothEnds) {
+  int ends[2];
+  ASSERT_EQ(pipe(ends), 0);
+  const Descriptor reading(ends[0]), writing(ends[1]);
+  EXPECT_TRUE(IsStopped([&] { Put(writing.get(), "x"); }));
+}
+
+TEST_F(FenceTest, NetworkSocketLeadsOutside) {
+  EXPECT_TRUE(IsStopped([] {
+    const sockaddr_in discard{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
+    sendto(socket(AF_INET, SOCK_DGRAM, 0), "x", 1, 0, reinterpret_cast<const sockaddr*>(&discard), sizeof discard);
+  }));
+}
+
+TEST_F(FenceTest, WhatStaysInsideTheProgramDoesNotWait) {
+  EXPECT_FALSE(IsStopped([] {
+    int ends[2], pair[2];
+    if (pipe(ends) != 0 || socketpair(AF_UNIX, SOCK_STREAM, 0, pair) != 0) pause();
+    for (const int each : {ends[1], pair[0], eventfd(0, 0), open("/dev/null", O_WRONLY)}) Put(each, "12345678");
+    raise(SIGWINCH);
+    TextOf("/proc/self/status");
+  }));
+  EXPECT_EQ(work.unseen, "");
+}
+
+TEST_F(FenceTest, ChildThatReadsAPipeWaitsInItsTurn) {
+  const Descriptor file = Ledger();
+  ASSERT_TRUE(IsStopped([&] {
+    int ends[2];
+    if (pipe(ends) != 0) return;
+    if (char byte = 0; fork() == 0) {
+      if (read(ends[0], &byte, 1) == 1) Put(file.get(), {&byte, 1});
+      return;
+    }
+    close(ends[0]);
+    Put(ends[1], "x");
+    wait(nullptr);
+  }));
+  EXPECT_EQ(TextOf(ledger), "");
+  MakeSafe();
+  EXPECT_EQ(TextOf(ledger), "x");
+  EXPECT_EQ(work.effects, 1);
+}
+
+TEST_F(FenceTest, OutputReturnsAtOnceAndIsPassedOnAfterTheCommit) {
+  EXPECT_FALSE(IsStopped([] {
+    Put(STDOUT_FILENO, "one\n");
+    const iovec pieces[] = {{const_cast<char*>("tw"), 2}, {const_cast<char*>("o\n"), 2}};
+    syscall(SYS_writev, dup(STDOUT_FILENO), pieces, 2);
+  }));
+  EXPECT_EQ(work.outputs, 2);
+  EXPECT_EQ(Output(), "");
+  work.fates[1] = Fate::kSafe;
+  fence->Finish();
+  EXPECT_EQ(Output(), "one\ntwo\n");
+}
+
+TEST_F(FenceTest, OutputThatIsLeftAtADeathIsMarkedLineByLine) {
+  Start([] { Put(STDOUT_FILENO, "one\ntw"), Put(STDOUT_FILENO, "o\nthr"); });
+  RunToEnd();
+  fence->Finish();
+  EXPECT_EQ(Output(), fmt::format("{0}one\n{0}two\n{0}thr\n", HeldOutput::kUndone));
+}
+
+TEST_F(FenceTest, OutputThatIsTooLongToHoldWaitsAndKeepsItsPlace) {
+  const std::string much(5 << 20, 'x');
+  ASSERT_TRUE(IsStopped([&] { Put(STDOUT_FILENO, "first"), Put(STDOUT_FILENO, much), Put(STDOUT_FILENO, "last"); }));
+  MakeSafe();
+  fence->Finish();
+  EXPECT_TRUE(Output() == "first" + much + "last");
+}
+
+TEST_F(FenceTest, FileInPlaceOfStandardOutputIsNoOutput) {
+  const Descriptor file = Ledger();
+  EXPECT_TRUE(IsStopped([&] { dup2(file.get(), STDOUT_FILENO), Put(STDOUT_FILENO, "entry"); }));
+}
+
+TEST_F(FenceTest, SharedMappingWaitsAndMakesEverySendWait) {
+  const Descriptor file = Ledger();
+  EXPECT_TRUE(IsStopped([&] { static_cast<void>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), 0)); }));
+  EXPECT_EQ(work.unseen, "it has a shared mapping of a file");
+}
+
+TEST_F(FenceTest, MappingsThatCannotReachTheOutsideChangeNothing) {
+  EXPECT_FALSE(IsStopped([&] {
+    static_cast<void>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, open("/proc/self/exe", O_RDONLY), 0));
+    static_cast<void>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    static_cast<void>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, commons_file.get(), 0));
+  }));
+  EXPECT_EQ(work.unseen, "");
+}
+
+TEST_F(FenceTest, IoUringMakesEverySendWait) {
+  EXPECT_TRUE(IsStopped([] { syscall(SYS_io_uring_setup, 1, nullptr); }));
+  EXPECT_EQ(work.unseen, "it uses io_uring");
+}
+
+TEST_F(FenceTest, DescriptorThatIsPassedOutMakesEverySendWait) {
+  EXPECT_TRUE(IsStopped([] {
+    msghdr message{};
+    Enclosure enclosure;
+    enclosure.Enclose(message, eventfd(0, 0));
+    sendmsg(socket(AF_UNIX, SOCK_DGRAM, 0), &message, 0);
+  }));
+  EXPECT_EQ(work.unseen, "it has passed a descriptor to another program");
+}
+
+}  // namespace
+}  // namespace hitless::exec

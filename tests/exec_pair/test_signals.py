@@ -1,0 +1,77 @@
+"""A handler without SA_RESTART interrupts the calls that it would on Linux, and no call that waits in the filter."""
+
+import platform
+
+import pytest
+from test_processes import compiled
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="docs/exec.md has that limit")
+
+PROGRAM = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+volatile int ticks;
+void Tick(int number) { ++ticks; }
+void TickEvery(int us) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = Tick}, 0);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, us}, {0, us}}, 0);
+}
+#define SHOW(call) printf("result %s %d\n", #call, (call) < 0 && errno == EINTR)
+int main() {
+  chdir(FOLDER);
+  BODY;
+  signal(SIGALRM, SIG_IGN), puts("done"), fflush(stdout), pause();
+}
+"""
+NEVER_INTERRUPTED = r"""
+  FILE* ledger = fopen("ledger", "w");
+  int failures = 0;
+  for (TickEvery(100); ticks < 3000;) {
+    failures += fputs("entry\n", ledger) < 0 || fflush(ledger) != 0;
+    failures += mkdir("folder", 0700) != 0 || rmdir("folder") != 0;
+    failures += close(open("file", O_WRONLY | O_CREAT, 0600)) != 0;
+  }
+  printf("failures %d\n", failures)
+"""
+INTERRUPTED = r"""
+  int empty[2], full[2], pair[2], child;
+  static char bytes[1 << 16];
+  sem_t never;
+  struct sigaction shown;
+  pipe(empty), pipe(full), socketpair(AF_UNIX, SOCK_STREAM, 0, pair), sem_init(&never, 0, 0), mkfifo("fifo", 0600);
+  write(full[1], bytes, sizeof bytes), flock(open("lock", O_WRONLY | O_CREAT, 0600), LOCK_EX);
+  if ((child = fork()) == 0) pause();
+  TickEvery(20000);
+  SHOW(read(empty[0], bytes, 1)), SHOW(write(full[1], bytes, 1)), SHOW(recv(pair[0], bytes, 1, 0));
+  SHOW(waitpid(child, 0, 0)), SHOW(sem_wait(&never)), SHOW(open("fifo", O_WRONLY | O_CREAT, 0600));
+  SHOW(flock(open("lock", O_RDONLY), LOCK_EX));
+  sigaction(SIGALRM, 0, &shown);
+  printf("shown %d %d %d\n", shown.sa_handler == Tick, shown.sa_flags & SA_RESTART, signal(SIGALRM, Tick) == Tick);
+  kill(child, SIGKILL)
+"""
+
+
+def finished(run, folder, body):
+    program = run(compiled(folder, PROGRAM.replace("BODY", body), f'-DFOLDER="{folder}"'))
+    program.await_saying("done")
+    return program
+
+
+def test_calls_on_files_do_not_fail_under_a_storm_of_signals(run, tmp_path):
+    assert finished(run, tmp_path, NEVER_INTERRUPTED).said("failures") == ["0"]
+
+
+def test_calls_that_wait_are_still_interrupted(run, tmp_path):
+    program = finished(run, tmp_path, INTERRUPTED)
+    assert [each[-1] for each in program.said("result")] == ["1"] * 7
+    assert program.said("shown") == ["1 0 1"]

@@ -17,7 +17,9 @@ The checkpoint also has each AS's last Notify. When the quiet ends, the replay's
 
 **Not taken.** To pass every DAVA would show each restart to each ASP, which `exec_relays` forbids. To swallow a replay's DUNA would hide a destination that has really gone.
 
-**Limits.** A Notify is withheld if no state of its AS is on record, as from a predecessor under 1.0.0, beyond 32 of them, or if it names more than four. So is a DAVA for a peer that has been sent no DUNA, which takes its destinations for available (RFC 4666, 4.5.1).
+**No state on record.** That is so beyond 32 ASs, or for a Notify that names more than four. Such a Notify was withheld, which was a guess. It is now sent, since to repeat a state does no harm (`StateThatIsNotOnRecordIsAnnouncedAfterTheReplay`).
+
+**Limits.** A DAVA is withheld from a peer that has been sent no DUNA, which takes its destinations for available (RFC 4666, 4.5.1).
 A replay's own DUNA reaches the peer, a moment before its DAVA.
 
 Attacked: a DAVA for one routing context or network cleared the doubt of that point code in all. They are now kept apart (`DestinationIsDoubtedApartInEachContextAndNetwork`).

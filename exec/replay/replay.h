@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <utility>
 
 #include "replay/transcript.h"
@@ -25,7 +24,8 @@ class Replay {
   void OnArriving(Bytes& payload);
   // From now on the program's announcements are news to the peer.
   void EndQuiet() { quiet_ = false; }
-  // Once the quiet is over: the swallowed announcements of states that have lasted, and are not what the peer was told.
+  // Once the quiet is over: the swallowed announcements of states that have lasted, unless the peer is known to have
+  // been told of them. To be told twice does it no harm.
   std::vector<Letter> TakeNews();
 
   bool done() const { return left_.empty(); }
@@ -43,7 +43,7 @@ class Replay {
   bool quiet_ = true;
   bool peer_doubts_;                              // that some destination is within reach
   std::vector<Announced> told_;                   // to the peer, by a predecessor
-  std::map<std::vector<uint32_t>, Letter> news_;  // by their keys
+  std::vector<std::pair<std::vector<uint32_t>, Letter>> news_;  // the last for each set of keys, as they were written
   std::vector<Letter> due_;
   std::optional<Letter> watchdog_answer_;  // for the first watchdog after a capabilities request that was replayed
   std::vector<Bytes> asked_again_;         // by the program, while the peer's answer to its predecessor was on the way

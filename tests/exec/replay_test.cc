@@ -214,6 +214,18 @@ TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
   EXPECT_TRUE(replay.done());
 }
 
+TEST_F(Succession, StateThatIsNotOnRecordIsAnnouncedAfterTheReplay) {
+  const Bytes all_inactive = M3ua(0x0001, {2, 3, 4, 5, 6}, 0x00010002), second_active = M3ua(0x0001, {2}, 0x00010003);
+  Asks(kPeer, kUp, kUpAck);
+  Says(kProgram, kAsActive);
+  Replay replay(transcript);
+  for (const Bytes& each : {kUpAck, kAsInactive, all_inactive, kAsActive, second_active}) {
+    EXPECT_EQ(replay.OnWritten(each), Verdict::kSwallow);
+  }
+  replay.EndQuiet();
+  EXPECT_EQ(replay.TakeNews(), (std::vector<Letter>{{all_inactive}, {second_active}}));
+}
+
 TEST_F(Succession, DestinationsAreAnnouncedAgainOnlyWhileThePeerMayDoubtOne) {
   const auto about = [](uint16_t code, uint32_t point_code) {
     Bytes message = M3ua(code);

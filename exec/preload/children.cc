@@ -1,8 +1,9 @@
 // The calls of libc that run another program. One that is left an SCTP socket needs this library to read it, whatever
-// environment it is given. They may be made in a child of vfork, so only `system` and `popen` allocate.
+// environment it is given. They may be made in a child of vfork, so only those that start a shell allocate.
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <wordexp.h>
 
 #include <climits>
 #include <cstdarg>
@@ -10,6 +11,7 @@
 #include <cstdlib>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "preload/handles.h"
 
@@ -62,6 +64,12 @@ auto WithOurEnvironment(char* const* environment, auto&& run, bool has_actions =
   return run(whole);
 }
 
+// What WithOurEnvironment has added.
+char* const* OursIn(char* const* whole) {
+  while (!std::string_view(*whole).starts_with(kPreloadPrefix)) ++whole;
+  return whole;
+}
+
 // For execl and its kin, whose words end with a null.
 int ExecuteList(decltype(&execve) execute, const char* file, const char* first, va_list rest, bool has_environment) {
   size_t count = 0;
@@ -96,12 +104,29 @@ auto WithOurShell(const char* command, auto&& run) {
   char* const* const given = environ;
   return WithOurEnvironment(given, [&](char* const* whole) {
     if (whole == given || !command) return run(command);
-    while (!std::string_view(*whole).starts_with(kPreloadPrefix)) ++whole;  // Ours begin there.
     std::string script = "export";
-    for (; *whole; ++whole) script += " " + Quoted(*whole);
+    for (whole = OursIn(whole); *whole; ++whole) script += " " + Quoted(*whole);
     const Owned file = FileWith(script + "\nexec /bin/sh -c -- " + Quoted(command) + " sh\n");
     const std::string path = "/proc/self/fd/" + std::to_string(file.get());
     return run(access(path.c_str(), R_OK) == 0 ? (". " + path).c_str() : command);
+  });
+}
+
+// For a call that is documented to change the environment, so that no other thread may use that meanwhile.
+auto WithOursSet(auto&& run) {
+  char* const* const given = environ;
+  return WithOurEnvironment(given, [&](char* const* whole) {
+    if (whole == given) return run();
+    std::vector<std::pair<std::string, std::optional<std::string>>> earlier;
+    for (whole = OursIn(whole); *whole; ++whole) {
+      const std::string name(*whole, strcspn(*whole, "="));
+      const char* const value = getenv(name.c_str());
+      earlier.emplace_back(name, value ? std::optional<std::string>(value) : std::nullopt);
+      setenv(name.c_str(), *whole + name.size() + 1, 1);
+    }
+    const auto result = run();
+    for (const auto& [name, value] : earlier) value ? setenv(name.c_str(), value->c_str(), 1) : unsetenv(name.c_str());
+    return result;
   });
 }
 
@@ -166,6 +191,11 @@ int posix_spawnp(pid_t* child, const char* file, const posix_spawn_file_actions_
 int system(const char* command) { return WithOurShell(command, HITLESS_NEXT(system)); }
 FILE* popen(const char* command, const char* mode) {
   return WithOurShell(command, [&](const char* whole) { return HITLESS_NEXT(popen)(whole, mode); });
+}
+int wordexp(const char* words, wordexp_t* expanded, int flags) {
+  const auto run = [&] { return HITLESS_NEXT(wordexp)(words, expanded, flags); };
+  const bool may_start_shell = (flags & WRDE_NOCMD) == 0 && (strstr(words, "$(") || strchr(words, '`'));
+  return may_start_shell ? WithOursSet(run) : run();
 }
 
 }  // extern "C"

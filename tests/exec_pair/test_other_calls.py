@@ -83,18 +83,17 @@ def test_a_shell_that_libc_starts_after_clearenv_reads_messages(run, peer, port,
     assert eventually(program.output) == b"hello"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-exec-calls-that-pass-by.md")
 def test_the_shell_of_wordexp_reads_messages_after_clearenv(run, peer, port):
     text = """
 import ctypes
 libc, words, ours = ctypes.CDLL(None), (ctypes.POINTER(ctypes.c_char_p) * 3)(), listening().accept()[0]
 os.dup2(ours.fileno(), 9), libc.clearenv()
 libc.wordexp(b"$(/bin/dd bs=2000 count=1 <&9 | /usr/bin/wc -c)", words, 0)
-say("bytes", words[1][0].decode())
+say("bytes", words[1][0].decode(), libc.getenv(b"LD_PRELOAD"))
 """
     program = run(text)
     peer.send(peer.connect(port), b"hello")
-    assert program.await_saying("bytes") == ["5"]
+    assert program.await_saying("bytes") == ["5 0"]
 
 
 @pytest.mark.parametrize("left", [True, False], ids=["left a socket", "left none"])

@@ -194,7 +194,6 @@ Reach Effects::ReachOf(const seccomp_notif& call) {
     case SYS_sendto:
     case SYS_sendmsg:
     case SYS_sendmmsg:
-    case SYS_shutdown:
       return ReachOfWrite(ThreadOf(call), IntegerOf(call, 0), /*may_be_held=*/false);
     case SYS_kill:
     case SYS_tkill:

@@ -17,10 +17,10 @@ namespace hitless::exec {
 namespace {
 
 // The calls by which nobody outside can learn anything. Any other is stopped, also one that is newer than this list.
-// To close a descriptor, or to take input from one, tells no more than the program's death would.
+// To close a descriptor, shut it down or take input from it tells no more than the program's death would.
 constexpr char kUnseen[] = R"(
   read readv pread64 preadv preadv2 recvfrom recvmsg recvmmsg accept accept4 getdents getdents64 lseek readahead fadvise64
-  close close_range dup dup2 dup3 pipe pipe2 socketpair eventfd eventfd2 memfd_create pidfd_open
+  close close_range shutdown dup dup2 dup3 pipe pipe2 socketpair eventfd eventfd2 memfd_create pidfd_open
   getsockname getpeername getsockopt setsockopt
   poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait epoll_pwait epoll_pwait2
   inotify_init inotify_init1 inotify_add_watch inotify_rm_watch io_setup io_getevents io_pgetevents io_destroy

@@ -41,8 +41,8 @@ class Replay {
   std::vector<Step> left_;
   bool awaits_answer_ = false;  // to the first of them
   bool quiet_ = true;
-  bool peer_doubts_;                              // that some destination is within reach
-  std::vector<Announced> told_;                   // to the peer, by a predecessor
+  bool peer_doubts_;                                            // that some destination is within reach
+  std::vector<Announced> told_;                                 // to the peer, by a predecessor
   std::vector<std::pair<std::vector<uint32_t>, Letter>> news_;  // the last for each set of keys, as they were written
   std::vector<Letter> due_;
   std::optional<Letter> watchdog_answer_;  // for the first watchdog after a capabilities request that was replayed

@@ -63,10 +63,14 @@ void Server::OnOpened(ConnectionId id, std::string application) {
   connection->application = std::move(application);
 }
 
-Duration Server::RequestsWait() const {
+Duration Server::DeliveriesWait() const {
+  constexpr Duration kPerMessage = 2us;
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
-    if (connection->attachment) longest = std::max(longest, connection->delay.At(connection->last_heard));
+    if (!connection->attachment) continue;
+    const Position& position = service_->store.Find(connection->application)->position();
+    const Duration to_work_off = kPerMessage * (position.last - position.offered);
+    longest = std::max(longest, std::min(connection->delay.At(connection->last_heard), to_work_off));
   }
   return longest;
 }

@@ -62,8 +62,8 @@ class Server {
   bool saw_later_state() const { return saw_later_state_; }
   // The first epoch of the latest lineage of this cluster that a voucher has shown in this term; zero if none has.
   Epoch later_lineage_began() const { return later_lineage_began_; }
-  // The longest that an owner's latest requests waited to be read.
-  Duration RequestsWait() const;
+  // How long messages wait to be offered because we have yet to read their owner's commits, roughly.
+  Duration DeliveriesWait() const;
   std::vector<ApplicationStatus> Describe() const;
   // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
   uint64_t HeardSince(Instant since) const;

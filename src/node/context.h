@@ -8,7 +8,6 @@
 #include "pair/membership.h"
 #include "pair/reachability_probe.h"
 #include "pair/steering.h"
-#include "replication/link_capacity.h"
 #include "sctp/types/startup.h"
 
 namespace hitless::node {
@@ -26,12 +25,6 @@ struct Context {
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
   // c223497 neither sends link::Saved nor heeds it. See journal/bug-successor-reveals-what-no-disk-has.md.
   bool MateIgnoresDisks() const { return config.pair.wal_always && !mate.node_status().settings.known(); }
-
-  transport::Quality MeasureLink(const Session& session) {
-    const transport::Quality quality = environment.Measure(session.connection);
-    link_capacity.Note(watch.awake(), quality.capacity, /*fallback=*/session.network != pair::Network::kLink);
-    return quality;
-  }
 
   Config config;
   Environment& environment;
@@ -55,8 +48,6 @@ struct Context {
   WalReach mates_wal;                // as we last heard while we followed it
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;
-  Duration requests_wait{};                 // in the libraries and their connections, before we read them
-  replication::LinkCapacity link_capacity;  // as measured in either role
 };
 
 }  // namespace hitless::node

@@ -39,8 +39,6 @@ class Environment : public EventLog, public Random {
   // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
   virtual ConnectionId OpenLink(pair::Network network) = 0;
   virtual transport::Quality Measure(ConnectionId link) = 0;
-  // Asks for a fresh measure of its capacity.
-  virtual void MeasureSoon(ConnectionId) {}
   // These three serve the link's connections and the applications'. A closed one is ignored.
   virtual void Send(ConnectionId connection, ByteView bytes) = 0;
   virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that wait for room to be sent

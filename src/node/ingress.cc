@@ -39,6 +39,7 @@ Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.reachability.OnPacket();
   assembled_this_turn_ += held - std::min(held, store_.held_bytes());
+  context_.load.OnPacketProcessed(datagram.packet.size());
   report_load_();
   return engine_.work() - work_before;
 }
@@ -103,7 +104,7 @@ Instant Ingress::EndTurn() {
 
 Duration Ingress::PacketsWait() const {
   const Duration here = queued_.empty() ? 0s : context_.watch.AwakeSince(queued_.oldest());
-  return std::max(here, context_.load.host().packets_wait);
+  return std::max(here, context_.load.packets_wait());
 }
 
 bool Ingress::keeps_up() const {

@@ -26,7 +26,13 @@ constexpr Duration kWaitForCompany = 4ms;
 // By how long input waits. The further behind the loop falls, the faster it gets. The limit stays well under any peer's
 // timeout. Past that timeout the busiest peers lose their congestion windows, and then bear the whole overload.
 constexpr Duration kLingerIfInputWaits = 8ms;
-constexpr Duration kRequestsYieldIfPacketsWait = 20ms;
+// Requests yield before the windows narrow, but keep a share, since the commits that finish work are among them. It
+// shrinks only when even the narrowest windows leave the peers' timers too little.
+constexpr Duration kRequestsYieldIfAnswersWait = 8ms;
+constexpr Duration kRequestsStopIfAnswersWait = 15ms;
+constexpr Duration kShareShrinksIfAnswersWait = 60ms;
+constexpr double kRequestBytesPerPacketByte = 0.5;
+constexpr double kShrunkRequestBytesPerPacketByte = 0.2;
 constexpr Duration kLongestLinger = 25ms;
 // What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
 constexpr int kTakeoverPerLinger = 16;
@@ -34,9 +40,10 @@ constexpr int kTakeoverPerLinger = 16;
 // By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending. A peer takes
 // a slow handshake for the path's round trip, and the INIT's wait counts double, so INITs are rationed last.
 constexpr size_t kRationCookiesAt = 512;
-// Input goes on: unread SACKs would only cause retransmissions.
 constexpr size_t kPauseEngineAt = 1024;
 constexpr size_t kRationInitsAt = 2048;
+// What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
+constexpr Duration kPauseInputIfSendingWaits = 5ms;
 // Only a flood of packets that are answered at once gets this far.
 constexpr size_t kPauseInputAt = 8192;
 // A flood may keep the backlog up for ever, and live associations must get their share even then.
@@ -67,6 +74,9 @@ void LoadController::MeasureRate(Instant now) {
   const double passed_ms = Milliseconds(now - std::exchange(sampled_at_, now));
   const double received = host_.packets_received - std::exchange(received_by_then_, host_.packets_received);
   const double sent = host_.packets_sent - std::exchange(sent_by_then_, host_.packets_sent);
+  const double kept = Milliseconds(kSmoothOver) / (passed_ms + Milliseconds(kSmoothOver));
+  request_bytes_ *= kept;
+  packet_bytes_ *= kept;
   if (1000 * received / passed_ms >= kHeavyRate) burst_at_ = now;
   rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
 }
@@ -88,9 +98,12 @@ void LoadController::Decide() {
       std::min(GrowWithRate(kVeryHeavyRate, kExtraSackDelayAtHighRates), kLongestLinger - pace_.linger);
 
   using enum Pace::Requests;
-  pace_.requests = commit_.link_half_full                              ? kOneReadNowAndThen
-                   : host_.packets_wait >= kRequestsYieldIfPacketsWait ? kOneReadInTurn
-                                                                       : kAll;
+  const double share =
+      AnswersWait() < kShareShrinksIfAnswersWait ? kRequestBytesPerPacketByte : kShrunkRequestBytesPerPacketByte;
+  const Duration against_requests = request_bytes_ >= share * packet_bytes_ ? AnswersWait() : 0s;
+  pace_.requests = commit_.link_holds_requests || against_requests >= kRequestsStopIfAnswersWait ? kOneReadNowAndThen
+                   : against_requests >= kRequestsYieldIfAnswersWait                             ? kOneReadInTurn
+                                                                                                 : kAll;
 
   const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
   pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
@@ -99,7 +112,8 @@ void LoadController::Decide() {
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !commit_.link_full && commit_.wal_bytes < kWalLimit && commit_.gate_bytes < kGateLimit;
-  pace_.reads_input = host_.unsent_packets < kPauseInputAt;
+  pace_.reads_input =
+      host_.unsent_packets < (host_.threads_wait >= kPauseInputIfSendingWaits ? kPauseEngineAt : kPauseInputAt);
   if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;
 }
 

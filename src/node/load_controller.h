@@ -12,15 +12,17 @@ struct HostLoad {
   uint64_t packets_received = 0;  // so far
   uint64_t packets_sent = 0;
   size_t unsent_packets = 0;
-  Duration packets_wait{};   // for the loop, those that the standby relays included
+  Duration packets_wait{};   // for the loop
   Duration requests_wait{};  // for the loop
+  Duration link_wait{};      // of the mate's bytes for the loop, or of the link for its I/O thread
   Duration threads_wait{};   // for an I/O thread, to be read or to be sent
 };
 
 // What waits to be committed, on a primary.
 struct CommitLoad {
-  // The link's backlog is past half of its limit, or past the limit, which replication::BackPressure sets by its rate.
+  // As replication::BackPressure says of the link.
   bool link_half_full = false;
+  bool link_holds_requests = false;
   bool link_full = false;
   size_t wal_bytes = 0;
   size_t gate_bytes = 0;
@@ -77,6 +79,10 @@ class LoadController {
     commit_ = load;
     Decide();
   }
+  void OnDeliveriesWait(Duration wait) { deliveries_wait_ = wait; }
+  void OnEngineWait(Duration wait) { engine_wait_ = wait; }
+  void OnRequestsRead(size_t bytes) { request_bytes_ += bytes; }
+  void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
   // A primary that is saving its state before it stops takes nothing more, from the next turn on.
   void OnSaving(bool saving) { saving_ = saving; }
   void OnTakeover(Instant now) { took_over_at_ = now; }
@@ -87,21 +93,33 @@ class LoadController {
   const HostLoad& host() const { return host_; }
   // How long packets have been waiting inside this machine, to be read or to be sent. An answer that has not come may
   // be among them, so while the node is late, silence and delay are no evidence against its mate, its port or a peer.
-  Duration lateness() const { return std::max(host_.packets_wait, host_.threads_wait); }
+  Duration lateness() const { return std::max(packets_wait(), host_.threads_wait); }
   bool is_late() const { return lateness() >= kLate; }
   // Whether it has been late in any turn from `then` on, as since a probe was sent.
   bool WasLateSince(Instant then) const { return late_at_ >= then; }
-  Duration input_wait() const { return std::max(host_.packets_wait, host_.requests_wait); }
+  // The part of it that may keep the mate's acknowledgements from being read.
+  Duration link_lateness() const { return host_.link_wait >= kLate ? host_.link_wait : 0s; }
+  // The link carries the packets that the standby relays.
+  Duration packets_wait() const { return std::max(host_.packets_wait, host_.link_wait); }
+  Duration input_wait() const { return std::max(packets_wait(), host_.requests_wait); }
+  // What the peers' windows must answer for: packets that wait, and messages that were taken and are not finished.
+  Duration work_wait() const { return std::max(AnswersWait(), deliveries_wait_); }
 
  private:
   static constexpr Duration kLate = 10ms;
 
+  // What this node adds to a peer's round trip by being behind: on the way in, in the engine, and on the way out.
+  Duration AnswersWait() const { return packets_wait() + engine_wait_ + host_.threads_wait; }
   void MeasureRate(Instant now);
   Duration GrowWithRate(double from_rate, Duration longest) const;
   void Decide();
 
   HostLoad host_;
   CommitLoad commit_;
+  Duration deliveries_wait_{};
+  Duration engine_wait_{};
+  double request_bytes_ = 0;  // these two lately
+  double packet_bytes_ = 0;
   bool saving_ = false;
   Pace pace_;
 

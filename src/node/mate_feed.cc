@@ -10,8 +10,6 @@ constexpr size_t kConnectionBacklog = 16 * kMiB;
 // A link that carries this much is moving, though it may take long over one batch.
 constexpr size_t kPiece = 32 * kKiB;
 constexpr Duration kLongestPiece = 250ms;
-// When messages wait so long, it must soon be known whether the link has slowed down or the load has grown.
-constexpr Duration kWorthMeasuringFor = 250ms;
 
 // A snapshot has so much in flight that even then most of its batches wait for some loss.
 constexpr double kNoticeableLoss = 0.0002;
@@ -95,35 +93,27 @@ void MateFeed::EndTurn(bool gating) {
   if (const replication::Batch* batch = follower_.Seal(awake)) unsaved_.emplace_back(log_.latest(), batch->position);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
-  const bool link_is_limit = context_.watch.AwakeSince(piece_carried_at_) < kLongestPiece;
-  context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
-                                                                 .delay = follower_.feed().Delay(awake),
-                                                                 .round_trip = round_trip_,
-                                                                 .requests_wait = context_.requests_wait,
-                                                                 .disk_wait = WaitForDisk(),
-                                                                 .gating = gating,
-                                                                 .link_is_limit = link_is_limit,
-                                                                 .carried = carried_,
-                                                                 .owed = context_.link_capacity.owed()});
+  context_.counters.back_pressure += back_pressure_.Note(
+      awake,
+      {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_, .disk_wait = WaitForDisk()});
+}
+
+// An acknowledgement may be among what this node has yet to read.
+Duration MateFeed::Delay() const {
+  return std::max<Duration>(follower_.feed().Delay(context_.watch.awake()) - context_.load.link_lateness(), 0s);
 }
 
 void MateFeed::MeasureLink() {
-  const transport::Quality link = context_.MeasureLink(session_);
+  const transport::Quality link = context_.environment.Measure(session_.connection);
   round_trip_ = link.least_round_trip;
-  if (back_pressure_.HeldBack(context_.watch.awake()) >= kWorthMeasuringFor) {
-    context_.environment.MeasureSoon(session_.connection);
-  }
   if (std::exchange(carried_, link.carried_at_limit) / kPiece < link.carried_at_limit / kPiece)
     piece_carried_at_ = context_.watch.awake();
   follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
 }
 
-// They queue with the log, and one peer's window can be more than a thin link carries in the time that a commit has.
 bool MateFeed::HasRoomForPackets() const {
-  if (back_pressure_.HeldBack(context_.watch.awake()) == 0s) return true;
   const size_t queued = context_.environment.Backlog(session_.connection);
-  // The backlog may have a batch that is not queued yet, so the difference alone can miss a burst.
-  return !back_pressure_.HoldsRequests(std::max(queued - std::min(queued, backlog()), back_pressure_.packets_sent()));
+  return back_pressure_.HasRoomForPacket(queued - std::min(queued, backlog()));
 }
 
 // A mate that ignores disks erases its WAL at the first batch, and as a successor reveals all that it has been sent.
@@ -171,7 +161,7 @@ std::optional<Session> MateFeed::session() const {
 pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Duration packets_wait) const {
   // A slow disk is no fault of the link, or of the mate's loop. Their limits have room for the shortest wait.
   const Duration excused = std::max<Duration>(WaitForDisk() - DiskWait::Shortest(context_.config.pair), 0s);
-  const Duration delay = std::max<Duration>(follower_.feed().Delay(context_.watch.awake()) - excused, 0s);
+  const Duration delay = std::max<Duration>(Delay() - excused, 0s);
   return {.incarnation = incarnation_,
           .linked = session() && context_.mate.WorksBothWays(session_.network),
           .has_snapshot = follower_.has_snapshot(),
@@ -181,11 +171,10 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
-          .held_back = back_pressure_.HeldBack(context_.watch.awake()),
+          .pressed_for = back_pressure_.pressed_for(),
           .overfull = back_pressure_.HoldsPackets(backlog()),
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
-          .as_fast_as_ever = back_pressure_.link_is_as_fast_as_ever(),
-          .packets_wait = packets_wait};
+          .packets_wait = std::min(packets_wait, back_pressure_.full_for())};
 }
 
 }  // namespace hitless::node

@@ -35,6 +35,7 @@ class MateFeed {
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
+  Duration round_trip() const { return round_trip_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
   // For those that the mate is to send for us.
@@ -53,6 +54,7 @@ class MateFeed {
 
   void NoteStanding(bool gating);
   void MeasureLink();
+  Duration Delay() const;  // of the oldest batch that the mate has not acknowledged
   Duration WaitForDisk() const { return saved_.given_up ? mates_disk_wait_ : WaitForOwnDisk(); }
   Duration WaitForOwnDisk() const;  // before a batch is sent, at most
   bool AwaitsOwnDisk(const replication::Batch& batch) const;

@@ -186,7 +186,7 @@ Instant Node::Turn(Instant now) {
     if (role() == Role::kStandby) Wal::Prepare(context_);
   }
 
-  context_.requests_wait = server_.RequestsWait();
+  context_.load.OnDeliveriesWait(server_.DeliveriesWait());
   const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush();
   for (Role former = role(); StepMembership(); former = role()) {

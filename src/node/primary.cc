@@ -147,7 +147,8 @@ Instant Primary::FlushEngine() {
   engine_->SetMateServes(context_.watch.now(), egress_.MateServes());
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  engine_->LimitWindows(durability_.mate_gates() ? mate_->back_pressure().window() : std::nullopt);
+  context_.load.OnEngineWait(engine_->output_wait());
+  engine_->OnInputWait(context_.watch.now(), InputWait());
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
   engine_->ExtendSackDelay(pace.extra_sack_delay);
@@ -163,6 +164,9 @@ Instant Primary::EndTurn() {
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   durability_.EndTurn();
+  const bool mate_catches_up = session() && !durability_.mate_gates();
+  catch_up_.Note(context_.watch.awake(), mate_catches_up ? mate_->follower().feed().Delay(context_.watch.awake()) : 0s,
+                 mate_catches_up ? mate_->round_trip() : 0s);
   const bool released = Release();
   ReportLoad();
 
@@ -230,9 +234,15 @@ pair::Progress Primary::progress() const {
   return progress;
 }
 
+Duration Primary::InputWait() const {
+  const Duration for_link = YieldsToMate() ? mate_->back_pressure().PeersExcess(mate_->backlog()) : 0s;
+  return for_link + std::max(ingress_->PacketsWait(), context_.load.work_wait());
+}
+
 void Primary::ReportLoad() {
   context_.load.OnCommitLoad(
-      {.link_half_full = durability_.mate_gates() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
+      {.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(mate_->backlog()),
+       .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
        .link_full = durability_.mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog()),
        .wal_bytes = wal() ? wal()->follower().feed().backlog() : 0,
        .gate_bytes = gate_.bytes()});

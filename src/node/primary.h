@@ -4,6 +4,7 @@
 #include "node/durability.h"
 #include "node/ingress.h"
 #include "replication/barrier.h"
+#include "replication/catch_up_pace.h"
 
 namespace hitless::node {
 
@@ -17,7 +18,10 @@ class Primary final : private sctp::PacketSink {
   // `wal_after` is where the WAL ends that `replica` was recovered from, if it was.
   Primary(Context& context, Replica& replica, Standby::Legacy legacy, std::optional<replication::Position> wal_after);
   Primary(const Primary&) = delete;
-  ~Primary() override { context_.load.OnCommitLoad({}); }
+  ~Primary() override {
+    context_.load.OnCommitLoad({});
+    context_.load.OnEngineWait(0s);
+  }
 
   mailbox::Service service();
   replication::OutputGate& gate() { return gate_; }
@@ -27,6 +31,7 @@ class Primary final : private sctp::PacketSink {
 
   // After they have been carried out.
   void OnRequestsRead(size_t bytes) {
+    context_.load.OnRequestsRead(bytes);
     if (mate_) mate_->back_pressure().OnRequestsRead(bytes);
     ReportLoad();
   }
@@ -72,6 +77,9 @@ class Primary final : private sctp::PacketSink {
 
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
+  bool YieldsToMate() const { return durability_.mate_gates() || (session() && catch_up_.paces()); }
+  // How much longer than on an idle node a message from a peer takes.
+  Duration InputWait() const;
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void DropDismissedMate();
@@ -89,6 +97,7 @@ class Primary final : private sctp::PacketSink {
   Durability durability_{context_, term_, log_, mate_, released_};
   replication::OutputGate gate_;
   replication::Barrier barrier_;
+  replication::CatchUpPace catch_up_;
   Egress egress_{context_, term_.epoch, mate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;

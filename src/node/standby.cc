@@ -264,7 +264,6 @@ Instant Standby::EndTurn() {
   const Instant disk_due = stand_in_ ? stand_in_->EndTurn(WaitForDisk()) : kNever;
   Acknowledge();
   if (!handed_over_) TendSession();
-  if (session_) context_.MeasureLink(*session_);  // for when we are the primary
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());

@@ -18,11 +18,10 @@ struct FollowerProgress {
   size_t snapshot_size = 0;        // of one that began now, roughly
   std::optional<Network> network;  // of its connection, while it has one
   Duration round_trip{};           // of that network
-  Duration held_back{};            // about how long a message has waited for room in the log
+  Duration pressed_for{};          // for how long messages have been waiting for room in the log
   bool overfull = false;           // Its backlog is more than back-pressure allows a standby.
   Duration in_transit{};           // the part of `delay` in which the link was seen to carry all that it can
-  bool as_fast_as_ever = false;    // So if messages wait for the link, it is the load that has grown.
-  Duration packets_wait{};         // before the primary takes them
+  Duration packets_wait{};         // the peers', for room in the log
 
   Duration lateness() const { return delay - in_transit; }
 };

@@ -14,10 +14,9 @@ constexpr int kPeriodsUntilRelieved = 4;
 constexpr double kLeastLimit = 128 * kKiB;
 constexpr double kGreatestLimit = 8 * kMiB;
 
-// With less of the link than this, the applications are getting only the trickle that keeps them attached.
-constexpr double kShareOfStarvedRequests = 0.1;
-// It holds a few packets, so every SACK renews it, and none is needed to open it.
-constexpr size_t kNarrowestWindow = 4 * kKiB;
+// Of the link. The peers are held to the rest, so requests that have had clearly more are the ones to wait.
+constexpr double kShareOfRequests = 0.65;
+constexpr double kClearlyMore = 1.15;
 
 }  // namespace
 
@@ -30,7 +29,7 @@ void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
   const Duration passed = awake - std::exchange(acknowledged_at_, awake);
   const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
   acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
-  period_.acknowledged_bytes += bytes;
+  requests_per_period_ *= kept;
 }
 
 Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
@@ -38,69 +37,36 @@ Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   const Duration with_disk = kShortestPeriod + 2 * reading.disk_wait;
   period_length_ = std::max(with_disk, std::min(with_disk + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod));
   // One large message fills the backlog on any link. Only a slow one keeps it so.
-  period_.held_requests |= HoldsRequests(reading.backlog) && reading.delay >= period_length_ / 4;
-  period_.held_packets |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
-  period_.gating &= reading.gating;
+  period_.pressed |= IsHalfFull(reading.backlog) && reading.delay >= period_length_ / 4;
+  period_.full |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
   if (awake - judged_at_ < period_length_) return 0s;
 
   const AwakeTime began_at = std::exchange(judged_at_, awake);
-  JudgePackets(began_at);
-  JudgeRequests(began_at, awake, reading.requests_wait);
-  JudgeLink(awake - began_at, reading);
-  return std::exchange(period_, {}).held_requests ? awake - began_at : 0s;
-}
-
-void BackPressure::JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration requests_wait) {
+  const Period period = std::exchange(period_, {});
   const Duration relief = kPeriodsUntilRelieved * period_length_;
-  if (period_.held_requests) held_requests_at_ = awake;
-  // A link that is often busy is not the limit, so long as requests get through at once in between.
-  const bool caught_up = !period_.held_requests && requests_wait < period_length_ / 4;
-  if (caught_up || awake - held_requests_at_ >= relief) return spell_.reset();
-  if (!spell_) {
-    spell_.emplace(began_at);
-    spell_bytes_ = 0;
+  full_since_ = period.full ? std::min(full_since_, began_at) : kNeverAwake;
+  if (!period.pressed) {
+    if (awake - pressed_until_ >= relief) pressed_since_ = kNeverAwake;
+    return 0s;
   }
-  spell_->Note(awake, spell_bytes_ += period_.request_bytes, requests_wait);
-  if (awake - spell_->began_at() > 2 * relief) lasted_until_ = awake;
+  pressed_since_ = std::min(pressed_since_, began_at);
+  pressed_until_ = awake;
+  if (pressed_for() > 2 * relief) lasted_until_ = awake;
+  return awake - began_at;
 }
 
-void BackPressure::JudgeLink(Duration length, const Reading& reading) {
-  const size_t offered = period_.acknowledged_bytes + reading.backlog;
-  const size_t offered_earlier = std::min(std::exchange(judged_backlog_, reading.backlog), offered);
-  const size_t carried = reading.carried - std::min(std::exchange(judged_carried_, reading.carried), reading.carried);
-  if (period_.held_requests || period_.held_packets) {
-    // A link that is busy with one large batch, or with the mate's packets, has not slowed down. No byte counts twice.
-    const size_t counted = std::min(carried_ahead_, period_.acknowledged_bytes);
-    const size_t acknowledged = period_.acknowledged_bytes - counted, moved = std::max(acknowledged, carried);
-    carried_ahead_ = carried_ahead_ - counted + moved - acknowledged;
-    // A standby has less to do than its primary, so no load excuses one that a free link outruns.
-    shortfall_.OnPressed(length, reading.link_is_limit ? moved : 0, reading.owed);
-    return;
-  }
-  carried_ahead_ = 0;
-  if (period_.gating && !spell_ && !window_ && reading.delay < period_length_ / 4) {
-    shortfall_.OnCalm(length, offered - offered_earlier + period_.packet_bytes);
-  }
+bool BackPressure::HoldsRequests(size_t backlog) const {
+  return IsHalfFull(backlog) && requests_per_period_ >= Limit(kShareOfRequests);
 }
 
-void BackPressure::JudgePackets(AwakeTime began_at) {
-  // One commit may be as large as the limit, so a full backlog alone is not the peers' doing.
-  requests_per_period_ += (period_.request_bytes - requests_per_period_) / 2;
-  if (period_.held_packets && requests_per_period_ < kShareOfStarvedRequests * Limit(1)) {
-    window_ = window_ ? std::max(*window_ / 2, kNarrowestWindow) : Limit(1);
-    closed_since_ = std::min(closed_since_, began_at);
-  } else if (window_ && *window_ < Limit(1)) {
-    *window_ *= 2;
-  } else {
-    window_.reset();
-    closed_since_ = kNeverAwake;
-  }
+Duration BackPressure::PeersExcess(size_t backlog) const {
+  if (!IsHalfFull(backlog) || requests_per_period_ > Limit(kClearlyMore * kShareOfRequests)) return 0s;
+  return std::chrono::duration_cast<Duration>(period_length_ * (static_cast<double>(backlog) / Limit(1) - 0.5));
 }
 
-// A peer does not say how long its messages wait. The busiest association bears nearly all of the overload.
-Duration BackPressure::HeldBack(AwakeTime awake) const {
-  const Duration peers_wait = (awake - std::min(closed_since_, awake)) * 4 / 5;
-  return std::max(peers_wait, spell_ ? spell_->wait() : 0s);
+// They queue with the log, and one peer's window can be more than a thin link carries in the time that a commit has.
+bool BackPressure::HasRoomForPacket(size_t queued) const {
+  return pressed_since_ == kNeverAwake || !IsHalfFull(std::max(queued, period_.packet_bytes));
 }
 
 }  // namespace hitless::replication

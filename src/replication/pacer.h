@@ -15,6 +15,9 @@ class Pacer {
   // How many bytes of snapshot this turn may add.
   size_t allowance() const;
 
+  // However long the queue, a turn that has `bytes` in all may have this much snapshot among them.
+  static size_t LeastBeside(size_t bytes) { return bytes / 3; }
+
   // A batch may be this much later without having met a queue, as when it waits for a loss to be mended.
   void Tolerate(Duration lateness) { tolerated_ = lateness; }
   void OnSent(size_t bytes) { in_flight_ += bytes; }

@@ -130,13 +130,17 @@ Instant Engine::Flush(Instant now, Duration linger) {
   parts_->context.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
-  const Instant associations = parts_->association_table.Flush(linger);
+  const Instant associations = parts_->association_table.Flush(std::max(linger, parts_->context.throttle.sack_delay()));
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
 }
 
-void Engine::LimitWindows(std::optional<size_t> bytes) { parts_->context.window_limit = bytes.value_or(SIZE_MAX); }
+void Engine::OnInputWait(Instant now, Duration wait) { parts_->context.throttle.OnWait(now, wait); }
+
+Duration Engine::output_wait() const { return parts_->association_table.output_wait(); }
+
+bool Engine::throttles() const { return parts_->context.throttle.limits(); }
 
 void Engine::ExtendSackDelay(Duration extra) { parts_->context.extra_sack_delay = extra; }
 

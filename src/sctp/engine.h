@@ -59,8 +59,11 @@ class Engine {
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 
-  // From the next SACK on, no peer is offered more than this. It must hold a few packets.
-  void LimitWindows(std::optional<size_t> bytes);
+  // How long input waits for the node, whatever the reason. While that stays long, the windows narrow; see Throttle.
+  void OnInputWait(Instant now, Duration wait);
+  bool throttles() const;
+  // How long associations have waited for their turn to send, as of the last Flush.
+  Duration output_wait() const;
   // A routine SACK may wait so much longer than usual, for DATA to share its packet.
   void ExtendSackDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.

@@ -14,8 +14,6 @@ constexpr Duration kLongEnoughToTime = 1ms;
 constexpr Duration kWhileGrowing = 500ms;
 constexpr Duration kWaitForReport = 2s;
 constexpr Duration kBetweenBursts = 10s;
-constexpr Duration kWhenHastened = 1s;
-constexpr Duration kLongestDrain = 20ms;
 constexpr Duration kWaitForMorePadding = 50ms;
 constexpr double kFallen = 0.75;
 
@@ -34,8 +32,6 @@ std::optional<Datagram> CapacityProbe::Poll(Instant now) {
   }
   if (now >= next_burst_at_) {
     ++burst_;
-    last_burst_at_ = now;
-    time_to_drain_ = 0s;
     left_ = count_ = static_cast<uint32_t>(std::max<size_t>(burst_size_ / padding_.size(), 4));
     next_burst_at_ = now + kWaitForReport;
   }
@@ -51,12 +47,6 @@ bool CapacityProbe::EndsBatch(const Datagram& datagram) {
 void CapacityProbe::Receive(Instant arrived_at, const Datagram& datagram) {
   if (datagram.header.kind == Header::Kind::kPadding) OnPadding(arrived_at, datagram);
   if (datagram.header.kind == Header::Kind::kPaddingReport) OnReport(arrived_at, datagram.header);
-}
-
-void CapacityProbe::Hasten(Instant now, const Quality& link) {
-  if (ClearsWay(now)) return;
-  time_to_drain_ = std::clamp<Duration>(link.round_trip - link.least_round_trip, 0s, kLongestDrain);
-  next_burst_at_ = std::max(std::min(next_burst_at_, last_burst_at_ + kWhenHastened), now + time_to_drain_);
 }
 
 void CapacityProbe::OnPadding(Instant arrived_at, const Datagram& padding) {
@@ -88,7 +78,7 @@ void CapacityProbe::OnReport(Instant now, const Header& report) {
   if (took == 0s) return;
   std::shift_right(rates_.begin(), rates_.end(), 1);
   rates_.front() = report.segment * 1e6 / report.held_us;
-  // A fall is confirmed soon, since a link that has slowed down is otherwise taken for one that is overloaded.
+  // A fall is confirmed soon, so that the operator hears of it.
   if (rates_.back() == 0 || rates_.front() < kFallen * capacity()) next_burst_at_ = now + kWhileGrowing;
 }
 

@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "base/time.h"
 #include "transport/datagram.h"
-#include "transport/quality.h"
 
 namespace hitless::transport {
 
@@ -21,10 +21,6 @@ class CapacityProbe {
   // A shaper passes a GSO batch as one. So a burst takes several, and shares none with what follows it.
   static bool EndsBatch(const Datagram& datagram);
   void Receive(Instant arrived_at, const Datagram& datagram);
-  // For a link that may be full. The next burst comes a second after the last, and not ten.
-  void Hasten(Instant now, const Quality& link);
-  // Nothing else may be sent, while the link's queue drains. A full one would drop the half that is timed.
-  bool ClearsWay(Instant now) const { return now >= next_burst_at_ - time_to_drain_; }
 
   Instant deadline() const { return std::min(left_ > 0 ? kLongAgo : next_burst_at_, timing_.report_at); }
   // In bytes a second; zero until a burst has been timed.
@@ -49,9 +45,7 @@ class CapacityProbe {
   uint32_t burst_ = 0;
   uint32_t count_ = 0;  // of its datagrams
   uint32_t left_ = 0;
-  Instant last_burst_at_ = kLongAgo;
   Instant next_burst_at_;
-  Duration time_to_drain_{};
   std::array<double, 3> rates_{};  // the latest first
   Timing timing_;
 };

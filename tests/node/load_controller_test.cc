@@ -99,11 +99,34 @@ TEST_F(Load, OutputLingersWhileInputIsBehindButNotForLong) {
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
 }
 
-TEST_F(Load, ApplicationsWaitBeforePeersDo) {
+TEST_F(Load, RequestsYieldToWaitingPacketsButKeepTheirShare) {
   host_.packets_wait = 30ms;
   Run(1ms);
+  controller_.OnPacketProcessed(kMiB);
+  controller_.OnRequestsRead(kMiB / 4);
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+  controller_.OnRequestsRead(kMiB / 2);
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
+  host_.packets_wait = 0ms;
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+}
+
+TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
+  host_.unsent_packets = 2000;
+  host_.threads_wait = 10ms;
+  Run(1ms);
+  EXPECT_FALSE(pace_.reads_input);
+  EXPECT_EQ(controller_.work_wait(), 10ms);
+}
+
+TEST_F(Load, ApplicationsWaitBeforePeersDo) {
+  host_.packets_wait = 10ms;
+  Run(1ms);
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadInTurn);
-  controller_.OnCommitLoad({.link_half_full = true});
+  controller_.OnCommitLoad({.link_half_full = true, .link_holds_requests = true});
   EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
   EXPECT_TRUE(pace_.congested && pace_.processes_packets);
   controller_.OnCommitLoad({.link_half_full = true, .link_full = true});

@@ -212,27 +212,16 @@ TEST_F(Pair, StandbyThatIsSteadilySomewhatSlowIsDroppedWithinASecond) {
   EXPECT_FALSE(AWaitsForB());
 }
 
-TEST_F(Pair, StandbyWhoseLogAdvancesIsKeptForAsLongAsMessagesCanWait) {
-  b_->lag = {.delay = 160ms, .held_back = 1900ms};
-  Run(10s);
-  ASSERT_TRUE(AWaitsForB());
-  for (; AWaitsForB() && b_->lag.held_back < 5s; Run(1ms)) b_->lag.held_back += 1ms;
-  EXPECT_LT(b_->lag.held_back, 2500ms);
-}
-
 // journal/bug-load-costs-the-standby.md
 TEST_F(Pair, LoadKeepsTheStandbyForAsLongAsThePeersAreAnswered) {
-  b_->lag = {.delay = 60ms, .held_back = 30s, .as_fast_as_ever = true, .packets_wait = 200ms};
+  b_->lag = {.delay = 160ms, .pressed_for = 30s, .overfull = true, .packets_wait = 300ms};
   Run(10s);
-  ASSERT_TRUE(AWaitsForB());
-  b_->lag.packets_wait = 300ms;
-  Run(100ms);
-  EXPECT_FALSE(AWaitsForB());
+  EXPECT_TRUE(AWaitsForB());
 }
 
 // journal/bug-slowed-link-chokes-peers.md
 TEST_F(Pair, SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts) {
-  b_->lag = {.delay = 60ms, .held_back = 500ms, .overfull = true, .packets_wait = 390ms};
+  b_->lag = {.delay = 60ms, .pressed_for = 500ms, .overfull = true, .packets_wait = 390ms};
   Run(10s);
   ASSERT_TRUE(AWaitsForB());
   b_->lag.packets_wait = 410ms;

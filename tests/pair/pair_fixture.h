@@ -115,9 +115,8 @@ class Pair : public testing::Test {
                            other.lag.snapshot_size};
       progress.follower->network = other.lag.network.value_or(Network::kLink);
       progress.follower->round_trip = other.lag.round_trip;
-      progress.follower->held_back = other.lag.held_back;
+      progress.follower->pressed_for = other.lag.pressed_for;
       progress.follower->in_transit = other.lag.in_transit;
-      progress.follower->as_fast_as_ever = other.lag.as_fast_as_ever;
       progress.follower->packets_wait = other.lag.packets_wait;
       progress.follower->overfull = other.lag.overfull;
     }

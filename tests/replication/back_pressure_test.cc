@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "replication/link_capacity.h"
+#include "replication/catch_up_pace.h"
 
 namespace hitless::replication {
 namespace {
@@ -25,19 +25,10 @@ class Pressure : public testing::Test {
       }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
-      if (!standby_is_limit_ && busy_until_ > now_) carried_ += link_rate_;
-      capacity_.Note(now_, overrating_ * 1000 * link_rate_, on_fallback_);
-      pressure_.Note(now_, {.backlog = backlog_,
-                            .delay = delay,
-                            .round_trip = round_trip_,
-                            .requests_wait = std::min(RequestsWait(), longest_seen_),
-                            .link_is_limit = !standby_is_limit_,
-                            .carried = carried_,
-                            .owed = capacity_.owed()});
+      longest_excess_ = std::max(longest_excess_, pressure_.PeersExcess(backlog_));
+      pressure_.Note(now_, {.backlog = backlog_, .delay = delay, .round_trip = round_trip_});
     }
   }
-
-  Duration RequestsWait() const { return Duration(1ms) * requests_ / std::max<size_t>(request_rate_, 1); }
 
   void Take(size_t& waiting, size_t bytes = kMessage) {
     waiting -= bytes;
@@ -55,22 +46,17 @@ class Pressure : public testing::Test {
 
   AwakeTime now_{1s};
   BackPressure pressure_{now_};
-  LinkCapacity capacity_;
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
-  bool standby_is_limit_ = false;  // and so `link_rate_` is its rate
-  double overrating_ = 0;          // of `link_rate_` by its measure; zero if there is none
-  bool on_fallback_ = false;
   size_t commit_size_ = kMessage;
-  Duration longest_seen_ = 300ms;  // The application keeps the rest to itself.
   Duration round_trip_ = 100us;
   size_t packets_ = 0, requests_ = 0;  // that wait
   size_t backlog_ = 0;
-  uint64_t carried_ = 0;
   AwakeTime busy_until_;
   std::deque<Batch> batches_;
   Duration longest_commit_{};
+  Duration longest_excess_{};
 };
 
 TEST_F(Pressure, CommitsStayWithinAPeersTimeoutOnALinkOfAnyRate) {
@@ -83,161 +69,44 @@ TEST_F(Pressure, CommitsStayWithinAPeersTimeoutOnALinkOfAnyRate) {
   }
 }
 
-TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileTheLinkCanCarryThePeers) {
-  packet_rate_ = request_rate_ = 20'000;
-  Run(3s);
+TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileThePeersNeedLittleOfTheLink) {
+  packet_rate_ = 5000;
+  request_rate_ = 40'000;
+  Run(1s);
+  longest_excess_ = 0s;
+  Run(2s);
   EXPECT_EQ(packets_, 0);
-  EXPECT_FALSE(pressure_.window());
-  EXPECT_NEAR(requests_, 3000 * 10'000, 1e6);
+  EXPECT_EQ(longest_excess_, 0s);
+  EXPECT_NEAR(requests_, 3000 * 15'000, 1e6);
 }
 
-TEST_F(Pressure, WaitThatGrowsOutOfSightIsEstimatedAndFallsAgainOnceTheLinkHasRoom) {
-  packet_rate_ = request_rate_ = 20'000;
-  Run(1400ms);
-  EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 200);
-  packet_rate_ = 0;
-  Run(1s);
-  EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 300);
+TEST_F(Pressure, RequestsKeepTheirShareHoweverMuchThePeersSend) {
+  packet_rate_ = request_rate_ = 60'000;
   Run(3s);
-  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
+  EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * 0.65 * link_rate_, 3000 * 0.05 * link_rate_);
+  EXPECT_GT(pressure_.PeersExcess(backlog_), 25ms);
 }
 
-TEST_F(Pressure, QueueThatHasBeenDeepCountsAgainstTheStandbyUntilItIsEmpty) {
-  packet_rate_ = request_rate_ = 20'000;
-  Run(3s);
-  packet_rate_ = 0;
-  Run(1500ms);
-  ASSERT_LT(RequestsWait(), 1s);
-  EXPECT_GT(pressure_.HeldBack(now_), 2s);
-}
-
-TEST_F(Pressure, LoadThatGrowsIsToldFromALinkThatSlowsDownEvenInTheMiddleOfIt) {
-  packet_rate_ = request_rate_ = 10'000;
-  Run(1s);
+TEST_F(Pressure, LargeCommitsAreNotHeldAgainstThePeers) {
+  packet_rate_ = 5000;
   request_rate_ = 40'000;
-  Run(10s);
-  ASSERT_GT(pressure_.HeldBack(now_), 3s);
-  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
-  link_rate_ = 15'000;
-  Run(1500ms);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, StandbyThatIsALittleTooSlowFromTheStartIsNotExcused) {
-  packet_rate_ = request_rate_ = 16'500;
-  Run(5s);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, StandbyThatFellSickWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  request_rate_ = 100;
-  Run(1s);
-  standby_is_limit_ = true;
-  link_rate_ = 3000;
-  request_rate_ = 10'000;
-  Run(2s);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LoadThatIsThereFromTheStartIsNotBlamedOnASoundLink) {
-  overrating_ = 1;
-  request_rate_ = 40'000;
-  Run(3s);
-  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LoadOnALinkWhoseCapacityWasOverratedIsStillExcused) {
-  overrating_ = 3;
-  request_rate_ = 100;
-  Run(1s);
-  request_rate_ = 40'000;
-  Run(10s);
-  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LinkIsNotHeldToLuckyMeasuresNorToAFasterFallback) {
-  overrating_ = 1;
-  request_rate_ = 100;
-  Run(1s);
-  overrating_ = 10;
-  Run(30s);
-  on_fallback_ = true;
-  Run(3min);
-  overrating_ = 1;
-  on_fallback_ = false;
-  request_rate_ = 40'000;
-  Run(10s);
-  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, MeasureThatFallsDoesNotConvictALinkThatStillCarriesTheLog) {
-  overrating_ = 1;
-  Run(1s);
-  overrating_ = 0.1;
-  request_rate_ = 40'000;
-  Run(10s);
-  EXPECT_TRUE(pressure_.link_is_as_fast_as_ever());
-}
-
-// journal/bug-load-costs-the-standby.md
-TEST_F(Pressure, KnownBugLinkThatLostAFifthWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  overrating_ = 1;
-  request_rate_ = 100;
-  Run(1s);
-  link_rate_ = 24'000;
-  request_rate_ = 29'000;
-  Run(15s);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LinkThatHalvedWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  overrating_ = 1;
-  request_rate_ = 100;
-  Run(1s);
-  link_rate_ /= 2;
-  request_rate_ = 25'000;
-  Run(2s);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LinkThatSlowedDownWhileThePairWasQuietIsNotExcusedByTheLoad) {
-  overrating_ = 1;
-  request_rate_ = 100;
-  Run(1s);
-  link_rate_ = 3000;
-  request_rate_ = 10'000;
-  Run(2s);
-  EXPECT_FALSE(pressure_.link_is_as_fast_as_ever());
-}
-
-TEST_F(Pressure, LinkThatIsBusyWithLargeCommitsHasNotSlowedDown) {
-  link_rate_ = 1000;
-  request_rate_ = 100;
-  Run(1s);
-  request_rate_ = 2000;
-  commit_size_ = 330 * kKiB;
-  for (int look = 0; look < 100; ++look) {
-    Run(30ms);
-    ASSERT_TRUE(pressure_.link_is_as_fast_as_ever()) << look;
-  }
-}
-
-TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {
-  packet_rate_ = request_rate_ = 20'000;
   commit_size_ = kMiB;
-  Run(3s);
-  EXPECT_GT(pressure_.window().value_or(kMiB), 256 * kKiB);
+  Run(1s);
+  int turns_against_peers = 0;
+  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += pressure_.PeersExcess(backlog_) > 20ms;
+  EXPECT_EQ(turns_against_peers, 0);
 }
 
-TEST_F(Pressure, WindowsCloseWhileThePeersAloneAreTooMuchAndOpenAfterwards) {
+TEST_F(Pressure, PeersAnswerForTheBacklogWhileTheyAloneAreTooMuchAndNoLonger) {
   packet_rate_ = 40'000;
   Run(2s);
-  EXPECT_EQ(pressure_.window(), 4 * kKiB);
-  EXPECT_GT(pressure_.HeldBack(now_), 1200ms);
+  EXPECT_GT(pressure_.PeersExcess(backlog_), 25ms);
+  EXPECT_GT(pressure_.full_for(), 1200ms);
   packet_rate_ = packets_ = 0;
   Run(1s);
-  EXPECT_FALSE(pressure_.window());
-  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
+  EXPECT_EQ(pressure_.PeersExcess(backlog_), 0s);
+  EXPECT_EQ(pressure_.full_for(), 0s);
+  EXPECT_EQ(pressure_.pressed_for(), 0s);
 }
 
 TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
@@ -248,18 +117,65 @@ TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
   EXPECT_EQ(packets_ + requests_, 0);
 }
 
-TEST_F(Pressure, WaitThatIsNotTheLinksFaultDoesNotCountAgainstTheStandby) {
-  for (int turn = 0; turn < 3000; ++turn) pressure_.Note(now_ += 1ms, {.requests_wait = 3s});
-  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
-}
-
 TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
   link_rate_ = 12'000;
   for (int message = 0; message < 30; ++message) {
     Take(requests_ += kMiB, kMiB);
-    Run(300ms);
-    EXPECT_LT(pressure_.HeldBack(now_), 500ms);
+    Run(400ms);
+    EXPECT_LT(pressure_.pressed_for(), 500ms);
   }
+}
+
+// A mate that is catching up, whose oldest batch gets older by `growth` in each millisecond.
+class CatchingUp : public testing::Test {
+ protected:
+  void Run(Duration length, Duration growth) {
+    for (const AwakeTime end = now_ + length; now_ < end;) {
+      delay_ = std::max<Duration>(delay_ + growth, 0s);
+      pace_.Note(now_ += 1ms, delay_, /*round_trip=*/0s);
+    }
+  }
+
+  AwakeTime now_{1s};
+  Duration delay_{};
+  CatchUpPace pace_;
+};
+
+TEST_F(CatchingUp, NewWorkYieldsFromWhenItFallsBehindUntilItHasLongBeenPrompt) {
+  Run(100ms, 400us);
+  EXPECT_FALSE(pace_.paces());
+  Run(150ms, 400us);
+  EXPECT_TRUE(pace_.paces());
+  Run(300ms, -500us);
+  EXPECT_TRUE(pace_.paces());
+  Run(500ms, 0s);
+  EXPECT_FALSE(pace_.paces());
+}
+
+TEST_F(CatchingUp, NothingYieldsToOneThatGainsOnALongBacklog) {
+  delay_ = 2s;
+  for (int step = 0; step < 30; ++step) {
+    Run(50ms, -1ms);
+    EXPECT_FALSE(pace_.paces());
+  }
+}
+
+TEST_F(CatchingUp, NothingYieldsToOneThatStandsStill) {
+  Run(250ms, 400us);
+  ASSERT_TRUE(pace_.paces());
+  Run(110ms, 1ms);
+  EXPECT_FALSE(pace_.paces());
+}
+
+TEST_F(CatchingUp, NothingYieldsForAWhileAfterItHasNotHelped) {
+  Run(2s, 600us);
+  EXPECT_FALSE(pace_.paces());
+  delay_ = 0s;
+  Run(1s, 400us);
+  EXPECT_FALSE(pace_.paces());
+  delay_ = 0s;
+  Run(2s, 400us);
+  EXPECT_TRUE(pace_.paces());
 }
 
 }  // namespace

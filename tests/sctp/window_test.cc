@@ -38,19 +38,25 @@ TEST_P(Window, ClosesForASlowReaderAndOpensUnprompted) {
   EXPECT_EQ(LastWindow(), kWindow);
 }
 
-TEST_P(Window, LimitNarrowsWhatIsOfferedButRefusesNothingThatWasPromised) {
+TEST_P(Window, InputThatWaitsNarrowsWhatIsOfferedButRefusesNothingThatWasPromised) {
   Connect();
   MaybeHandOver();
   gateway.StopReading();
-  gateway.engine().LimitWindows(4 * kKiB);
-  const uint32_t taken = 10;
-  for (uint32_t number = 1; number <= taken; ++number) peer.Send(peer.Data(number, std::string(1400, 'x')));
+  uint32_t number = 0;
+  const auto run = [&](Duration wait, int steps) {
+    for (int step = 0; step < steps; ++step) {
+      gateway.engine().OnInputWait(gateway.now(), wait);
+      peer.Send(peer.Data(++number, std::string(100, 'x')));
+      gateway.Advance(10ms);
+    }
+    gateway.Advance(60ms);
+  };
+  run(50ms, 60);
   EXPECT_EQ(gateway.counters.refused_chunks, 0u);
   ASSERT_FALSE(peer.Take(kSack).empty());
-  EXPECT_EQ(LastWindow(), 4 * kKiB);
+  EXPECT_LT(LastWindow(), kKiB);
 
-  gateway.engine().LimitWindows(std::nullopt);
-  for (const uint32_t number : {taken + 1, taken + 2}) peer.Send(peer.Data(number, "x"));
+  run(0ms, 50);
   ASSERT_FALSE(peer.Take(kSack).empty());
   EXPECT_GT(LastWindow(), kWindow / 2);
 }

@@ -187,20 +187,6 @@ TEST_P(Capacity, IsSeenToHalveSoonAfterTheNextBurst) {
   EXPECT_NEAR(a_.probe->capacity(), GetParam(), GetParam() / 10);
 }
 
-TEST_F(TwoEnds, FullLinkIsSeenToHalveWithinTwoSecondsIfTheProbeIsHastened) {
-  SetBothWays(2ms, 0);
-  out_.bytes_per_s = 10e6;
-  a_.probe.emplace(kDatagramSize, now_);
-  b_.probe.emplace(kDatagramSize, now_);
-  Run(4s, 1e5);
-  out_.bytes_per_s = 5e6;
-  for (int step = 0; step < 2000; ++step) {
-    if (step >= 250) a_.probe->Hasten(now_, a_.channel.quality(now_));
-    Run(1ms, 8e6);
-  }
-  EXPECT_NEAR(a_.probe->capacity(), 5e6, 5e5);
-}
-
 INSTANTIATE_TEST_SUITE_P(Rates, Capacity, testing::Values(2.5e6, 31e6, 1.25e9));
 
 }  // namespace

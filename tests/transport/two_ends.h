@@ -78,7 +78,6 @@ class TwoEnds : public testing::Test {
       if (taken == 0) break;
       written_ += taken;
     }
-    if (end.probe && end.probe->ClearsWay(now_)) return;
     const bool lost = out.loss_of_turns > 0 && Chance() < out.loss_of_turns;
     while (const auto datagram = end.channel.Poll(now_)) {
       if (!lost) Carry(*datagram, out);

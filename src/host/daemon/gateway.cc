@@ -167,9 +167,9 @@ node::HostLoad Gateway::MeasureLoad(Instant now) {
   return {.packets_received = peers_.packets_received(),
           .packets_sent = peers_.sender().packets_queued(),
           .unsent_packets = peers_.sender().backlog(),
-          // The link carries the packets that the standby relays.
-          .packets_wait = std::max(peers_.Behind(now), connections_.Behind(Party::kMate, now)),
+          .packets_wait = peers_.Behind(now),
           .requests_wait = connections_.Behind(Party::kApplication, now),
+          .link_wait = connections_.Behind(Party::kMate, now),
           .threads_wait = peers_.WaitForThreads(now)};
 }
 

@@ -64,7 +64,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
   transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
-  void MeasureSoon(ConnectionId connection) override { connections_.MeasureSoon(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void ReportRole(node::Role role) override { on_role_(role); }
   void AskArbiter(const pair::ArbiterRequest& request) override;

@@ -1,5 +1,9 @@
 #include "host/packets/intake.h"
 
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
 #include "node/load_controller.h"
 #include "wire/packet.h"
 
@@ -9,6 +13,14 @@ namespace {
 constexpr size_t kMaxUnreadBytes = 8 * kMiB;
 // A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
 constexpr Duration kReadAgainAfter = 100us;
+
+// The kernel stamps packets by a clock that may be set.
+constexpr Duration kOldestBelieved = 10s;
+
+bool HasInput(int descriptor) {
+  pollfd watched = {.fd = descriptor, .events = POLLIN};
+  return poll(&watched, 1, 0) > 0;
+}
 
 // Another core wrote it.
 void Prefetch(const PacketBatch<sctp::Datagram>& batch) {
@@ -27,32 +39,40 @@ Intake::Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, 
       handler_(handler),
       batches_watch_(loop, batches_.descriptor(), Urgency::kLoad, [this] { ReadBatches(); }) {
   SetOffloaded(false);
+  ArrivalOfLatest(Now());  // The kernel notes arrivals only once it has been asked.
 }
 
 void Intake::SetOffloaded(bool offloaded) {
   if (offloaded != socket_watch_.has_value()) return;
-  queue_delay_ = {};  // It counts packets or batches.
+  left_since_ = kNever;
   if (!offloaded) return void(socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); }));
   socket_watch_.reset();
   helper_read_at_ = Now();
   behind_since_ = kNever;
 }
 
-Duration Intake::wait(Instant now) const {
-  const Duration in_socket = socket_watch_ ? Duration{} : QueueDelay::WaitInQueueNotEmptySince(behind_since_, now);
-  return std::max(queue_delay_.wait(now), in_socket);
+// A ring does not tell, so there it is when the ring was last seen empty.
+Instant Intake::ArrivalOfLatest(Instant now) const {
+  const Instant earliest = std::min(behind_since_.load(), now);
+  timespec stamp;
+  if (ioctl(descriptor_, SIOCGSTAMPNS, &stamp) != 0) return earliest;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
+  return now - std::clamp<Duration>(age, 0s, kOldestBelieved);
 }
 
 void Intake::ReadSocket() {
   if (claimed_.exchange(true)) return;
   // What a helper has read came earlier.
   if (unread_bytes_ == 0) {
-    size_t total = 0, count = 0;
+    bool more = false;
     do {
-      count = read_(space_, handler_);
-      total += count;
-    } while (count == ReceiveSpace::kSlots && loop_.has_time(node::TurnShares::kPackets));
-    queue_delay_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
+      more = read_(space_, handler_) == ReceiveSpace::kSlots;
+    } while (more && loop_.has_time(node::TurnShares::kPackets));
+    const Instant now = Now();
+    // A socket that the last read has just emptied would never be reported ready, to say so.
+    more = more && HasInput(descriptor_);
+    behind_since_ = more ? std::min(now, behind_since_.load()) : kNever;
+    left_since_ = more ? ArrivalOfLatest(now) : kNever;
   }
   claimed_ = false;
 }
@@ -60,18 +80,17 @@ void Intake::ReadSocket() {
 void Intake::ReadBatches() {
   batches_.Take(arrived_);
   std::move(arrived_.begin(), arrived_.end(), std::back_inserter(taken_));
-  const size_t waiting = taken_.size();
-  if (!taken_.empty()) Prefetch(*taken_.front());
+  if (!taken_.empty()) Prefetch(*taken_.front().packets);
   while (!taken_.empty()) {
-    Batch batch = std::move(taken_.front());
+    auto batch = std::move(taken_.front().packets);
     taken_.pop_front();
-    if (!taken_.empty()) Prefetch(*taken_.front());
+    if (!taken_.empty()) Prefetch(*taken_.front().packets);
     handler_(batch->entries);
     unread_bytes_ -= batch->room();
     spares_.Give(std::move(batch));
     if (!loop_.has_time(node::TurnShares::kPackets)) break;
   }
-  queue_delay_.Note(Now(), waiting - taken_.size(), taken_.size());
+  left_since_ = taken_.empty() ? kNever : taken_.front().arrived_at;
   if (!taken_.empty()) batches_.Ring();
 }
 
@@ -90,14 +109,15 @@ bool Intake::ReadForLoop(ReceiveSpace& space) {
 void Intake::HandOver(std::span<const sctp::Datagram> datagrams) {
   size_t size = 0;
   for (const sctp::Datagram& datagram : datagrams) size += datagram.packet.size();
-  Batch batch = spares_.Take(size);
+  auto batch = spares_.Take(size);
   for (const sctp::Datagram& datagram : datagrams) {
     sctp::Datagram& entry = batch->entries.emplace_back(datagram);
     entry.packet = batch->Keep(datagram.packet);
     entry.checksum_verified = wire::HasValidChecksum(datagram.packet);
   }
   unread_bytes_ += batch->room();
-  batches_.Push(std::move(batch));
+  const bool may_have_waited = datagrams.size() == ReceiveSpace::kSlots;
+  batches_.Push({std::move(batch), may_have_waited ? ArrivalOfLatest(Now()) : Now()});
 }
 
 }  // namespace hitless::host

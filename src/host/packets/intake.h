@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "host/loop/event_loop.h"
-#include "host/loop/queue_delay.h"
 #include "host/packets/packet_batch.h"
 #include "host/packets/peer_socket.h"
 
@@ -26,14 +25,19 @@ class Intake {
 
   // When another thread last looked at the socket; kNever unless that is their task.
   Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
-  // How long its packets wait for the loop.
-  Duration wait(Instant now) const;
+  // How long ago the oldest packet arrived that the loop had no time for.
+  Duration wait(Instant now) const { return now - std::min(left_since_, now); }
 
  private:
-  using Batch = SpareBatches<sctp::Datagram>::Batch;
+  struct Batch {
+    SpareBatches<sctp::Datagram>::Batch packets;
+    Instant arrived_at;
+  };
 
   void ReadSocket();
   void ReadBatches();
+  // Of the packet that was read last. For the thread that has claimed the socket.
+  Instant ArrivalOfLatest(Instant now) const;
   void HandOver(std::span<const sctp::Datagram> datagrams);
 
   const int descriptor_;
@@ -42,12 +46,12 @@ class Intake {
   ReceiveSpace& space_;
   const PacketHandler& handler_;
   std::optional<Watch> socket_watch_;  // none while offloaded
-  QueueDelay queue_delay_;
+  Instant left_since_ = kNever;
   std::vector<Batch> arrived_;
   std::deque<Batch> taken_;
 
   alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
-  std::atomic<Instant> behind_since_ = kNever;             // No helper has read the socket to its end since then.
+  std::atomic<Instant> behind_since_ = kNever;             // Nobody has read the socket to its end since then.
   std::atomic<Instant> helper_read_at_ = kLongAgo;
   std::atomic<size_t> unread_bytes_ = 0;  // the room of the batches that the loop has yet to finish
   SpareBatches<sctp::Datagram> spares_;

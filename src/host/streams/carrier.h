@@ -42,8 +42,6 @@ class Carrier {
   virtual std::optional<int> lifeline() const { return std::nullopt; }
   virtual void OnLifelineReadable() {}
   virtual transport::Quality quality() const { return {}; }
-  // For any thread.
-  virtual void MeasureSoon() {}
 };
 
 // TCP, or a Unix socket.

@@ -65,10 +65,6 @@ transport::Quality Connections::Measure(ConnectionId id) {
   return connection ? connection->stream->quality() : transport::Quality{};
 }
 
-void Connections::MeasureSoon(ConnectionId id) {
-  if (const Connection* connection = FindOpen(id)) connection->stream->MeasureSoon();
-}
-
 void Connections::Close(ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
@@ -145,7 +141,9 @@ void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
 Duration Connections::Behind(Party party, Instant now) const {
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
-    if (connection.party == party) longest = std::max(longest, connection.queue_delay.wait(now));
+    if (connection.party != party) continue;
+    longest = std::max(longest, connection.queue_delay.wait(now));
+    if (connection.stream && connection.stream->lent()) longest = std::max(longest, thread_->Lateness(now));
   }
   return longest;
 }

@@ -37,7 +37,6 @@ class Connections {
   void Send(ConnectionId id, ByteView bytes);
   size_t Backlog(ConnectionId id);
   transport::Quality Measure(ConnectionId id);
-  void MeasureSoon(ConnectionId id);
   void Close(ConnectionId id);
 
   // Writes what the turn has sent to `party`, or has it written. Returns when to call it again, if nothing else

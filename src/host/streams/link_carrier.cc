@@ -90,11 +90,10 @@ size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
     if (written < size) break;
   }
   const Instant now = Now();
-  if (measure_soon_ && measure_soon_.exchange(false)) probe_.Hasten(now, channel_.quality(now));
   const size_t batch_size = socket_.batch_size();
   for (batch_.clear(); batch_.size() < batch_size;) {
     std::optional<transport::Datagram> datagram = probe_.Poll(now);
-    if (!datagram && !probe_.ClearsWay(now)) datagram = channel_.Poll(now);
+    if (!datagram) datagram = channel_.Poll(now);
     if (!datagram) break;
     datagram->AppendTo(batch_, token_);
     if (datagram->size() < socket_.datagram_size() || transport::CapacityProbe::EndsBatch(*datagram)) break;
@@ -102,9 +101,7 @@ size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
   return taken;
 }
 
-Instant LinkCarrier::deadline() const {
-  return probe_.ClearsWay(Now()) ? probe_.deadline() : std::min(channel_.deadline(), probe_.deadline());
-}
+Instant LinkCarrier::deadline() const { return std::min(channel_.deadline(), probe_.deadline()); }
 
 transport::Quality LinkCarrier::quality() const {
   transport::Quality quality = channel_.quality(Now());

@@ -32,7 +32,6 @@ class LinkCarrier final : public Carrier {
   std::optional<int> lifeline() const override { return lifeline_.descriptor(); }
   void OnLifelineReadable() override;
   transport::Quality quality() const override;
-  void MeasureSoon() override { measure_soon_ = true; }
 
  private:
   LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip,
@@ -45,7 +44,6 @@ class LinkCarrier final : public Carrier {
 
   transport::Channel channel_;
   transport::CapacityProbe probe_;
-  std::atomic<bool> measure_soon_ = false;
 
   Bytes batch_;
   Bytes in_order_;

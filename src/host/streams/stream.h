@@ -44,7 +44,6 @@ class Stream {
   void Send(ByteView bytes);
   size_t backlog() const { return backlog_; }
   transport::Quality quality() const;
-  void MeasureSoon() { carrier_->MeasureSoon(); }
 
   // From now on the owner watches bell() in place of the carrier's descriptors. Fails for lack of a descriptor.
   [[nodiscard]] bool Lend();

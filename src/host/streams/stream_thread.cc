@@ -41,7 +41,10 @@ void StreamThread::Take(std::shared_ptr<Stream> stream, bool urgent) {
   Wake();
 }
 
-void StreamThread::Wake() { eventfd_write(wake_.get(), 1); }
+void StreamThread::Wake() {
+  if (woken_at_.load() == kNever) woken_at_ = Now();
+  eventfd_write(wake_.get(), 1);
+}
 
 bool StreamThread::Hangs(Instant now) {
   const uint64_t rounds = rounds_;
@@ -57,6 +60,7 @@ bool StreamThread::Hangs(Instant now) {
 void StreamThread::Run() {
   for (bool last = false; !last; ++rounds_) {
     last = stopping_;
+    woken_at_ = kNever;
     AdmitArrivals();
     lent_ -= std::erase_if(loans_, [&](Loan& loan) { return Serve(loan); });
     if (!stopping_) Wait(/*briefly=*/spare_work_ && spare_work_());

@@ -24,6 +24,8 @@ class StreamThread {
   // It must have been lent. An urgent one is served before the others in each round.
   void Take(std::shared_ptr<Stream> stream, bool urgent);
   void Wake();
+  // How long ago it was woken, if it has not begun a round since.
+  Duration Lateness(Instant now) const { return now - std::min(woken_at_.load(), now); }
   // It has had a stream for a long time, and has not even looked at it. For the loop's thread.
   bool Hangs(Instant now);
 
@@ -48,6 +50,7 @@ class StreamThread {
   std::vector<Loan> arrivals_;
   std::atomic<size_t> lent_ = 0;
   std::atomic<uint64_t> rounds_ = 0;
+  std::atomic<Instant> woken_at_ = kNever;
   std::atomic<bool> stopping_ = false;
 
   // The loop's.

@@ -289,7 +289,12 @@ Instant AssociationTable::Flush(Duration linger) {
       Schedule(entry, linger > 0ms);
     }
   }
-  for (const AssociationId id : again_) queue_.PushFront({id, kLongAgo});
+  // Those with more to send may overtake the associations that are lingering, but none that is overdue.
+  output_wait_ = queue_.empty() ? 0s : std::max<Duration>(context_.now - queue_.front().since - linger, 0s);
+  for (const AssociationId id : again_) {
+    const Waiting waiting{id, context_.now - linger};
+    output_wait_ > 0s ? queue_.PushBack(waiting) : queue_.PushFront(waiting);
+  }
   again_.clear();
   const Instant next_review = LendMemory();
   // The user was flushed before us, so whatever we have just told it needs another turn.

@@ -36,6 +36,8 @@ class AssociationTable {
 
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
   Instant Flush(Duration linger);
+  // How long overdue the first association was that the last Flush had no time for.
+  Duration output_wait() const { return output_wait_; }
 
  private:
   struct Entry {
@@ -80,6 +82,7 @@ class AssociationTable {
   Context& context_;
   std::function<void(AssociationId)> on_closed_;
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
+  Duration output_wait_{};
   std::optional<std::string> last_faulty_peer_;
   TimerWheel wheel_;
   IdMap<Entry> entries_;

@@ -4,6 +4,7 @@
 #include "sctp/context/ending.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/throttle.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
 #include "sctp/types/counters.h"
@@ -48,7 +49,7 @@ struct Context {
   uint32_t changes = 0;               // to the configuration and to the mate's service, which concern every association
   Bytes packet;                       // the one being built
   size_t narrow_windows = 0;          // receive windows last advertised as less than half open
-  size_t window_limit = SIZE_MAX;     // while the link cannot take all that the peers would send
+  Throttle throttle;
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest

@@ -10,6 +10,15 @@ constexpr size_t kTypicalPacket = 1500;
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
 
+Throttle::Sack SackOf(const Tcb& tcb, size_t bytes) {
+  const auto& outbound = tcb.outbound;
+  return {
+      .peer = *tcb.account.account,
+      .association = tcb.id,
+      .bytes = bytes,
+      .unanswered_after = outbound.all_acknowledged() ? std::nullopt : std::optional(outbound.position().acknowledged)};
+}
+
 }  // namespace
 
 // Fragments are not counted against the association's own window, so the largest message passes the smallest.
@@ -51,7 +60,7 @@ bool ReceiveWindow::IsClogged() const {
   return !tcb_.held.empty() && (tcb_.held.bytes() >= Ceiling() || tcb_.held.chunks().size() >= kMaxHeldChunks);
 }
 
-uint32_t ReceiveWindow::Advertise() {
+uint32_t ReceiveWindow::Advertise(size_t bytes) {
   if (NeedsLoan()) AskForLoan();
   advertised_ = IsShut() ? 0 : static_cast<uint32_t>(Room());
   credit_ends_at_ =
@@ -59,7 +68,9 @@ uint32_t ReceiveWindow::Advertise() {
   credit_ = credit_ends_at_ <= context_.now ? 0 : std::max(credit_, advertised_);
   context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
   context_.narrow_windows += narrow_;
-  return static_cast<uint32_t>(std::min<size_t>(advertised_, context_.window_limit));
+  const size_t limit = context_.throttle.is_idle() ? SIZE_MAX : context_.throttle.Offer(SackOf(tcb_, bytes));
+  throttled_ = limit < kGuaranteedRoom;
+  return static_cast<uint32_t>(std::min<size_t>(advertised_, limit));
 }
 
 // Each update at least doubles the window, which avoids a silly window and a stream of updates alike.

@@ -7,14 +7,14 @@ namespace hitless::sctp {
 // How much room we advertise, and which DATA we take (RFC 9260, 6.2). We never renege, so all limits act on arrival.
 class ReceiveWindow {
  public:
-  ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(); }
+  ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(0); }
   ReceiveWindow(const ReceiveWindow&) = delete;
   ~ReceiveWindow() { context_.narrow_windows -= narrow_; }
 
-  // The a_rwnd for a SACK that is about to be sent.
-  uint32_t Advertise();
+  // The a_rwnd for a SACK that is about to be sent, for `bytes` of new DATA.
+  uint32_t Advertise(size_t bytes);
   // These two are as last advertised.
-  bool narrow() const { return narrow_; }
+  bool narrow() const { return narrow_ || throttled_; }
   bool closed() const { return advertised_ < tcb_.group.path_mtu; }
   // Whether the window has opened enough to be worth a SACK of its own.
   bool DeservesUpdate() const;
@@ -73,6 +73,7 @@ class ReceiveWindow {
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
   bool narrow_ = false;
+  bool throttled_ = false;  // so far that the peer may be waiting for our SACK
   bool has_refused_ = false;
   Instant credit_ends_at_ = kNever;
 };

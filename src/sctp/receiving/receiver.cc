@@ -137,7 +137,7 @@ bool Receiver::CanSkipFlush() { return LetsPeerGoOn() && (!sack_due_ || DelaysSa
 
 void Receiver::WriteSack(Bundler& bundler) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise()};
+  wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise(bytes_since_sack_)};
   const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
   const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
   for (const ReceivedTsns::Range& range : received.ranges()) {

@@ -1,0 +1,114 @@
+#include "sctp/context/throttle.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hitless::sctp {
+namespace {
+
+constexpr Duration kPeriod = 20ms;
+// So a steady rate comes to what is served in four periods, which is more than a round trip under pressure.
+constexpr float kKeptPerPeriod = 0.75;
+// Of the allowance, this is divided evenly, so that a quiet association can become a busy one.
+constexpr double kEvenShare = 0.25;
+
+// With the wait and a commit, it must stay under the peers' least timeout, which may be 100 ms.
+constexpr Duration kLongestSackDelay = 50ms;
+constexpr Duration kSackDelayStep = 5ms;
+
+constexpr double kGrowth = 0.04;
+constexpr Duration kLongestLag = 60ms;
+constexpr int kCalmPeriodsToEnd = 5;
+constexpr size_t kMostRemembered = 256 * 1024;  // of associations, with those that have closed
+
+}  // namespace
+
+void Throttle::OnWait(Instant now, Duration wait) {
+  if (state_ == State::kIdle) {
+    if (wait < kTargetWait / 4) return;
+    state_ = State::kMeasuring;
+    period_ = {.began_at = now};
+    last_least_wait_ = 0s;
+    calm_periods_ = 0;
+  }
+  period_.least_wait = std::min(period_.least_wait, wait);
+  period_.most_wait = std::max(period_.most_wait, wait);
+  if (now - period_.began_at < kPeriod) return;
+
+  // A queue that empties now and then is a burst's, and smaller windows would not shorten it.
+  period_.least_wait > kTargetWait ? Tighten(now) : Loosen();
+  last_least_wait_ = period_.least_wait;
+  period_ = {.began_at = now};
+  ++number_;
+  if (state_ != State::kIdle && associations_.size() < kMostRemembered) return;
+  peers_.clear();
+  associations_.clear();
+}
+
+void Throttle::Tighten(Instant now) {
+  calm_periods_ = 0;
+  // What is being read now was sent under the windows of a wait ago.
+  const bool is_draining = period_.least_wait < last_least_wait_ * 9 / 10;
+  if (is_draining || period_.bytes == 0 || now < tightened_at_ + std::min(period_.least_wait, kLongestLag)) return;
+  tightened_at_ = now;
+  if (period_.bytes_at_narrowest > period_.bytes * 3 / 4) {
+    sack_delay_ = std::min(sack_delay_ + kSackDelayStep, kLongestSackDelay);
+    return;
+  }
+  // An allowance that nobody comes near would take long to make itself felt.
+  const double used = 2 * period_.busiest_peer;
+  const double factor = std::clamp(Milliseconds(kTargetWait) / Milliseconds(period_.least_wait), 0.4, 0.9);
+  allowance_ = std::max<double>(factor * (limits() ? std::min(allowance_, used) : used), kNarrowestWindow);
+  state_ = State::kLimiting;
+}
+
+void Throttle::Loosen() {
+  const bool is_calm = period_.most_wait < kTargetWait / 2;
+  if (sack_delay_ > 0s) {
+    sack_delay_ = std::max<Duration>(sack_delay_ - (is_calm ? kSackDelayStep : kSackDelayStep / 5), 0s);
+    return;
+  }
+  // It grows slowly near the limit that has just been found, and ever faster while there is no sign of that.
+  calm_periods_ = is_calm ? calm_periods_ + 1 : 0;
+  const bool is_ample = !limits() || allowance_ > 4 * period_.busiest_peer;
+  if (!is_ample) allowance_ *= std::min(1 + kGrowth * (1 + calm_periods_), 2.0);
+  if (is_ample && calm_periods_ >= kCalmPeriodsToEnd) state_ = State::kIdle;
+}
+
+size_t Throttle::Offer(const Sack& sack) {
+  if (is_idle()) return SIZE_MAX;
+  const size_t bytes = sack.bytes;
+  Flow& flow = associations_[sack.association];
+  const float by_peer = Add(peers_[&sack.peer], bytes), by_association = Add(flow.served, bytes);
+  period_.bytes += bytes;
+  period_.busiest_peer = std::max(period_.busiest_peer, by_peer);
+  if (!limits()) return SIZE_MAX;
+  const double part = by_peer > 0 ? std::min(by_association / by_peer, 1.0f) : 1;
+  const double share = kEvenShare / std::max<size_t>(sack.peer.associations, 1) + (1 - kEvenShare) * part;
+  const auto window = static_cast<size_t>(allowance_ * share);
+  // A window that has no room for a second chunk is as narrow as any can be.
+  if (window <= std::max(kNarrowestWindow, bytes) && bytes < 2 * kKiB) period_.bytes_at_narrowest += bytes;
+  return std::max({window, kNarrowestWindow, RoomToDrawSack(flow, sack)});
+}
+
+// While our window holds it back, usrsctp does not send a SACK that is due at another address than its DATA goes to,
+// as after a takeover with adoption. So a peer that leaves our DATA unanswered is offered more with each SACK.
+size_t Throttle::RoomToDrawSack(Flow& flow, const Sack& sack) {
+  constexpr uint8_t kFewestUnanswered = 3, kMostUnanswered = 7;
+  constexpr size_t kFirstRoom = 8 * kKiB;
+  const bool has_answered = std::exchange(flow.unanswered_after, sack.unanswered_after) != sack.unanswered_after;
+  flow.unanswered_sacks =
+      has_answered || !sack.unanswered_after ? 0 : std::min<uint8_t>(flow.unanswered_sacks + 1, kMostUnanswered);
+  return flow.unanswered_sacks < kFewestUnanswered ? 0 : kFirstRoom << (flow.unanswered_sacks - kFewestUnanswered);
+}
+
+float Throttle::Add(Served& served, size_t bytes) const {
+  constexpr uint32_t kForgottenAfter = 32;
+  const uint32_t periods = number_ - served.period;
+  if (periods >= kForgottenAfter) served.bytes = 0;
+  for (uint32_t left = periods < kForgottenAfter ? periods : 0; left > 0; --left) served.bytes *= kKeptPerPeriod;
+  served.period = number_;
+  return served.bytes += static_cast<float>(bytes);
+}
+
+}  // namespace hitless::sctp

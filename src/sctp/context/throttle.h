@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "sctp/state/tcb.h"
+
+namespace hitless::sctp {
+
+// Keeps what the peers have in flight to what the node finishes promptly; see journal/taking-no-more.md.
+//
+// It knows neither the node's capacity nor what limits it, only how long input waits. While that wait stands above a
+// target, every peer gets the same *allowance*, which falls until the queue is short and rises as soon as it is. A
+// peer's associations share the allowance as their windows, mostly by what each has lately had served.
+//
+// An association may always have one chunk in flight (RFC 9260, 6.1), so no window slows it further. Where that is
+// still too much, its SACKs are delayed. Nothing that was once offered is ever refused.
+class Throttle {
+ public:
+  // One that we are about to send.
+  struct Sack {
+    const PeerAccount& peer;
+    AssociationId association;
+    size_t bytes = 0;                     // of new DATA
+    std::optional<Tsn> unanswered_after;  // the last of our DATA that the peer has acknowledged, if there is more
+  };
+
+  static constexpr Duration kTargetWait = 20ms;
+  static constexpr size_t kNarrowestWindow = 256;
+
+  // In every turn.
+  void OnWait(Instant now, Duration wait);
+  // The most that it may offer. There is no need to ask while the throttle is idle.
+  size_t Offer(const Sack& sack);
+
+  bool is_idle() const { return state_ == State::kIdle; }
+  bool limits() const { return state_ == State::kLimiting; }
+  Duration sack_delay() const { return sack_delay_; }
+
+ private:
+  enum class State {
+    kIdle,
+    kMeasuring,  // Input has begun to wait, so the first allowance will need to know what is being served.
+    kLimiting,
+  };
+
+  // Bytes that were acknowledged lately. They count for less with each period.
+  struct Served {
+    float bytes = 0;
+    uint32_t period = 0;
+  };
+
+  struct Flow {
+    Served served;
+    std::optional<Tsn> unanswered_after;
+    uint8_t unanswered_sacks = 0;
+  };
+
+  struct Period {
+    Instant began_at = kLongAgo;
+    Duration least_wait = Duration::max();
+    Duration most_wait{};
+    size_t bytes = 0;
+    size_t bytes_at_narrowest = 0;  // from associations that were then offered no more than that
+    float busiest_peer = 0;         // its Served
+  };
+
+  static size_t RoomToDrawSack(Flow& flow, const Sack& sack);
+  float Add(Served& served, size_t bytes) const;
+  void Tighten(Instant now);
+  void Loosen();
+
+  State state_ = State::kIdle;
+  double allowance_ = 0;  // bytes, for each peer
+  Duration sack_delay_{};
+  uint32_t number_ = 0;  // of the period
+  Period period_;
+  Duration last_least_wait_{};
+  Instant tightened_at_ = kLongAgo;
+  int calm_periods_ = 0;  // in a row
+  absl::flat_hash_map<const PeerAccount*, Served> peers_;
+  absl::flat_hash_map<AssociationId, Flow> associations_;
+};
+
+}  // namespace hitless::sctp

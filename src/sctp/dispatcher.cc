@@ -79,8 +79,14 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
   const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
                                                         : header.tag == tcb->identity.peer_tag;
   if (!genuine) return;
-  association_table_.Close(
-      *tcb, {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
+  OnRejected(*tcb, quoted.route,
+             {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
+}
+
+// RFC 9260 would end the association, whichever path the rejection is for. See Paths::OnRejected.
+void Dispatcher::OnRejected(const Tcb& tcb, const Route& route, const Ending& ending) {
+  if (!tcb.is_up() || association_table_.Attend(tcb).OnRejected(route)) return association_table_.Close(tcb, ending);
+  context_.Complain("path_rejected", "a rejection of one of an association's paths", route);
 }
 
 void Dispatcher::RetryEarlyInits() {
@@ -130,10 +136,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     if (!tcb->HasLocalAddress(incoming.route.local)) return;
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, {CloseReason::kShutdown});
-    // A peer that has ignored the standby's address answers a probe from there like this, and means nothing by it.
-    const auto side = SideOf(context_.config, incoming.route.local);
-    if (side == Other(context_.config.side) && !tcb->steering.HasReached(*side)) return;
-    association_table_.Close(*tcb, Ending::Aborted(chunk, "the peer does not know it"));
+    OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
     if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, {CloseReason::kShutdown});
   } else if (!incoming.replayed()) {
@@ -165,15 +168,13 @@ bool Dispatcher::IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const {
 }
 
 void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {
-  const auto source = tcb.addresses.IndexOf(incoming.route.remote);
-  if (!source) return;
+  const Route& route = incoming.route;
+  if (!tcb.addresses.IndexOf(route.remote)) return;
   // RFC 6951, 5.4: only now that the tag has been checked. A replayed packet may be from before the port changed.
-  if (tcb.addresses.list[*source].udp_port != incoming.route.remote_udp_port && !incoming.replayed()) {
-    PeerAddresses addresses = tcb.addresses;
-    addresses.list[*source].udp_port = incoming.route.remote_udp_port;
-    context_.recorder.Record(AddressesChanged{tcb.id, addresses});
+  if (tcb.UdpPortOf(route.local, route.remote) != route.remote_udp_port && !incoming.replayed()) {
+    context_.recorder.Record(AddressesChanged{tcb.id, tcb.WithUdpPortOf(route)});
   }
-  const auto side = SideOf(context_.config, incoming.route.local);
+  const auto side = SideOf(context_.config, route.local);
   if (side && !tcb.steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks)) {
     Steering steering = tcb.steering;
     steering.sides_reached |= 1 << Index(*side);

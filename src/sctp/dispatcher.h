@@ -23,6 +23,7 @@ class Dispatcher {
   void Dispatch(Incoming& incoming);
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
+  void OnRejected(const Tcb& tcb, const Route& route, const Ending& ending);
   void Deliver(const Tcb& tcb, const Incoming& incoming);
   bool IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const;
   void LearnFrom(const Tcb& tcb, const Incoming& incoming);

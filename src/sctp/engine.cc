@@ -5,6 +5,7 @@
 #include "sctp/containers/prefetch.h"
 #include "sctp/dispatcher.h"
 #include "sctp/handshake/order_desk.h"
+#include "sctp/multihoming/mtu_probes.h"
 #include "sctp/sweeps/invitation_sweep.h"
 #include "sctp/sweeps/peer_sweep.h"
 #include "sctp/sweeps/takeover_sweep.h"
@@ -34,6 +35,13 @@ struct Engine::Parts {
   const Tcb* FindIfUp(AssociationId id) const {
     const Tcb* const tcb = context.store.table().Find(id);
     return tcb && tcb->is_up() ? tcb : nullptr;
+  }
+
+  void OnMatesAddressMoved(Instant now) {
+    context.now = context.mates_address_moved_at = now;
+    context.first_id_since_move = context.store.next_id();
+    ++context.changes;
+    invitation_sweep.Begin();
   }
 
   Context context;
@@ -86,6 +94,7 @@ void Engine::Send(AssociationId id, sctp::Send send) {
   const Tcb* const tcb = parts_->FindIfUp(id);
   HITLESS_ASSERT(tcb != nullptr);
   ++parts_->context.counters.messages_sent;
+  MtuProbes(parts_->context, *tcb).FitFragments(send.message.payload.size());
   parts_->context.recorder.Record(SendQueued{id, std::move(send)});
   parts_->association_table.OnSendQueued(*tcb);
 }
@@ -161,6 +170,8 @@ Duration Engine::work() const { return parts_->context.work; }
 
 bool Engine::condemned() const { return parts_->context.condemned; }
 
+void Engine::SetFollowersAreCurrent(bool are_current) { parts_->context.followers_are_current = are_current; }
+
 void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
 
 void Engine::SetHasWal(bool has_wal) { parts_->context.has_wal = has_wal; }
@@ -168,11 +179,15 @@ void Engine::SetHasWal(bool has_wal) { parts_->context.has_wal = has_wal; }
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;
   if (serves == (context.mate_serves_since != kNever)) return;
-  context.now = now;
-  ++context.changes;
   context.mate_serves_since = serves ? now : kNever;
   if (!serves) context.mate_left_at = now;
-  parts_->invitation_sweep.Begin();
+  parts_->OnMatesAddressMoved(now);
+}
+
+void Engine::SetHoldsMatesAddress(Instant now, bool holds) {
+  Context& context = parts_->context;
+  const bool changed = std::exchange(context.holds_mates_address, holds) != holds;
+  if (changed && context.mate_serves_since == kNever) parts_->OnMatesAddressMoved(now);
 }
 
 void Engine::SetUnrivalledUntil(Instant until) { parts_->context.unrivalled_until = until; }

@@ -68,8 +68,12 @@ class Engine {
   void ExtendSackDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
+  // Whether this machine can send from the mate's address itself.
+  void SetHoldsMatesAddress(Instant now, bool holds);
   // Whether a crash would be hitless.
   void SetHasStandby(bool has_standby);
+  // Whether every follower can read the facts that version 1 lacks.
+  void SetFollowersAreCurrent(bool are_current);
   // Whether an earlier state could be resumed, if somebody put a WAL back.
   void SetHasWal(bool has_wal);
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.

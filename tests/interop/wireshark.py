@@ -18,6 +18,7 @@ CHUNK_TYPES = {
     14: "SHUTDOWN COMPLETE",
     15: "AUTH",
     128: "ASCONF ACK",
+    132: "PAD",
     193: "ASCONF",
 }
 GOOD_CHECKSUM = "1"

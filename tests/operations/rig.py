@@ -111,7 +111,9 @@ def await_protection(*gateways):
 class Site:
     """Two machines and a peer on one switch. The switch's own host is the office: arbiter and application."""
 
-    def __init__(self, folder, steering="plain", settings="", peers="--service 192.0.2.1/24,192.0.2.2/24"):
+    def __init__(
+        self, folder, steering="plain", settings="", peers="--service 192.0.2.1/24,192.0.2.2/24", transport="udp"
+    ):
         self.folder = folder
         self.office = Host(folder)
         self.hosts = [self.office]
@@ -119,7 +121,7 @@ class Site:
             f"ip link add switch address {SWITCH_MAC} up type bridge; ip address add {OFFICE}/24 dev switch"
         )
         self.office.ask(
-            *f"""init site {peers} --interface eth0 --transport udp --link 198.51.100.1,198.51.100.2
+            *f"""init site {peers} --interface eth0 --transport {transport} --link 198.51.100.1,198.51.100.2
                 --management 203.0.113.1,203.0.113.2 --arbiter {OFFICE}:7413 --steering {steering}""".split()
         )
         self.a, self.b = (self._add_gateway(name, number, settings) for number, name in enumerate("ab", 1))

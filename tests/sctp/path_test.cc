@@ -9,11 +9,7 @@ class Paths : public EngineTest {
     peer.other_addresses = {kPeerSecond};
     Connect();
     peer.AnswerHeartbeat();
-    // The paths from the other side are proved too, so that a successor knows them.
-    gateway.engine().SetMateServes(gateway.now(), true);
-    gateway.Flush();
-    peer.AnswerEveryHeartbeat();
-    gateway.engine().SetMateServes(gateway.now(), false);
+    ProveStandbysPaths();
   }
   const IpAddress& DestinationOf(wire::ChunkType type) {
     peer.Take();

@@ -197,6 +197,7 @@ TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
 // The peer may still have the association, and a WAL that was put back would send them.
 TEST_P(Sending, NoneIsCalledNeverSentOnTheWordOfIcmpWhileThereIsAWal) {
   Connect();
+  ProveStandbysPaths();
   MaybeHandOver();
   Send(5, 1400);
   peer.Take();

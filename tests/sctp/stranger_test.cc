@@ -46,6 +46,7 @@ TEST_P(Strangers, WrongTagAddressOrChecksumChangesNothing) {
 
 TEST_P(Strangers, AbortWithTheReflectedTagEndsTheAssociation) {
   Connect();
+  ProveStandbysPaths();
   MaybeHandOver();
   peer.SendWithTag(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected));
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
@@ -107,6 +108,7 @@ TEST_P(Strangers, StrayPacketGoesUnansweredOnlyJustAfterAGracefulClose) {
 
 TEST_P(Strangers, ProtocolUnreachableEndsAnAssociationOnlyIfItQuotesThePeersTag) {
   Connect();
+  ProveStandbysPaths();
   MaybeHandOver();
   Send(1);
   peer.Take();

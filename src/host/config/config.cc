@@ -46,6 +46,7 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});
   file.Read("on_role_change", config.on_role_change);
   file.Read("monitors", config.monitors);
+  file.Read("ignore_peer_addresses", config.node.sctp.ignored_addresses);
 }
 
 void ReadServiceAddresses(Section& section, Machine& machine) {
@@ -80,11 +81,15 @@ void ReadMachine(Section& section, Machine& machine) {
   if (IpAddress link; section.Read("link", link)) machine.link = link;
   section.Require("management", R"("203.0.113.1")");
   section.Read("management", machine.management);
+  const auto suits = [](const IpAddress& other, const IpNetwork& own) {
+    return other.family() == own.address.family();
+  };
+  if (section.Read("public", machine.public_addresses) &&
+      !std::ranges::equal(machine.public_addresses, machine.service, suits)) {
+    section.Reject("public", "must be one address for each of `service`, and of the same family");
+  }
   if (section.Read("router", machine.routers)) {
     if (machine.routers.size() == 1) machine.routers.resize(machine.service.size(), machine.routers.front());
-    const auto suits = [](const IpAddress& router, const IpNetwork& own) {
-      return router.family() == own.address.family();
-    };
     if (!std::ranges::equal(machine.routers, machine.service, suits)) {
       section.Reject("router", "must be one address, or one for each of `service`, and of the same family");
     }
@@ -129,6 +134,10 @@ void ReadMachines(Section& file, Config& config) {
     for (const IpNetwork& service : machines[side].service) {
       config.node.sctp.addresses[side].push_back(service.address);
       config.node.sctp.subnets.push_back(service);
+    }
+    const Machine& machine = machines[side];
+    for (size_t i = 0; i < std::min(machine.service.size(), machine.public_addresses.size()); ++i) {
+      config.node.sctp.public_addresses.emplace_back(machine.service[i].address, machine.public_addresses[i]);
     }
   }
 }

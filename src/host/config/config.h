@@ -16,7 +16,8 @@ struct Machine {
   std::vector<std::string> interfaces;  // of each service address; if none, the host is left as it is
   std::optional<IpAddress> link;        // absent only for a single gateway
   IpAddress management;
-  std::vector<IpAddress> routers;  // on a routed site, the BGP neighbour for each of `service`
+  std::vector<IpAddress> public_addresses;  // behind a one-to-one NAT, what the peers see of each of `service`
+  std::vector<IpAddress> routers;           // on a routed site, the BGP neighbour for each of `service`
 
   const IpAddress& On(pair::Network network) const { return network == pair::Network::kLink ? *link : management; }
 

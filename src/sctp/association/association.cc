@@ -48,6 +48,13 @@ void Association::Probe(Side from) {
   heartbeats_.Probe(from);
 }
 
+// One timeout may be one lost packet.
+bool Association::ProvesSilent() {
+  if (paths_.Best().errors > 1 || !sends_heartbeats()) return true;
+  heartbeats_.Ask(paths_.Best());
+  return false;
+}
+
 // A peer whose COOKIE ACK was lost with the other side may repeat its COOKIE ECHO to that address alone. Any other peer
 // discards the chunk (RFC 9260, 5.2.5).
 bool Association::MayLackCookieAck(Side from) const {
@@ -69,9 +76,18 @@ void Association::FlushReceiver(Bundler& bundler) {
   if (probation_ && receiver_.hides_gaps()) probation_->OnGapsHidden();
 }
 
+// The SACKs for smaller chunks keep clearing the association's errors, so one that cannot pass needs its own count.
+void Association::SuspectPathMtu() {
+  const bool cannot_pass = !MtuProbes(context_, tcb_).OnRepeatedTimeout(paths_.RouteOf(paths_.Best()));
+  const uint16_t limit = std::min<uint16_t>(tcb_.group.association_max_retransmissions, UINT8_MAX - 1);
+  if (cannot_pass && sender_.timeouts_of_earliest() > limit) paths_.GiveUp();
+}
+
 void Association::ExpireTimers() {
   const uint32_t silences = paths_.silences();
+  const uint8_t timeouts = sender_.timeouts_of_earliest();
   sender_.ExpireTimers();
+  if (timeouts > 0 && sender_.timeouts_of_earliest() > timeouts) SuspectPathMtu();
   closer_.ExpireTimer();
   if (sends_heartbeats()) heartbeats_.ExpireTimers();
   // The path of the handshake may have failed before its end. The peer then answers on no other, until it has that.
@@ -110,6 +126,7 @@ Outcome Association::FlushWithUpkeep() {
     bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.
     if (sends_heartbeats()) heartbeats_.Flush(bundler);
   }
+  if (paths_.RankOf(paths_.Best()) == 0) MtuProbes(context_, tcb_).KeepFresh(paths_.RouteOf(paths_.Best()));
   if (!paths_.peer_unreachable()) return std::nullopt;
   return Ending{CloseReason::kPeerUnreachable, "the peer does not answer",
                 Objection{wire::CauseCode::kUserInitiatedAbort, AsBytes("too many retransmissions")}};

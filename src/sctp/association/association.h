@@ -3,6 +3,7 @@
 #include "sctp/association/closer.h"
 #include "sctp/association/reassurance.h"
 #include "sctp/multihoming/heartbeats.h"
+#include "sctp/multihoming/mtu_probes.h"
 #include "sctp/multihoming/steerer.h"
 #include "sctp/receiving/inbound_probation.h"
 #include "sctp/receiving/receiver.h"
@@ -30,6 +31,13 @@ class Association {
   // A shorter way to the same result, for a packet that IsPredicted. Such a one has no news of any address.
   bool IsPredicted(const Incoming& incoming) const;
   Outcome OnPredictedPacket(const Incoming& incoming);
+  // See Paths::OnRejected.
+  bool OnRejected(const Route& route) {
+    Path* const path = paths_.Find(route.local, route.remote);
+    return path && paths_.OnRejected(*path);
+  }
+  // Whether the peer has fallen silent on every path. If not, it is asked, so that a later call will know.
+  bool ProvesSilent();
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
   void Probe(Side from);
@@ -93,7 +101,7 @@ class Association {
   Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
   void FollowClosingPeer(Reading& reading);
   void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
-  void OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading);
+  void OnHeartbeatAck(const wire::Chunk& chunk, Reading& reading);
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
@@ -106,6 +114,7 @@ class Association {
   Instant UpkeepDeadline() const;
   void RepeatResumption();
   void ExpireTimers();
+  void SuspectPathMtu();
   bool MayLackCookieAck(Side from) const;
   void Reassure();
   void FlushReceiver(Bundler& bundler);

@@ -169,12 +169,19 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   if (path && path->errors > 0) paths_.Suspect(*path, Path::Suspicion::kWorthAsking);
 }
 
-void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading) {
+void Association::OnHeartbeatAck(const wire::Chunk& chunk, Reading& reading) {
   context_.work += work::kSignature;
-  const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk, reading.incoming.route.local);
-  if (!sent_at) return;
-  const Path* const answered = paths_.BestOf([&](const Path& path) {
-    return path.answered_at == context_.now && path.destination != paths_.Best().destination;
+  const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
+  Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
+  if (!path || info->epoch != context_.epoch) return;
+  if (MtuProbes::IsProbe(*info)) {
+    reading.replies.EndPacket();
+    if (MtuProbes(context_, tcb_).OnAnswer(paths_.RouteOf(*path), *info)) sender_.OnPathNarrowed();
+    return;
+  }
+  if (!heartbeats_.OnAck(*path, *info, reading.incoming.route.local)) return;
+  const Path* const answered = paths_.BestOf([&](const Path& each) {
+    return each.answered_at == context_.now && each.destination != paths_.Best().destination;
   });
   if (answered && detour_ == Detour::kAsked) {
     detour_ = Detour::kTaken;
@@ -183,7 +190,7 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& readin
   }
   sender_.OnPathAnswered();
   receiver_.RepeatDoubtfulSack();
-  if (probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
+  if (probation_) probation_->OnHeartbeatAck(info->sent_at, context_.now);
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {

@@ -37,7 +37,8 @@ bool Association::IsSteady() const {
 bool Association::IsPredicted(const Incoming& incoming) const {
   if (!paths_.steady() || incoming.replayed() || incoming.arrival == Arrival::kAnsweredByStandby) return false;
   const auto source = tcb_.addresses.IndexOf(incoming.route.remote);
-  if (!source || tcb_.addresses.list[*source].udp_port != incoming.route.remote_udp_port) return false;
+  if (!source || tcb_.UdpPortOf(incoming.route.local, incoming.route.remote) != incoming.route.remote_udp_port)
+    return false;
   const wire::Chunks& chunks = incoming.chunks;
   const wire::Chunks data = IsSackWithoutGaps(chunks.front()) ? chunks.without_front() : chunks;
   for (const wire::Chunk chunk : data) {

@@ -8,11 +8,12 @@ namespace hitless::sctp {
 
 // A hash map in parts that grow one at a time. To rehash a single table of 100,000 entries would stall a turn for
 // long enough to look like a failure. It cannot be iterated, so its order cannot reach anybody's behaviour.
-template <typename Key, typename Value>
+template <typename Key, typename Value, typename Hash = absl::Hash<Key>, typename Equality = std::equal_to<Key>>
 class SplitMap {
  public:
-  const Value* Find(const Key& key) const {
-    const size_t hash = absl::Hash<Key>{}(key);
+  template <typename Sought = Key>
+  const Value* Find(const Sought& key) const {
+    const size_t hash = Hash{}(key);
     const auto& part = parts_[hash >> (64 - kPartBits)];
     const auto found = part.find(key, hash);
     return found == part.end() ? nullptr : &found->second;
@@ -25,9 +26,9 @@ class SplitMap {
   static constexpr int kPartBits = 5;
 
   // The high bits, because each part uses the low ones.
-  static size_t PartOf(const Key& key) { return absl::Hash<Key>{}(key) >> (64 - kPartBits); }
+  static size_t PartOf(const Key& key) { return Hash{}(key) >> (64 - kPartBits); }
 
-  std::array<absl::flat_hash_map<Key, Value>, 1 << kPartBits> parts_;
+  std::array<absl::flat_hash_map<Key, Value, Hash, Equality>, 1 << kPartBits> parts_;
 };
 
 }  // namespace hitless::sctp

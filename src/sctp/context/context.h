@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "sctp/context/ending.h"
+#include "sctp/context/path_mtus.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
 #include "sctp/context/throttle.h"
@@ -45,6 +46,9 @@ struct Context {
   Instant now;
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Instant mate_left_at = started;
+  bool holds_mates_address = false;           // this machine has adopted it, or shadows it
+  Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine
+  AssociationId first_id_since_move{};
   Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
   uint32_t changes = 0;               // to the configuration and to the mate's service, which concern every association
   Bytes packet;                       // the one being built
@@ -55,6 +59,8 @@ struct Context {
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   bool has_standby = false;
+  bool followers_are_current = false;  // They can read the facts that version 1 lacks.
+  PathMtus path_mtus{};
   bool has_wal = false;
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
@@ -62,6 +68,7 @@ struct Context {
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read
 
+  bool MatesAddressIsUsable() const { return mate_serves_since != kNever || holds_mates_address; }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
   Instant quiet_until() const { return started + startup.quiet_time; }

@@ -51,6 +51,7 @@ class Acceptor {
   // acceptor_cookie.cc
   const Tcb* Redeem(const Incoming& incoming, const Cookie& cookie);
   bool IsFresh(const Incoming& incoming, const Cookie& cookie, const PeerGroup& group);
+  bool MayBeAnotherPeer(const Incoming& incoming, const Tcb& existing);
   bool MayReplace(const Incoming& incoming, const Cookie& cookie, const Tcb& existing);
   void Acknowledge(const Incoming& incoming, const Tcb& tcb);
   std::nullptr_t RefuseCookie(const Incoming& incoming, std::string_view what);

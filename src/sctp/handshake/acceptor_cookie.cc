@@ -85,6 +85,18 @@ bool Acceptor::IsFresh(const Incoming& incoming, const Cookie& cookie, const Pee
   return false;
 }
 
+// Two peers behind one NAT may differ only in their UDP ports, and so may one peer before and after its restart. Only
+// the old association's silence tells the second case from the first. The cookie is dropped until then, and comes
+// again.
+bool Acceptor::MayBeAnotherPeer(const Incoming& incoming, const Tcb& existing) {
+  const Route& route = incoming.route;
+  if (!existing.addresses.IndexOf(route.remote)) return false;
+  if (existing.UdpPortOf(route.local, route.remote) == route.remote_udp_port) return false;
+  if (association_table_.Attend(existing).ProvesSilent()) return false;
+  context_.Complain("restart_deferred", "a restart from another UDP port than that of a live association", route);
+  return true;
+}
+
 // RFC 9260, 5.2.4.
 bool Acceptor::MayReplace(const Incoming& incoming, const Cookie& cookie, const Tcb& existing) {
   const bool same_local_tag = cookie.proposal.identity.local_tag == existing.identity.local_tag;
@@ -94,7 +106,7 @@ bool Acceptor::MayReplace(const Incoming& incoming, const Cookie& cookie, const 
     RefuseCookie(incoming, "a cookie that is older than its association");
     return false;
   }
-  if (existing.state != State::kShutdownAckSent) return true;  // A
+  if (existing.state != State::kShutdownAckSent) return !MayBeAnotherPeer(incoming, existing);  // A
   association_table_.Attend(existing).RepeatShutdownAck();
   context_.Reply(incoming, cookie.offer.tag, [](wire::Writer& writer) {
     writer.NestChunk(ChunkType::kError, 0, [&] { writer.PutCause(CauseCode::kCookieWhileShuttingDown); });

@@ -11,10 +11,10 @@ constexpr uint8_t kExtensions[] = {static_cast<uint8_t>(wire::ChunkType::kAuth),
                                    static_cast<uint8_t>(wire::ChunkType::kAsconf)};
 
 // Both sides' addresses, even while one machine is down: this is the only chance to name them to most peers.
-void WriteAddresses(wire::Writer& writer, const LocalAddresses& addresses, const Offer* offer) {
+void WriteAddresses(wire::Writer& writer, const Config& config, const LocalAddresses& addresses, const Offer* offer) {
   if (addresses.size() == 1) return;  // The source says it, even through a NAT.
   for (const IpAddress& address : addresses) {
-    if (!offer || offer->Supports(address.family())) wire::WriteAddress(writer, address);
+    if (!offer || offer->Supports(address.family())) wire::WriteAddress(writer, AsPeersSee(config, address));
   }
 }
 
@@ -53,7 +53,7 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
              .inbound_streams = proposal.inbound_streams,
              .initial_tsn = proposal.initial_tsn}
       .WriteFixedFields(writer);
-  WriteAddresses(writer, proposal.addresses, offer);
+  WriteAddresses(writer, context.config, proposal.addresses, offer);
   if (offer && offer->random.empty()) return;
   writer.PutParameter(wire::ParameterType::kSupportedExtensions, kExtensions);
   WriteAuthenticationOffer(writer, context.store.secret(), proposal.identity.local_tag);

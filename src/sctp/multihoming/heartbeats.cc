@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/heartbeat_info.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
@@ -24,9 +23,15 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
   return paths_.NeedsProof(path) ? path.errors <= limit : path.errors > 0 && path.errors <= limit;
 }
 
+// A machine's connection tracking drops the peer's DATA until it has seen a heartbeat and its answer on that path.
+bool Heartbeats::HasMovedUnannounced(const Path& path) const {
+  return !paths_.IsOwn(path) && paths_.IsUsable(path) && HasWorked(tcb_, path) &&
+         path.heartbeat_sent_at < context_.mates_address_moved_at && tcb_.id < context_.first_id_since_move;
+}
+
 bool Heartbeats::HasQuestionsForMate() const {
   return absl::c_any_of(paths_.all(), [&](const Path& path) {
-    return paths_.IsUsable(path) && paths_.StateOf(path) != PathState::kActive;
+    return HasMovedUnannounced(path) || (paths_.IsUsable(path) && paths_.StateOf(path) != PathState::kActive);
   });
 }
 
@@ -40,6 +45,7 @@ bool Heartbeats::IsDue(Path& path) {
   using enum Path::Suspicion;
   const bool its_turn = path.heartbeat_at <= context_.now;
   if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
+  if (HasMovedUnannounced(path)) return true;
   if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
   const Path::Suspicion suspicion = path.suspicion;
   // A packet has come by this path, so its address is no mere claim.
@@ -67,6 +73,7 @@ void Heartbeats::ExpireTimers() {
   for (Path& path : paths_.all()) {
     if (path.heartbeat_lost_at > context_.now) continue;
     path.heartbeat_lost_at = kNever;
+    path.lost_a_heartbeat = true;
     if (path.doubted()) path.suspicion = Path::Suspicion::kNone;
     if (paths_.IsUsable(path)) paths_.OnHeartbeatLost(path);
   }
@@ -93,6 +100,11 @@ Instant Heartbeats::deadline() const {
   Instant deadline = trials_from_ > context_.now ? trials_from_ : kNever;
   for (const Path& path : paths_.all()) deadline = std::min({deadline, path.heartbeat_at, path.heartbeat_lost_at});
   return deadline;
+}
+
+void Heartbeats::Ask(Path& path) {
+  Bundler bundler(context_, tcb_);
+  if (path.heartbeat_lost_at == kNever) Send(bundler, path);
 }
 
 void Heartbeats::Probe(Side from) {
@@ -134,31 +146,29 @@ bool Heartbeats::SacksMayGoAstray() const {
   constexpr Duration kLongestBetweenHeartbeats = 2min;  // HB.interval and RTO.Max with its jitter (RFC 9260, 8.3, 16)
   const bool opened_on_mate = SideOf(context_.config, tcb_.local_addresses.front()) == Other(context_.config.side);
   const Instant lately = context_.now - kLongestBetweenHeartbeats;
-  if (opened_on_mate && context_.mate_serves_since == kNever && context_.mate_left_at > lately) return true;
+  if (opened_on_mate && !context_.MatesAddressIsUsable() && context_.mate_left_at > lately) return true;
   return absl::c_any_of(paths_.all(), [&](const Path& path) {
     const Instant worked_at = std::max(path.answered_at, HasWorked(tcb_, path) ? context_.started : kLongAgo);
-    return path.errors > 1 && worked_at > lately && path.local != paths_.Best().local;
+    return path.errors > 1 && path.lost_a_heartbeat && worked_at > lately && path.local != paths_.Best().local;
   });
 }
 
-std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk, const IpAddress& arrived_at) {
-  const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
-  Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
-  if (!path || info->epoch != context_.epoch) return std::nullopt;
+bool Heartbeats::OnAck(Path& path, const HeartbeatInfo& info, const IpAddress& arrived_at) {
   // If the mate could not take it, it has left from our own address. Then it does not prove the mate's.
-  if (arrived_at != info->local && !paths_.IsOwn(*path) && !HasWorked(tcb_, *path)) return std::nullopt;
+  if (arrived_at != info.local && !paths_.IsOwn(path) && !HasWorked(tcb_, path)) return false;
 
-  if (!RecordProof(*path)) return std::nullopt;
-  path->heartbeat_lost_at = kNever;
-  path->suspicion = Path::Suspicion::kNone;
-  paths_.OnAnswer(*path, /*to_heartbeat=*/true);
-  RetransmissionTimeout& rto = paths_.DestinationOf(*path).rto;
-  if (path == paths_.BestTo(path->destination) || rto.smoothed_round_trip() == Duration{}) {
-    rto.Measure(context_.now - info->sent_at);
+  if (!RecordProof(path)) return false;
+  path.heartbeat_lost_at = kNever;
+  path.lost_a_heartbeat = false;
+  path.suspicion = Path::Suspicion::kNone;
+  paths_.OnAnswer(path, /*to_heartbeat=*/true);
+  RetransmissionTimeout& rto = paths_.DestinationOf(path).rto;
+  if (&path == paths_.BestTo(path.destination) || rto.smoothed_round_trip() == Duration{}) {
+    rto.Measure(context_.now - info.sent_at);
   }
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
   if (tcb_.outbound.all_acknowledged() || SacksMayGoAstray()) paths_.OnPeerHeard();
-  return info->sent_at;
+  return true;
 }
 
 }  // namespace hitless::sctp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sctp/multihoming/heartbeat_info.h"
 #include "sctp/multihoming/paths.h"
 #include "sctp/packets/bundler.h"
 
@@ -13,9 +14,11 @@ class Heartbeats {
   void ExpireTimers();
   void Flush(Bundler& bundler);
   Instant deadline() const;
-  // Returns when the heartbeat was sent, if it is ours.
-  std::optional<Instant> OnAck(const wire::Chunk& chunk, const IpAddress& arrived_at);
+  // Returns whether the answer proves the path.
+  bool OnAck(Path& path, const HeartbeatInfo& info, const IpAddress& arrived_at);
 
+  // Sends one now, unless one is on its way.
+  void Ask(Path& path);
   // Sends one on each way from that side's addresses. Nothing follows if they go unanswered.
   void Probe(Side from);
   // On every path, for a peer that may answer no heartbeat because it is still in its handshake.
@@ -25,12 +28,13 @@ class Heartbeats {
 
   // Until `time`, no path is probed merely because it has never been tried.
   void PostponeTrials(Instant time) { trials_from_ = time; }
-  // Whether the mate's return calls for any.
+  // Whether a move of the mate's address calls for any.
   bool HasQuestionsForMate() const;
 
  private:
   bool MayProbe(const Path& path) const;
   bool IsInDoubt(const Path& path) const;
+  bool HasMovedUnannounced(const Path& path) const;
   bool IsDue(Path& path);
   void PlanNext(Path& path);
   void Send(Bundler& bundler, Path& path);

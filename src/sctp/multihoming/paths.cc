@@ -43,6 +43,7 @@ void Paths::HeedSelfTest() {
   for (Path& path : paths_) {
     if (!HasFailedSelfTest(path)) continue;
     path.errors = std::max<uint16_t>(path.errors, 2);  // One may be a lost packet.
+    path.lost_a_heartbeat = true;
     // A path in doubt is probed as soon as the mate serves, and the answer moves what has been sent meanwhile.
     for (Path& other : paths_) {
       if (other.destination == path.destination && !IsUsable(other) && other.errors == 0) other.errors = 1;
@@ -68,7 +69,8 @@ bool Paths::FollowAddresses() {
     });
     // What a predecessor could not reach, we may.
     const auto suspicion = destination.errors > 0 ? Path::Suspicion::kWorthAsking : Path::Suspicion::kNone;
-    Path& path = paths_.emplace_back(known == old_paths.end() ? Path{ends, suspicion, destination.errors} : *known);
+    Path& path = paths_.emplace_back(
+        known == old_paths.end() ? Path{ends, suspicion, destination.errors > 0, destination.errors} : *known);
     path.destination = ends.destination;
   }
   const auto same_address = [](const Destination& a, const Destination& b) { return a.address == b.address; };
@@ -169,6 +171,18 @@ void Paths::OnHeartbeatLost(Path& path) {
   if (!speaks_for_peer) return;
   OnPeerSilent();
   AskTheOthers(path);
+}
+
+// A NAT rejects a path that has never worked, and forgets one that has been out of use. But a peer that has forgotten
+// the association will reject the heartbeat on the best path too.
+bool Paths::OnRejected(Path& path) {
+  const bool has_worked = HasWorked(tcb_, path);
+  const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.mates_address_moved_at;
+  const bool has_better = &path != &Best() && Best().errors == 0 && HasWorked(tcb_, Best());
+  if (has_worked && !(has_better && (has_moved || path.errors > 0))) return true;
+  CountAgainst(path);
+  if (has_worked) Suspect(Best(), Path::Suspicion::kWorthAsking);
+  return false;
 }
 
 void Paths::Prefer(const Path& path) {

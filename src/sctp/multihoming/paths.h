@@ -24,7 +24,8 @@ struct Destination {
   Instant timed_out_at = kLongAgo;
 };
 
-// The health of one way to a destination. One from the mate's address runs through the mate.
+// The health of one way to a destination. One from the mate's address runs through the mate while that serves, and
+// otherwise leaves from this machine, if it holds that address.
 struct Path : PathEnds {
   enum class Suspicion : uint8_t {
     kNone,
@@ -35,7 +36,8 @@ struct Path : PathEnds {
 
   bool doubted() const { return suspicion >= Suspicion::kDoubted; }
 
-  Suspicion suspicion = Suspicion::kNone;
+  Suspicion suspicion : 2 = Suspicion::kNone;
+  bool lost_a_heartbeat : 1 = false;  // since one was last answered; its errors may otherwise be only of DATA
   uint16_t errors = 0;
   Instant answered_at = kLongAgo;
   Instant heartbeat_at = kNever;  // when the next regular one is considered; kNever until it has been planned
@@ -67,7 +69,7 @@ class Paths {
 
   bool IsOwn(const Path& path) const { return path.side == context_.config.side; }
   // Whether a packet could leave by it now.
-  bool IsUsable(const Path& path) const { return IsOwn(path) || (path.side && context_.mate_serves_since != kNever); }
+  bool IsUsable(const Path& path) const { return IsOwn(path) || (path.side && context_.MatesAddressIsUsable()); }
   bool IsConfirmed(const Path& path) const { return tcb_.addresses.list[path.destination].confirmed; }
   // Whether it must still show that it works. Where there is no choice, that can be left to the traffic.
   bool NeedsProof(const Path& path) const;
@@ -98,6 +100,9 @@ class Paths {
   void OnTimeout(Path& path);
   void OnHeartbeatLost(Path& path);
   void OnAnswer(Path& path, bool to_heartbeat = false);
+  // A host has answered a packet on this path by saying that it knows no such association. That may be a NAT, or a
+  // stranger at an address that the peer has listed. Returns whether it must be the peer itself.
+  bool OnRejected(Path& path);
   // Counts an error against each path that ranks before this one, until that answers again.
   void Prefer(const Path& path);
   // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
@@ -106,6 +111,7 @@ class Paths {
   // The association's own error counter.
   void OnPeerSilent();
   void OnPeerHeard() { errors_ = 0; }
+  void GiveUp() { errors_ = tcb_.group.association_max_retransmissions + 1; }
   uint32_t silences() const { return errors_; }
   bool peer_unreachable() const { return errors_ > tcb_.group.association_max_retransmissions; }
 

@@ -40,6 +40,7 @@ const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
   const auto rank = [&](const Path& path) {
     const bool elsewhere = path.destination != came_.destination;
     return std::tuple(!paths.IsUsable(path), !paths.IsConfirmed(path), path.errors > 0, path.doubted(), elsewhere,
+                      !HasWorked(paths.tcb(), path) && !came_.AreOf(path),
                       !elsewhere && paths.IsOwn(path) == through_mate, !came_.AreOf(path), paths.RankOf(path));
   };
   const Path& usual = paths.all().front();

@@ -34,14 +34,13 @@ absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& co
 }
 
 Route RouteOf(const Control& control, const PathEnds& path) {
-  const PeerAddress& to = control.addresses.list[path.destination];
-  return {control.local_addresses[path.local], to.ip, to.udp_port, control.identity.transport};
+  const IpAddress &from = control.local_addresses[path.local], &to = control.addresses.list[path.destination].ip;
+  return {from, to, control.UdpPortOf(from, to), control.identity.transport};
 }
 
 std::optional<Route> RouteLike(const Control& control, const Route& route) {
-  const std::optional<size_t> remote = control.addresses.IndexOf(route.remote);
-  if (!remote || !control.HasLocalAddress(route.local)) return std::nullopt;
-  return Route{route.local, route.remote, control.addresses.list[*remote].udp_port, control.identity.transport};
+  if (!control.addresses.IndexOf(route.remote) || !control.HasLocalAddress(route.local)) return std::nullopt;
+  return Route{route.local, route.remote, control.UdpPortOf(route.local, route.remote), control.identity.transport};
 }
 
 bool HasWorked(const Control& control, const PathEnds& path) {

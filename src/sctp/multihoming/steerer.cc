@@ -111,7 +111,7 @@ void Steerer::WriteRequest(Bundler& bundler) {
   const auto ask = [&](wire::ParameterType type, const IpAddress& address) {
     writer.NestParameter(type, [&] {
       writer.Put32(CorrelationOf(type));
-      wire::WriteAddress(writer, address);
+      wire::WriteAddress(writer, AsPeersSee(context_.config, address));
     });
   };
   // Nobody may delete the address that the request comes from, nor should we the one that we ask for.
@@ -119,7 +119,7 @@ void Steerer::WriteRequest(Bundler& bundler) {
   const Path* const mate = may_invite ? paths_.BestFrom(Other(context_.config.side)) : nullptr;
   writer.NestChunk(wire::ChunkType::kAsconf, 0, [&] {
     writer.Put32(tcb_.steering.serial.value);
-    wire::WriteAddress(writer, primary);
+    wire::WriteAddress(writer, AsPeersSee(context_.config, primary));
     ask(kSetPrimary, primary);  // First, since nothing may be done after a refusal.
     if (mate && invitation_ == kDeleteAndAdd) ask(kDeleteAddress, tcb_.local_addresses[mate->local]);
     if (mate && invitation_ != kNone) ask(kAddAddress, tcb_.local_addresses[mate->local]);

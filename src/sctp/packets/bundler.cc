@@ -4,11 +4,12 @@
 
 namespace hitless::sctp {
 
-PacketBuilder::PacketBuilder(const Control& control, Bytes& buffer)
+PacketBuilder::PacketBuilder(const Control& control, Bytes& buffer, uint16_t path_mtu)
     : control_(control),
       buffer_(buffer),
-      writer_(wire::BeginPacket(
-          buffer, {control.identity.local_port, control.identity.peer_port, control.identity.peer_tag})) {}
+      writer_(wire::BeginPacket(buffer,
+                                {control.identity.local_port, control.identity.peer_port, control.identity.peer_tag})),
+      max_size_(PacketSizeFor(path_mtu == 0 ? control.path_mtu() : std::min(path_mtu, control.path_mtu()))) {}
 
 bool PacketBuilder::NeedsAuthBefore(wire::ChunkType type) const {
   return auth_offset_ == 0 && PeerDemandsAuth(control_.authentication, type);
@@ -16,7 +17,7 @@ bool PacketBuilder::NeedsAuthBefore(wire::ChunkType type) const {
 
 bool PacketBuilder::HasRoomFor(wire::ChunkType type, size_t size) const {
   if (NeedsAuthBefore(type)) size += AuthChunkSize(control_.authentication);
-  return writer_.size() + size <= control_.max_packet_size();
+  return writer_.size() + size <= max_size_;
 }
 
 wire::Writer& PacketBuilder::WriterFor(wire::ChunkType type) {
@@ -40,7 +41,7 @@ wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size
   may_wait_ = may_wait && (may_wait_ || !packet_);
   if (!packet_) {
     route_ = route;
-    packet_.emplace(control_, context_.packet);
+    packet_.emplace(control_, context_.packet, context_.path_mtus.LimitOf(route));
   }
   return packet_->WriterFor(type);
 }

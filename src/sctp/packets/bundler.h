@@ -7,7 +7,8 @@ namespace hitless::sctp {
 // One packet of an association, with an AUTH chunk before the first chunk for which the peer demands one.
 class PacketBuilder {
  public:
-  PacketBuilder(const Control& control, Bytes& buffer);
+  // `path_mtu` is that of its path, if that is known to be less than the association's.
+  PacketBuilder(const Control& control, Bytes& buffer, uint16_t path_mtu = 0);
 
   bool HasRoomFor(wire::ChunkType type, size_t size) const;
   // The caller writes exactly one chunk of that type.
@@ -20,6 +21,7 @@ class PacketBuilder {
   const Control& control_;
   Bytes& buffer_;
   wire::Writer writer_;
+  size_t max_size_;
   size_t auth_offset_ = 0;  // zero while there is no AUTH chunk
 };
 

@@ -26,6 +26,11 @@ void AnswerOutOfTheBlue(Context& context, const Incoming& incoming) {
   // SHUTDOWN COMPLETE. And a replayed packet was sent while its association may well have existed.
   const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
   if (incoming.replayed() || (tombstone && context.shutdowns.Contains(*tombstone, context.now))) return;
+  // A NAT may give one of a peer's paths another port. Our ABORT would reach the peer, and bear the right tag.
+  const TcbTable& table = context.store.table();
+  if (table.HasOwnHalfOf(incoming.identity()) && !table.FindByKey(incoming.identity().key())) {
+    return context.Complain("port_translated", "a packet for an association from another port", incoming.route);
+  }
   context.Complain("out_of_the_blue", "a packet for an association that does not exist", incoming.route);
   answer(ChunkType::kAbort);
 }

@@ -213,6 +213,7 @@ void Sender::OnTimeout(size_t index) {
   outstanding_.MarkLost(index);
   const bool repeated = std::exchange(timed_out_, true) || closing_.wants_gaps();
   closing_.OnTimeout();
+  if (!IsPeerWindowClosed() && timeouts_of_earliest_ < UINT8_MAX) ++timeouts_of_earliest_;
   if (std::exchange(refused_, false)) {  // RFC 9260, 6.1 A: this is neither congestion nor a failure.
     destination.rto.BackOff();
     return;

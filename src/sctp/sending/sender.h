@@ -46,6 +46,9 @@ class Sender {
   const Outstanding& outstanding() const { return outstanding_; }
   uint32_t peer_window() const { return peer_window_; }
 
+  // How often the earliest chunk has timed out, though the peer had room for it. Later ones may have got through.
+  uint8_t timeouts_of_earliest() const { return timeouts_of_earliest_; }
+
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();
   // For a successor that has missed no packet, as it wakes the association.
@@ -55,6 +58,8 @@ class Sender {
   // A heartbeat has been answered, which may spare DATA the wait for its timer.
   void OnPathAnswered();
   void OnPathsRenumbered();
+  // What is in flight may have left in packets that were too large.
+  void OnPathNarrowed() { outstanding_.MarkLost(); }
 
  private:
   enum class Obstacle { kNone, kNothingToSend, kCongestion, kPeer, kBurst };
@@ -108,11 +113,12 @@ class Sender {
   GateMark cleared_in_;         // the turn, if any, that has provided for all that is under the durable horizon
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
-  uint8_t timed_destination_ = 0;
+  uint8_t timed_destination_ : 6 = 0;
   bool fast_retransmit_due_ : 1 = false;
   bool position_unknown_ : 1;
   NextQuestion next_question_ = NextQuestion::kAtTimeout;
   uint8_t vague_answers_ = 0;
+  uint8_t timeouts_of_earliest_ = 0;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
   // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.

@@ -24,6 +24,7 @@ Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
                              !IsPeerWindowClosed() && window >= tcb_.max_fragment_size();
   if (!nothing_amiss) return OnSack({.cumulative = wrapped, .window = window});
   context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
+  timeouts_of_earliest_ = 0;
   peer_window_ = window;
   refused_ = position_unknown_ = false;
   closing_.OnSackWithoutGaps();
@@ -51,6 +52,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
 
   const bool advanced = cumulative > position.acknowledged;
   if (advanced) {
+    timeouts_of_earliest_ = 0;
     context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   }
   Outstanding::Progress progress = outstanding_.OnCumulativeAck(cumulative);

@@ -14,6 +14,9 @@ inline constexpr uint16_t kMinPathMtu = 576;
 // Of a cookie or an ASCONF response, which we keep in order to send it again.
 inline constexpr size_t kMaxKeptValue = 4096;
 
+// The largest SCTP packet that fits an IP packet of that size, however it is carried.
+size_t PacketSizeFor(uint16_t path_mtu);
+
 // RFC 9260, 4. A closed association has no state at all.
 enum class State : uint8_t {
   kCookieWait,
@@ -56,9 +59,19 @@ struct PeerAddress {
   }
 };
 
+// A NAT may give the peer another UDP port for each address of ours. These are the ports of the address that the
+// handshake came from, towards our second, third and fourth address. Zero stands for the port in its PeerAddress.
+struct TranslatedPorts {
+  std::array<uint16_t, 3> ports{};
+
+  friend bool operator==(const TranslatedPorts&, const TranslatedPorts&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.ports[0], self.ports[1], self.ports[2]); }
+};
+
 struct PeerAddresses {
   absl::InlinedVector<PeerAddress, 1> list;
   uint8_t primary = 0;
+  TranslatedPorts translated;  // Fields leaves it out: each fact appends it to its own.
 
   std::optional<size_t> IndexOf(const IpAddress& ip) const;
   bool IsValid() const;
@@ -135,6 +148,7 @@ struct Control {
 
   // For every fact.
   State state = State::kCookieWait;
+  uint16_t lowered_mtu = 0;  // what probes have found, if that is less than the group's. The Image appends it.
   AssociationId id;
   std::string application;
 
@@ -143,8 +157,14 @@ struct Control {
   // We have sent our SHUTDOWN or SHUTDOWN ACK.
   bool has_said_goodbye() const { return state == State::kShutdownSent || state == State::kShutdownAckSent; }
   bool HasLocalAddress(const IpAddress& ip) const;
-  size_t max_packet_size() const;
-  size_t max_fragment_size() const;
+  // The peer must have that address.
+  uint16_t UdpPortOf(const IpAddress& local, const IpAddress& remote) const;
+  // The addresses as they are once the peer has written from that port.
+  PeerAddresses WithUdpPortOf(const Route& route) const;
+  size_t FragmentSizeFor(uint16_t path_mtu) const;
+  uint16_t path_mtu() const { return lowered_mtu != 0 ? lowered_mtu : group.path_mtu; }
+  size_t max_packet_size() const { return PacketSizeFor(group.path_mtu); }  // on a sound path
+  size_t max_fragment_size() const { return FragmentSizeFor(path_mtu()); }
   bool IsValid() const;
 
   friend bool operator==(const Control&, const Control&) = default;

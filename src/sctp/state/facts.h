@@ -116,7 +116,7 @@ struct AddressesChanged {
   static constexpr uint8_t kType = 12;
   AssociationId id;
   PeerAddresses addresses;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.addresses); }
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.addresses, Appended(self.addresses.translated)); }
 };
 
 struct SteeringChanged {
@@ -140,6 +140,14 @@ struct Reaffiliated {
   AssociationId id;
   Affiliation peer;
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.peer); }
+};
+
+// Later sends are cut into smaller fragments. No send in the queue is larger than one of those, so no TSN changes.
+struct PathMtuLowered {
+  static constexpr uint8_t kType = 28;
+  AssociationId id;
+  uint16_t path_mtu = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.path_mtu); }
 };
 
 struct DirectivesChanged {
@@ -205,7 +213,7 @@ struct SendRestated {
 using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
                           ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
                           AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated,
-                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged>;
+                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged, PathMtuLowered>;
 
 class Recorder {
  public:

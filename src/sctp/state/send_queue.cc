@@ -66,6 +66,20 @@ bool SendQueue::Acknowledge(Tsn cumulative, RequestNumber last_confirmed) {
   return true;
 }
 
+bool SendQueue::LowerFragmentSize(size_t size) {
+  if (!HasNoneLargerThan(size)) return false;
+  fragment_size_ = size;
+  return true;
+}
+
+// The newest first, since it is a large send that asks, and those come in runs.
+bool SendQueue::HasNoneLargerThan(size_t size) const {
+  for (size_t left = sends_.size(); left > 0; --left) {
+    if (sends_[left - 1].send.message.payload.size() > size) return false;
+  }
+  return true;
+}
+
 QueuedSend SendQueue::TakeNewest() {
   QueuedSend newest = sends_.PopBack();
   bytes_ -= Charge(newest.send.message.payload.size());

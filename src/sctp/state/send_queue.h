@@ -48,9 +48,11 @@ class SendQueue {
   bool Restore(const QueuedSend& older);
   bool MoveHorizon(Tsn horizon);
   bool Acknowledge(Tsn cumulative, RequestNumber last_confirmed);
+  bool LowerFragmentSize(size_t size);
   // Of a copy that is being taken apart. It leaves the queue as if that send had never come.
   QueuedSend TakeNewest();
 
+  bool HasNoneLargerThan(size_t size) const;
   size_t CountBefore(Tsn tsn) const;  // the sends that begin before it
   wire::Data ChunkAt(Tsn tsn) const;
   const QueuedSend* SendAt(Tsn tsn) const;

@@ -158,6 +158,14 @@ std::span<const PeerAsconf> Store::EarlierAsconfsOf(AssociationId id) const {
   return found == earlier_asconfs_.end() ? std::span<const PeerAsconf>{} : found->second;
 }
 
+bool Store::On(const PathMtuLowered& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || fact.path_mtu < kMinPathMtu || fact.path_mtu >= tcb->path_mtu()) return false;
+  if (!tcb->outbound.LowerFragmentSize(tcb->FragmentSizeFor(fact.path_mtu))) return false;
+  tcb->lowered_mtu = fact.path_mtu;
+  return true;
+}
+
 bool Store::On(const Reaffiliated& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.peer.origin != tcb->peer.origin) return false;

@@ -90,6 +90,7 @@ class Store {
   bool On(const SteeringChanged& fact);
   bool On(const AsconfAnswered& fact);
   bool On(const Reaffiliated& fact);
+  bool On(const PathMtuLowered& fact);
   bool On(const DirectivesChanged& fact);
   bool On(const TombstonesRestated& fact);
   bool On(const ImageRestated& fact);

@@ -43,7 +43,8 @@ struct Image {
            outbound.IsValid();
   }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.control, self.inbound, self.outbound, Appended(self.probation));
+    visit(self.control, self.inbound, self.outbound, Appended(self.probation),
+          Appended(self.control.addresses.translated), Appended(self.control.lowered_mtu));
   }
 };
 

@@ -41,6 +41,8 @@ class TcbTable {
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint, VerificationTag peer_tag) const;
   // One that began with this endpoint, and whose peer has given that address up since (RFC 5061).
   const Tcb* FindByFormerEndpoint(const PeerEndpoint& endpoint) const;
+  // Whether an association has this tag and port of ours, whatever its peer's port is.
+  bool HasOwnHalfOf(const Identity& identity) const { return by_key_.Find(OwnHalf(identity.key())) != nullptr; }
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
@@ -80,6 +82,21 @@ class TcbTable {
     AssociationId id;
   };
 
+  // An Identity's key without the peer's port. Only this much is hashed, so one map finds by either.
+  struct OwnHalf {
+    explicit OwnHalf(uint64_t key) : value(key >> 16) {}
+    uint64_t value;
+  };
+  struct KeyHash {
+    using is_transparent = void;
+    size_t operator()(auto key) const { return absl::HashOf(OwnHalf(key).value); }
+  };
+  struct KeyEquality {
+    using is_transparent = void;
+    bool operator()(uint64_t stored, uint64_t sought) const { return stored == sought; }
+    bool operator()(uint64_t stored, OwnHalf sought) const { return OwnHalf(stored).value == sought.value; }
+  };
+
   struct RecentKey {
     uint64_t key = 0;
     const Tcb* tcb = nullptr;
@@ -95,7 +112,7 @@ class TcbTable {
   std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;
-  SplitMap<uint64_t, const Tcb*> by_key_;
+  SplitMap<uint64_t, const Tcb*, KeyHash, KeyEquality> by_key_;
   mutable std::array<RecentKey, 8 * kLookAhead> recent_keys_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
   SplitMap<PeerEndpoint, const Tcb*> by_former_endpoint_;

@@ -5,8 +5,8 @@
 namespace hitless::sctp {
 
 // When the mate returns, wakes the associations whose peers must be invited to its address (see invitations.h), and
-// those whose paths through it must be probed. When it leaves, repeats each last SACK that went through it: the mate
-// may have hung with that SACK in its hands.
+// those whose paths from there must be probed, as they must when we adopt it. When it leaves, repeats each last SACK
+// that went through it: the mate may have hung with that SACK in its hands.
 class InvitationSweep {
  public:
   InvitationSweep(Context& context, AssociationTable& association_table)
@@ -25,10 +25,11 @@ class InvitationSweep {
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
       const Association* const living = association_table_.Find(tcb->id);
-      if (context_.mate_serves_since == kNever) {
-        if (living && living->owes_sack_again()) association_table_.Attend(*tcb).RepeatSack();
-      } else if (Invitations::AreNeeded(*tcb, Other(context_.config.side)) ||
-                 (living && living->HasQuestionsForMate())) {
+      const bool mate_serves = context_.mate_serves_since != kNever;
+      if (!mate_serves && living && living->owes_sack_again()) {
+        association_table_.Attend(*tcb).RepeatSack();
+      } else if ((mate_serves && Invitations::AreNeeded(*tcb, Other(context_.config.side))) ||
+                 (context_.MatesAddressIsUsable() && living && living->HasQuestionsForMate())) {
         association_table_.Attend(*tcb);
       }
     }

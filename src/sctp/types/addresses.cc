@@ -44,6 +44,11 @@ const IpAddress* OnlyAddress(const Config& config, Side side, Family family) {
   return absl::c_count_if(addresses, fits) == 1 ? &*absl::c_find_if(addresses, fits) : nullptr;
 }
 
+const IpAddress& AsPeersSee(const Config& config, const IpAddress& ours) {
+  const auto found = absl::c_find_if(config.public_addresses, [&](const auto& each) { return each.first == ours; });
+  return found == config.public_addresses.end() ? ours : found->second;
+}
+
 bool ShareSubnet(const Config& config, const IpAddress& ours, const IpAddress& other) {
   return absl::c_any_of(config.subnets,
                         [&](const IpNetwork& subnet) { return subnet.address == ours && subnet.Contains(other); });
@@ -75,6 +80,10 @@ bool IsUnicast(const IpAddress& address) {
 }
 
 bool IsInScope(const Config& config, const IpAddress& claimed, const IpAddress& source) {
+  const auto has_its_family = [&](const IpAddress& ours) { return ours.family() == claimed.family(); };
+  const auto has_it = [&](const IpNetwork& network) { return network.Contains(claimed); };
+  if (absl::c_none_of(config.addresses[Index(config.side)], has_its_family)) return false;
+  if (absl::c_any_of(config.ignored_addresses, has_it)) return false;
   return IsUnicast(claimed) && !IsIpv6LinkLocal(claimed) && !SideOf(config, claimed) &&
          (!IsLoopback(claimed) || IsLoopback(source));
 }

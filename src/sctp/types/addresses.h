@@ -16,6 +16,9 @@ LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, 
 // That side's service address of the given family, if it has exactly one.
 const IpAddress* OnlyAddress(const Config& config, Side side, Family family);
 
+// What to call one of our addresses inside a chunk, where no NAT translates it.
+const IpAddress& AsPeersSee(const Config& config, const IpAddress& ours);
+
 bool ShareSubnet(const Config& config, const IpAddress& ours, const IpAddress& other);
 int CommonPrefixLength(const IpAddress& one, const IpAddress& other);
 

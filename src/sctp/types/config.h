@@ -108,6 +108,9 @@ struct Config {
   // The service addresses by Side. A single gateway has none for kB.
   std::array<std::vector<IpAddress>, 2> addresses;
   std::vector<IpNetwork> subnets;  // the same addresses with their prefix lengths, as far as those are known
+  // Behind a one-to-one NAT: each service address, and the one that the peers see.
+  std::vector<std::pair<IpAddress, IpAddress>> public_addresses;
+  std::vector<IpNetwork> ignored_addresses;  // that peers list, but that do not lead to them from here
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
   std::vector<Permit> permits;
@@ -122,7 +125,8 @@ struct Config {
   // no figure. Off because tests would rather crash; the daemon always turns it on. See
   // journal/bug-one-packet-crashes-both.md.
   bool contains_faults = false;
-  Duration clock_origin{};  // the Unix time at which the node's clock read zero; only to tell the operator
+  bool probes_path_mtu = true;  // Only packet scripts turn it off, which would have to expect the probes.
+  Duration clock_origin{};      // the Unix time at which the node's clock read zero; only to tell the operator
 };
 
 }  // namespace hitless::sctp

@@ -34,6 +34,7 @@ struct Counters {
   uint64_t fast_retransmits = 0;
   uint64_t retransmission_timeouts = 0;
   uint64_t path_failures = 0;
+  uint64_t narrow_paths = 0;
   uint64_t set_primary_requests = 0;
   uint64_t invitations = 0;
 
@@ -71,6 +72,7 @@ struct Counters {
     visit("fast_retransmits", "Losses found from SACKs", self.fast_retransmits);
     visit("retransmission_timeouts", "Losses found by the retransmission timer", self.retransmission_timeouts);
     visit("path_failures", "Peer addresses found unreachable", self.path_failures);
+    visit("narrow_paths", "Paths found to drop packets that `path_mtu` allows", self.narrow_paths);
     visit("set_primary_requests", "Peers asked to change their primary path", self.set_primary_requests);
     visit("invitations", "Requests that a peer probe the standby's address", self.invitations);
   }

@@ -25,6 +25,13 @@ class GatewayAndPeer {
   bool EndedBy(CloseReason reason) const { return inbox().downs.size() == 1 && inbox().downs[0].reason == reason; }
 
   void Connect() { id = peer.Connect(); }
+  // The peer answers a heartbeat from the standby's address, as it does in a protected pair.
+  void ProveStandbysPaths() {
+    gateway.engine().SetMateServes(gateway.now(), true);
+    gateway.Flush();
+    peer.AnswerEveryHeartbeat();
+    gateway.engine().SetMateServes(gateway.now(), false);
+  }
   // Sends `count` messages in one turn.
   void Send(size_t count, size_t size = 100) {
     for (size_t i = 0; i < count; ++i) gateway.Send(id, Text(std::string(size, 'x')));

@@ -28,7 +28,9 @@ Bytes KeyVector(const wire::Parameters& parameters) {
 }  // namespace
 
 Config ListeningConfig() {
-  return {.addresses = {{{kSideA}, {kSideB}}}, .listeners = {{.port = kServicePort, .application = "echo"}}};
+  return {.addresses = {{{kSideA}, {kSideB}}},
+          .listeners = {{.port = kServicePort, .application = "echo"}},
+          .probes_path_mtu = false};
 }
 
 Script operator+(Script first, Script second) {

@@ -1,0 +1,36 @@
+"""Firewalls at either end, and a path that drops large packets."""
+
+from networks import (
+    BLACK_HOLE,
+    DROPS_WHAT_IS_INVALID,
+    EVERY_FAULT,
+    EVERY_STACK,
+    ONLY_REPLIES,
+    ONLY_THE_DIALLED_ADDRESS,
+    expect_to_survive,
+    start_site,
+)
+
+BARE = ("--asconf", "off", "--quick-failover", "off")
+
+
+@EVERY_FAULT
+def test_gateways_that_drop_what_connection_tracking_calls_invalid(make_site, fault):
+    expect_to_survive(start_site(make_site, gateways=DROPS_WHAT_IS_INVALID), fault, "usrsctp", *BARE)
+
+
+@EVERY_STACK
+@EVERY_FAULT
+def test_peer_that_accepts_only_the_address_that_it_dialled(make_site, stack, fault):
+    expect_to_survive(start_site(make_site, ONLY_THE_DIALLED_ADDRESS), fault, stack)
+
+
+@EVERY_STACK
+@EVERY_FAULT
+def test_peer_whose_firewall_passes_only_replies(make_site, stack, fault):
+    expect_to_survive(start_site(make_site, ONLY_REPLIES), fault, stack)
+
+
+@EVERY_STACK
+def test_large_messages_pass_a_path_that_drops_large_packets(make_site, stack):
+    expect_to_survive(start_site(make_site, BLACK_HOLE), "crash", stack, size=3000)

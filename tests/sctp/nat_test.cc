@@ -1,0 +1,172 @@
+// Peers behind NATs and firewalls, and addresses that lead elsewhere.
+
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Nat : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  void RejectByAbort(const Route& route) {
+    gateway.Receive(route, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)));
+    gateway.Flush();
+  }
+  void RejectByIcmp(const SentPacket& packet) {
+    gateway.engine().OnProtocolUnreachable(gateway.now(), {packet.route, packet.bytes});
+    gateway.Flush();
+  }
+  void TakeOverAndAdopt() {
+    gateway.HandOver();
+    gateway.engine().SetHoldsMatesAddress(gateway.now(), true);
+    gateway.Flush();
+  }
+  SentPacket Next(wire::ChunkType type) {
+    peer.Take();
+    return peer.LastPacketWith(type);
+  }
+  std::vector<IpAddress> AddressesInInitAck() {
+    peer.SendWithTag({}, peer.Init());
+    peer.Take();
+    const wire::Init init = *wire::Init::Parse(peer.Last(kInitAck));
+    std::vector<IpAddress> named;
+    for (const wire::Parameter parameter : init.parameters) {
+      if (const auto address = wire::ParseAddress(parameter)) named.push_back(*address);
+    }
+    return named;
+  }
+};
+
+TEST_F(Nat, RejectionOfAPathThatHasNeverWorkedEndsNothing) {
+  Connect();
+  gateway.HandOver();
+  Send(1);
+  const SentPacket data = Next(kData);
+  RejectByIcmp(data);
+  RejectByAbort(data.route);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(Nat, StrangerAtAListedAddressCannotEndTheAssociation) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  RejectByAbort(peer.LastPacketWith(kHeartbeat).route);
+  Send(1);
+  EXPECT_EQ(Next(kData).route, peer.route);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(Nat, RejectionOfAPathThatWasOutOfUseIsCheckedOnThePathInUse) {
+  Connect();
+  ProveStandbysPaths();
+  gateway.Advance(10s);
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.Flush();
+  peer.Take();
+  Route idle = peer.route;
+  idle.local = kSideB;
+  RejectByAbort(idle);
+  EXPECT_TRUE(inbox().downs.empty());
+  EXPECT_EQ(Next(kHeartbeat).route, peer.route);
+  RejectByAbort(peer.route);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
+TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
+  Connect();
+  ++peer.port;
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(peer.Take(), Lines{});
+  peer.SendWithTag(peer.gateway_tag.next(), peer.Data(1, "x"));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT"});
+}
+
+TEST_F(Nat, SurvivorUsesTheAdoptedAddressIfOnlyThatHasEverWorked) {
+  Connect();
+  TakeOverAndAdopt();
+  peer.Take();
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(Next(kSack).route.local, kSideA);
+  Send(1);
+  EXPECT_EQ(Next(kData).route.local, kSideA);
+}
+
+TEST_F(Nat, EachMoveOfTheMatesAddressIsFollowedByAHeartbeatFromIt) {
+  Connect();
+  ProveStandbysPaths();
+  TakeOverAndAdopt();
+  EXPECT_EQ(Next(kHeartbeat).route.local, kSideA);
+  peer.AnswerHeartbeat();
+  gateway.Advance(2s);
+  EXPECT_EQ(peer.Take(kHeartbeat), Lines{});
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.Flush();
+  EXPECT_EQ(Next(kHeartbeat).route.local, kSideA);
+}
+
+TEST_F(Nat, SuccessorKnowsTheUdpPortOfEachPath) {
+  Connect();
+  ProveStandbysPaths();
+  const Route first = peer.route;
+  const Route second{kSideB, kPeer, 40000, Transport::kUdp};
+  for (const Route& route : {second, first}) {
+    peer.route = route;
+    peer.Send(peer.Heartbeat());
+  }
+  for (const Route& route : {second, first, second}) {
+    gateway.HandOver();
+    Send(1);
+    EXPECT_EQ(Next(kData).route, route);
+  }
+}
+
+class SecondUdpPort : public Nat {
+ protected:
+  SecondUdpPort() {
+    Connect();
+    other.route.remote_udp_port = 40000;
+    other.tag = peer.tag.next();
+    other.SendWithTag({}, other.Init());
+    other.Take();
+  }
+  ScriptedPeer other{gateway};
+};
+
+TEST_F(SecondUdpPort, DoesNotEndAnAssociationThatAnswers) {
+  for (int tries = 0; tries < 5; ++tries) {
+    other.Send(other.CookieEcho());
+    peer.AnswerEveryHeartbeat();
+    gateway.Advance(1s);
+  }
+  EXPECT_TRUE(inbox().downs.empty());
+  EXPECT_EQ(inbox().ups.size(), 1u);
+}
+
+TEST_F(SecondUdpPort, RestartsAnAssociationThatIsSilent) {
+  other.Send(other.CookieEcho());
+  gateway.Advance(3s);
+  other.Send(other.CookieEcho());
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerRestarted));
+  EXPECT_EQ(inbox().ups.size(), 2u);
+}
+
+TEST_F(Nat, HandshakeNamesThePublicAddresses) {
+  const IpAddress public_a = Ip("198.18.0.1"), public_b = Ip("198.18.0.2");
+  gateway.config.public_addresses = {{kSideA, public_a}, {kSideB, public_b}};
+  EXPECT_EQ(AddressesInInitAck(), (std::vector{public_a, public_b}));
+}
+
+TEST_F(Nat, UselessAddressesTakeNoneOfAPeersPlaces) {
+  gateway.config.ignored_addresses = {{Ip("172.17.0.0"), 16}};
+  for (size_t count = 1; count <= kMaxPeerAddresses; ++count) {
+    peer.other_addresses.push_back(Ip("2001:db8::" + std::to_string(count)));
+    peer.other_addresses.push_back(Ip("172.17.0." + std::to_string(count)));
+  }
+  peer.other_addresses.push_back(kPeerSecond);
+  Connect();
+  const PeerAddresses& kept = gateway.store().table().Find(id)->addresses;
+  ASSERT_EQ(kept.list.size(), 2u);
+  EXPECT_EQ(kept.list[1].ip, kPeerSecond);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

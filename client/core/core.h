@@ -41,8 +41,8 @@ class Core {
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
-  Status ReleaseSpool() { return spools_.Release(); }
-  Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
+  Status ReleaseSpool() { return spools_.Release(current_.get()); }
+  Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the primary has decided it
   bool spool_is_last_state() const { return spools_.exact(); }      // though Spooled says so only to the last owner
   bool spool_readable() const { return spools_.readable(); }
   size_t earlier_sends() const { return earlier_.sends().size(); }
@@ -80,7 +80,7 @@ class Core {
   std::deque<Lineage> ended_;                   // the latest that this instance has left for good
   std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
-  SpoolReader spools_{inbox_, losses_};
+  SpoolReader spools_{options_, inbox_, losses_};
   Ticket last_ticket_ = 0;
   bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.
 };

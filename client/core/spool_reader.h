@@ -3,114 +3,122 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "core/session.h"
-#include "core/spool_source.h"
-#include "mailbox/fragment_joiner.h"
 
 namespace hitless::client {
 
-// Reads the spools of one ended lineage at a time, for the owner of the present one's mailbox. It merges those of both
-// machines, and leaves out what this instance has had.
+// Reads what one ended lineage at a time has left, for the owner of the present one's mailbox. The primary has merged
+// the spools and left out what has been released. This leaves out what the instance itself has had.
 //
-//   idle --> opening --> verifying --> open --> closing --> idle
+//   idle --> opening --> verifying --> open --> idle
 //
-// It closes once all is released, a machine has gone, or the ownership ends, and is idle once the last release has its
-// outcome.
+// It closes once all is released, the primary has gone, or the ownership ends. An instance may have been deposed
+// without hearing of it, so it verifies its ownership before it tells the application of a spool.
 //
-// An instance may have been deposed without hearing of it. So it verifies its ownership after it has opened the spools,
-// and again before each release.
+// A release names what the application was given, and the primary's log decides it. The library asks whichever node is
+// primary, even after a deposition, until one has answered.
 class SpoolReader {
  public:
-  SpoolReader(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
+  SpoolReader(const Options& options, Inbox& inbox, const std::deque<LostOwnership>& losses)
+      : options_(options), inbox_(inbox), losses_(losses) {}
 
   // Returns whether the frame was about a spool.
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
-  // Only while the application has been told that it owns the mailbox, and for all we know still does.
-  void Flush(Instant now, std::span<Link> links, Session& owner);
-  // In its place, at all other times.
-  void FlushReleases();
-  bool awaits_answer() const { return std::ranges::any_of(sources_, &SpoolSource::awaits_answer); }
-  bool wants_flush() const {
-    return (release_waits_ && !verify_) || std::ranges::any_of(sources_, &SpoolSource::wants_flush);
-  }
-  // This instance has had all that it has released, whatever becomes of its ownership.
+  // `reads`: the application has been told that it owns the mailbox, and for all we know still does.
+  void Flush(Instant now, std::span<Link> links, Session& session, bool reads);
+  bool wants_flush() const { return has_new_release_ || wants_blocks(); }
+  // Their lineage has ended. This instance has had all that it has released, whatever became of that.
   void SettleReleases();
   void OnOwnershipEnded();
 
   Status Read(std::vector<Event>& events, size_t limit);
   // Read has had nothing to give, and now has.
-  bool readable() const { return awaited_ && std::ranges::all_of(sources_, &SpoolSource::is_ready); }
-  // The machines hear of it only once the commits before it are accepted. Those may hold all that came of the released
-  // messages, and a deposed owner's never take effect.
-  Status Release();
-  bool exact() const { return exact_; }  // as far as the gateways know, whoever reads it
-  Status release_status() const { return release_status_; }
+  bool readable() const { return pass_.awaited && (!pass_.blocks.empty() || pass_.has_last); }
+  // `owner` is null only if the application has never owned a mailbox.
+  Status Release(const Session* owner);
+  bool exact() const { return pass_.exact; }  // as far as the gateways know, whoever reads it
+  Status release_status() const { return releases_.empty() ? outcome_ : Status::kTimedOut; }
   // That send comes back in the event stream.
   void LeaveOut(const Lineage& lineage, RequestNumber number, const SendFailed& send);
 
  private:
-  enum class State { kIdle, kOpening, kVerifying, kOpen, kClosing };
-  // A deposed primary's copy may have another instance's send under the same number.
-  using SendName = std::tuple<uint64_t, RequestNumber, uint64_t, uint32_t>;
-  using SendNames = absl::flat_hash_set<SendName>;
-  struct Names {
-    NameSet messages;
-    SendNames sends;
+  enum class State { kIdle, kOpening, kVerifying, kOpen };
 
-    void TakeFrom(Names& other) {
-      messages.AddAll(std::exchange(other.messages, {}));
-      sends.merge(std::exchange(other.sends, {}));
-    }
+  // One reading, from its OpenSpool on.
+  struct Pass {
+    State state = State::kIdle;
+    const Link* link = nullptr;
+    uint64_t generation = 0;  // of that link
+    bool gone = false;
+    std::optional<frame::SpoolOpened> opened;
+    uint64_t verify = 0;
+    bool exact = false;
+    bool own_checkpoints = false;     // this instance's are no older than the spool's
+    bool may_have_been_read = false;  // by another instance
+
+    bool wanted = false;  // Nothing is fetched for an application that does not read.
+    bool fetching = false;
+    bool awaited = false;  // the last Read found the next item still on its way
+    std::deque<mailbox::SpoolBlock> blocks;
+    size_t last_fetched = 0;  // blocks
+    size_t item = 0;          // in the first of them
+    bool has_last = false;
+    bool damaged = false;
+    std::vector<mailbox::SpoolDigest> spools;  // that a release at the end names
+    bool is_all_released = false;
+    // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
+    std::pair<AssociationId, uint64_t> introduced;
+    // Given or left out since the last release. It comes again after the next Spooled.
+    mailbox::ReleasedNames unreleased;
+
+    bool at_end() const { return has_last && blocks.empty(); }
   };
 
-  void Open(Instant now, std::span<Link> links, const Lineage& current);
-  void OpenSome(Link& link, std::span<const mailbox::SpoolOffer> offers);
+  struct PendingRelease {
+    frame::ReleaseSpool frame;
+    Lineage in;  // whose log is to have it
+    // It waits until this request is accepted. A commit may hold all that came of the released messages, and a deposed
+    // owner's never takes effect.
+    RequestNumber after;
+    bool is_last = false;                 // of its reading
+    bool is_followed_by_failure = false;  // The application waits for a later one, which was never asked.
+    const Link* link = nullptr;           // where it was last asked, if anywhere
+    uint64_t generation = 0;
+  };
+
+  void On(const frame::SpoolOpened& opened) { pass_.opened = opened; }
+  void On(const frame::SpoolBlocks& blocks);
+  void On(const frame::SpoolGone&) { pass_.gone = true; }
+  void OnOutcome(bool holds);
+  void TellOfFormerSpools(std::span<const Link> links);
+  void FlushRelease(Link* link, const Session& session);
+  void FlushPass(Instant now, Link* link, Session& owner);
   void Announce(const Session& owner);
   void Close();
-  void VerifyRelease(Session& owner);
-  void AllowRemovals();
-  void JudgeRelease();
-  void KeepAnswered();
-  bool IsReleaseRecorded() const;
+  bool wants_blocks() const;
   Status Readiness() const;
-  SpoolSource* NextInOrder();
-  bool Join(const SpoolSource& source);
-  const mailbox::SpooledMessage* MessageOf(const SpoolSource& source) const;
-  void Pass(SpoolSource& source);
-  SendName NameOfSend(const sctp::Send& send) const;
-  bool IsNew(const SpoolSource& source) const;
-  Event Take(SpoolSource& source);
-  Event Introduce(const SpoolSource& source) const;
+  void ReadItem(std::vector<Event>& events);
+  bool Introduce(const mailbox::SpoolBlock& block, std::vector<Event>& events);
+  bool IsOwnSend(const sctp::Send& send) const;
   const LostOwnership* FindLoss() const;
+  const Lineage& lineage() const { return pass_.unreleased.lineage; }
 
+  const Options& options_;
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
 
-  State state_ = State::kIdle;
+  Pass pass_;
   uint32_t readings_ = 0;
   Instant rest_until_ = kLongAgo;
-  Instant held_up_since_ = kNever;  // by a machine whose copy is not on offer yet
-  Lineage lineage_;
-  std::vector<SpoolSource> sources_;
-  mailbox::FragmentJoiner joiner_;
-  std::optional<SpoolSource::Key> begun_;  // a message whose fragments are not released yet, as the rest may follow
-  std::optional<mailbox::SpooledMessage> joined_;
-  // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
-  std::pair<AssociationId, uint64_t> introduced_;
-  bool exact_ = false;
-  bool own_checkpoints_ = false;     // this instance's are no older than the spool's
-  bool awaited_ = false;             // the last Read found the next item still on its way
-  bool may_have_been_read_ = false;  // by another instance
-  bool all_released_ = false;        // that the application has read
-  Status release_status_ = Status::kNoSpool;
-  std::optional<uint64_t> verify_;  // that the announcement, or a release, waits for
-  bool release_waits_ = false;
 
-  // What the application has read since the last Spooled. It comes again after the next, unless it is released.
-  Names unreleased_;
-  Names unverified_;  // released, but the ownership has not been verified since
-  Names unanswered_;  // it has, but the machines may yet refuse
-  SendNames released_sends_;
-  absl::flat_hash_set<uint64_t> announced_;  // lineages, in any ownership
+  std::deque<PendingRelease> releases_;  // Only the first is asked.
+  uint64_t last_release_ = 0;
+  Status outcome_ = Status::kNoSpool;  // of the last that has one
+  bool has_new_release_ = false;
+  bool all_released_ = false;  // that the application has read
+
+  absl::flat_hash_set<std::pair<uint64_t, mailbox::SpoolDigest>> had_items_;  // by lineage
+  absl::flat_hash_set<mailbox::SpoolId> told_of_;                             // that a gateway of revision 0 offers
+  absl::flat_hash_set<uint64_t> announced_;                                   // lineages, in any ownership
 };
 
 }  // namespace hitless::client

@@ -1,4 +1,5 @@
-// These work on the files, so they need no gateway. One that runs notices a removal within a second.
+// These work on the files, so they need no gateway. One that runs notices a removal within a second, and tells its
+// pair.
 #include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -35,8 +36,8 @@ absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, co
 bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& exporter) {
   const spool::Index index = spool::ReadIndex(folder, id);
   exporter.Begin(index);
-  bool sound = !index.damaged;
-  for (auto entry = index.blocks.lower_bound(index.cursor.block); entry != index.blocks.end(); ++entry) {
+  bool sound = !index.is_damaged();
+  for (auto entry = index.blocks.lower_bound(index.cursor.before.block); entry != index.blocks.end(); ++entry) {
     const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, id, entry->second.offset);
     sound = sound && block;
     if (!block) continue;
@@ -46,7 +47,7 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
     }
     for (const mailbox::SpooledFragment& fragment : block->fragments) exporter.Add(block->association, fragment);
     const size_t messages = block->messages.size();
-    for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0;
+    for (size_t item = block->number == index.cursor.before.block ? index.cursor.before.item : 0;
          item < messages + block->sends.size(); ++item) {
       item < messages ? exporter.Add(block->association, block->messages[item])
                       : exporter.Add(block->association, block->sends[item - messages]);
@@ -74,7 +75,8 @@ Outcome SpoolList(const host::Config& config, Format format) {
   Json spools = Json::array();
   for (const spool::SpoolId id : *ids) {
     const spool::Index index = spool::ReadIndex(folder, id);
-    if (!index.is_leftover()) spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
+    if (!index.is_leftover() && !index.is_spent())
+      spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
   const Json status = config.away ? Json::object() : Pair::Around(config).nodes.front().status.value_or(Json::object());
   for (const Json& spool : status.value("spools", Json::array())) {
@@ -127,10 +129,18 @@ Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, For
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   const auto ids = FindSpools(folder, options.ids);
   if (!ids.ok()) return ids.status();
+  // The pair's other machine would only copy it back. But a spare's is removed alone: the pair may have yet to read its
+  // own.
+  const bool tells_pair = !config.node.pair.single && !config.away && Pair::Around(config).nodes.front().status.ok();
   for (const spool::SpoolId id : *ids) {
-    if (const spool::Folder::Error error = spool::RemoveFiles(folder, id)) return absl::UnavailableError(*error);
-    if (format == Format::kText)
-      fmt::print("Removed spool {}. No application will get what it held.\n", spool::ToString(id));
+    const spool::SpoolDigest edition = spool::ReadIndex(folder, id).Edition();
+    spool::Folder::Error error = spool::RemoveFiles(folder, id);  // first, because the disk may be full
+    if (!error && tells_pair) error = folder.Append(spool::RemovalName(edition), {});
+    if (error) return absl::UnavailableError(*error);
+    if (format != Format::kText) continue;
+    fmt::print("Removed spool {}. {}\n", spool::ToString(id),
+               tells_pair || config.node.pair.single ? "No application will get what it held."
+                                                     : "Any copy that another machine has of it stays.");
   }
   if (format == Format::kJson) PrintJson({{"result", "removed"}, {"spools", options.ids}});
   return Exit::kDone;

@@ -26,7 +26,8 @@ class JsonLines final : public SpoolExporter {
     lineage_ = index.label.lineage;
     Json line = {{"type", "spool"}};
     line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
-    line.update({{"committed", index.summary.committed.value}, {"checkpoint", Base64(index.summary.checkpoint)}});
+    const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
+    line.update({{"committed", summary.committed.value}, {"checkpoint", Base64(summary.checkpoint)}});
     Write(line);
   }
 

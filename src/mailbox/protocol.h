@@ -7,7 +7,7 @@
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
 #include "mailbox/share.h"
-#include "mailbox/spool_contents.h"
+#include "mailbox/spool_releases.h"
 #include "sctp/state/standing_orders.h"
 
 // The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
@@ -165,39 +165,33 @@ struct Order {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.order); }
 };
 
-// Names a spool in a request, and again in the answer.
-struct SpoolHandle {
-  SpoolId id;
-  uint32_t reading = 0;  // the library's own, to know an answer that has been overtaken
+// These three are from revision 1. Types 24 to 26 and 56 to 59 were those of revision 0 for spools.
 
-  friend bool operator==(const SpoolHandle&, const SpoolHandle&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.reading); }
-};
-
-// Makes this connection the spool's one reader.
+// Begins a pass over what the lineage that is on offer has left. It ends any earlier one.
 struct OpenSpool {
-  static constexpr uint8_t kType = 24;
-  SpoolHandle handle;
-  static void Fields(auto& self, auto&& visit) { visit(self.handle); }
+  static constexpr uint8_t kType = 20;
+  uint32_t reading = 0;  // the library's own count, which each answer repeats
+  InstanceId instance;   // the owner, or the first worker
+  Lineage lineage;
+  RequestNumber accepted;  // the last of its requests that it saw accepted in that lineage
+  static void Fields(auto& self, auto&& visit) { visit(self.reading, self.instance, self.lineage, self.accepted); }
 };
 
+// Asks for the next blocks.
 struct ReadSpool {
-  static constexpr uint8_t kType = 25;
-  SpoolHandle handle;
-  uint32_t from = 1;  // a block
-  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.from); }
+  static constexpr uint8_t kType = 21;
+  uint32_t reading = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.reading); }
 };
 
-// Moves the cursor. Past the last block, it removes the spool.
+// It takes effect once, and only while that instance is the owner. It may be repeated at any time, to learn the
+// outcome.
 struct ReleaseSpool {
-  static constexpr uint8_t kType = 26;
-  SpoolHandle handle;
-  SpoolPlace before;
-  bool keeps_fragments = false;  // Another machine may yet offer the rest of their messages.
-  std::vector<SpoolCursor> companions;
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.handle, self.before, Appended(self.keeps_fragments), Appended(self.companions));
-  }
+  static constexpr uint8_t kType = 22;
+  InstanceId instance;
+  uint64_t number = 0;  // ascends
+  ReleasedNames names;
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number, self.names); }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
@@ -249,14 +243,29 @@ using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Or
 
 // From the gateway.
 
+// In revision 0 each machine offered its own spools. A later gateway says that it has none.
+struct FormerSpools {
+  struct Offer {
+    SpoolId id;
+    Lineage lineage;
+    static void Fields(auto& self, auto&& visit) { visit(self.id, self.lineage); }
+  };
+
+  bool known = true;
+  std::vector<Offer> offers;
+  std::vector<Lineage> to_come;
+  std::vector<Offer> leftovers;  // Role appends them.
+  static void Fields(auto& self, auto&& visit) { visit(self.known, self.offers, self.to_come); }
+};
+
 struct Role {
   static constexpr uint8_t kType = 32;
-  uint32_t term = 0;  // changes whenever anything but the spools does, which ends every attachment
+  uint32_t term = 0;  // changes whenever anything but the spool does, which ends every attachment
   bool serving = false;
   Lineage lineage;
   Epoch epoch;
   std::optional<Lineage> former;  // the lineage that this one replaced
-  SpoolListing spools;
+  FormerSpools former_spools;
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name
@@ -264,12 +273,14 @@ struct Role {
   bool answers_inquiries = true;       // A library of revision 0 asks only if this says so.
   std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
   uint8_t revision = 0;
+  std::optional<Lineage> spool;  // whose spools the owner can read now
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries),
-          Appended(self.spools.leftovers), Appended(self.endpoints), Appended(self.revision));
+    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.former_spools,
+          Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
+          Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
+          Appended(self.revision), Appended(self.spool));
   }
 };
 
@@ -378,47 +389,43 @@ struct Delivered {
 };
 
 struct SpoolOpened {
-  static constexpr uint8_t kType = 56;
-  SpoolHandle handle;
-  Epoch epoch;  // of the copy
-  SpoolSummary summary;
-  SpoolPlace cursor;
-  uint32_t blocks = 0;
-  SpoolCount unreleased;
+  static constexpr uint8_t kType = 52;
+  uint32_t reading = 0;
+  SpoolSummary summary;   // of the latest copy
+  SpoolCount unreleased;  // at most
   bool damaged = false;
-  std::vector<SpoolCursor> companions;  // the furthest that its releases have named
+  bool is_fork = false;  // It has only the checkpoints of a history that the latest copy may not continue.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.handle, self.epoch, self.summary, self.cursor, self.blocks, self.unreleased, self.damaged,
-          Appended(self.companions));
+    visit(self.reading, self.summary, self.unreleased, self.damaged, self.is_fork);
   }
 };
 
-// Some blocks, from the one that was asked for on. Those that cannot be read are left out.
+// What comes next of all the copies together, less what has been released. It has no fragments, and may be empty.
 struct SpoolBlocks {
-  static constexpr uint8_t kType = 57;
-  SpoolHandle handle;
-  std::vector<SpoolBlock> blocks;
-  uint32_t next = 0;
+  static constexpr uint8_t kType = 53;
+  uint32_t reading = 0;
   bool damaged = false;
+  bool is_last = false;
+  std::vector<SpoolDigest> spools;  // with the last: a release of all that was given names these too
+  std::vector<SpoolBlock> blocks;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.handle, self.blocks, self.next, self.damaged);
-    for (auto& block : self.blocks) visit(Appended(block.checkpoint));
-    for (auto& block : self.blocks) visit(Appended(block.fragments));
+    visit(self.reading, self.damaged, self.is_last, self.spools, self.blocks);
   }
 };
 
-struct SpoolReleased {
-  static constexpr uint8_t kType = 58;
-  SpoolHandle handle;
-  SpoolPlace before;
-  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before); }
+// Every successor will say the same.
+struct ReleaseOutcome {
+  static constexpr uint8_t kType = 54;
+  uint64_t number = 0;
+  bool holds = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.holds); }
 };
 
-// The spool has been removed, or has another reader.
+// That reading has ended, or could not begin. With zero, it answers a release that this node cannot decide.
 struct SpoolGone {
-  static constexpr uint8_t kType = 59;
-  SpoolHandle handle;
-  static void Fields(auto& self, auto&& visit) { visit(self.handle); }
+  static constexpr uint8_t kType = 55;
+  uint32_t reading = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.reading); }
 };
 
 // It does. This answers that Verify, and all before it.
@@ -482,6 +489,6 @@ struct Inspected {
 using FromGateway =
     std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
                  Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
-                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled, Inspected, YieldAsked>;
+                 SpoolBlocks, ReleaseOutcome, SpoolGone, Verified, Settled, Inspected, YieldAsked>;
 
 }  // namespace hitless::mailbox::frame

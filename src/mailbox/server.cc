@@ -121,7 +121,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
                    connection.delay.OnStamp(connection.last_heard, ping.sent_at);
                    OnEcho(connection, ping);
-                   return Outcome();
+                   return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
                  },
                  [&](const frame::Credit& credit) {
                    if (attachment) attachment->OnCredit(credit.bytes);
@@ -168,7 +168,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
     return Refusal{Fault::kApplication, "the credential is that of another application"};
   }
   const bool has_mailbox =
-      (service_ && service_->store.Find(hello.application)) || !spools_.List(hello.application).offers.empty();
+      (service_ && service_->store.Find(hello.application)) || spools_.List(hello.application).waits;
   if (!authenticated && !has_mailbox && !ApplicationsOf(config_).contains(hello.application)) {
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
@@ -223,6 +223,21 @@ std::optional<Refusal> Server::AskSpools(Connection& connection, const frame::Sp
     return Refusal{Fault::kOverrun, "too many requests for spools"};
   spools_.Ask(connection.id, connection.application, request);
   return std::nullopt;
+}
+
+// A library of revision 0 can be told nothing in words but by a refusal, after which it is away for a second. So each
+// instance is told once, and by the primary only if there is no other node to do it.
+std::optional<Refusal> Server::TellOfUnreadableSpool(const Connection& connection) {
+  constexpr size_t kMostRemembered = 4096;
+  const SpoolListing spools = spools_.List(connection.application);
+  const bool tells = spools.waits && (!service_ || (connection.attachment && !spools.has_other_voice));
+  if (!tells || connection.instance == InstanceId{} || told_of_spool_.size() == kMostRemembered ||
+      !told_of_spool_.insert(connection.instance.value | kTriesInInstance).second) {
+    return std::nullopt;
+  }
+  return Refusal{Fault::kVersion,
+                 "a spool waits, which only a client library of version 2 can read; upgrade the library (live traffic "
+                 "goes on)"};
 }
 
 void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
@@ -413,12 +428,12 @@ void Server::Announce(const Connection& connection) {
   if (!connection.greeted) return;
   frame::Role role{.term = term_,
                    .serving = service_.has_value(),
-                   .spools = spools_.List(connection.application),
                    .ping_interval = succession_.ping_interval(),
                    .stamp = std::max(asked_at_, connection.greeted_at),
                    .pair = pair_,
                    .endpoints = endpoints_,
-                   .revision = frame::kRevision};
+                   .revision = frame::kRevision,
+                   .spool = service_ ? spools_.List(connection.application).offer : std::nullopt};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/codec.h"
 #include "base/event_log.h"
@@ -78,6 +79,7 @@ class Server {
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
+  std::optional<frame::Refusal> TellOfUnreadableSpool(const Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
   bool Proves(const frame::LineageEnded& ended) const;
@@ -129,6 +131,7 @@ class Server {
   std::map<std::string, MessageAge> ages_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;
+  std::set<uint64_t> told_of_spool_;  // instances, whichever try
   bool saw_later_state_ = false;
   Epoch later_lineage_began_;
 };

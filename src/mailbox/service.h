@@ -26,7 +26,7 @@ class Outbox {
   virtual void Close(ConnectionId connection) = 0;
 };
 
-// The machine's spools. They outlast every service, and no gate stands before them.
+// The way to the pair's spools. It outlasts every service, and sees to the gate itself.
 class Spools {
  public:
   virtual ~Spools() = default;

@@ -49,32 +49,17 @@ struct SpoolBlock {
   sctp::AssociationInfo association;  // only the id, for sends that failed after its Down was committed
   std::vector<SpooledMessage> messages;
   std::vector<sctp::Send> sends;
-  // A block that has one has nothing else. It came later than the rest, so a file or a frame appends it.
+  // A block that has one has nothing else.
   Bytes checkpoint;
   // The same holds for these. They are consecutive and of one message, and their block has its place among the
   // messages.
   std::vector<SpooledFragment> fragments;
 
   size_t size() const { return checkpoint.empty() && fragments.empty() ? messages.size() + sends.size() : 1; }
-  static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.messages, self.sends); }
-};
-
-// A reader's cursor: all that comes before this message or send has been released.
-struct SpoolPlace {
-  uint32_t block = 1;
-  uint32_t item = 0;
-
-  friend auto operator<=>(const SpoolPlace&, const SpoolPlace&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.block, self.item); }
-};
-
-// How far a release went in one of the spools that were read together. Each of them records that of all, so a release
-// is whole as soon as one machine has it.
-struct SpoolCursor {
-  SpoolId id;
-  SpoolPlace before;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.before); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.number, self.association, self.messages, self.sends, Appended(self.checkpoint),
+          Appended(self.fragments));
+  }
 };
 
 struct SpoolCount {
@@ -84,23 +69,11 @@ struct SpoolCount {
   static void Fields(auto& self, auto&& visit) { visit(self.messages, self.sends); }
 };
 
-struct SpoolOffer {
-  SpoolId id;
-  Lineage lineage;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.lineage); }
-};
-
-// What a node says to an application about its spools.
+// What a node has for one application.
 struct SpoolListing {
-  bool known = false;  // it has read its folder
-  std::vector<SpoolOffer> offers;
-  std::vector<Lineage> to_come;  // it holds a copy of these, which it offers no spool of yet
-  // The fragments of spools that have been released, to be read only beside an offer of their lineage. Role appends
-  // them.
-  std::vector<SpoolOffer> leftovers;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.known, self.offers, self.to_come); }
+  std::optional<Lineage> offer;  // whose spools the owner can read from this node now
+  bool waits = false;            // the machine has some spool, on offer or not
+  bool has_other_voice = false;  // it serves, and its mate can tell the application of that without holding up traffic
 };
 
 }  // namespace hitless::mailbox

@@ -101,7 +101,7 @@ void Node::OnSpoolReport(Instant now, const spool::Report& report) {
   context_.watch.Advance(now);
   spooler_.OnReport(report);
   server_.OnSpoolsChanged();
-  for (const spool::Report::Answer& answer : report.answers) server_.OnSpoolAnswer(answer.connection, answer.frame);
+  for (const spool::Report::Answer& answer : report.answers) server_.OnSpoolAnswer(answer.connection, answer.bytes);
 }
 
 void Node::OnLinkOpened(Instant now, ConnectionId id) {
@@ -149,12 +149,10 @@ replication::OutputGate& Node::gate() {
   return primary()->gate();
 }
 
-mailbox::SpoolListing Node::List(const std::string& application) const {
-  return spooler_.List(application, context_.membership.lineage_held());
-}
+mailbox::SpoolListing Node::List(const std::string& application) const { return spooler_.List(application); }
 
 void Node::Ask(ConnectionId connection, const std::string& application, const mailbox::frame::SpoolRequest& request) {
-  context_.environment.OrderSpool(spool::Request{connection, application, request});
+  spooler_.Ask(connection, application, request);
 }
 
 // Copies that the spool still has in memory count against the limit. Some is always left, so that peers can connect.
@@ -200,13 +198,14 @@ Instant Node::Turn(Instant now) {
   }
   context_.disproof = spooler_.FindDisproofOf(*replica_);
   if (!context_.disproof && ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
-  spooler_.EndTurn();
+  spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, primary() && primary()->has_mate(),
+                    receive_memory_, stopping()});
   ShareReceiveMemory();
   Steer();
   self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
-  if (server_.Deliver()) deadline = std::min(deadline, now);
+  if (server_.Deliver() || spooler_.wants_turn()) deadline = std::min(deadline, now);
   side_is_taken_ |= context_.membership.side_is_taken();
   if (side_is_taken_) Stop(now);
   if (stopping() && Depart()) deadline = now;
@@ -289,6 +288,7 @@ void Node::SpeakToMateAndArbiter() {
   context_.steering.FillIn(node_status);
   node_status.keeps_up = primary() && primary()->ingress().keeps_up();
   TellOfHealth(node_status);
+  node_status.spools = spooler_.held();
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();

@@ -4,78 +4,82 @@ namespace hitless::node {
 namespace {
 
 constexpr Duration kInspectEvery = 1s;
+// A WAL grows to twice what it describes, and its successor is written before it is removed.
+constexpr size_t kWalRoomPerByteHeld = 3;
 
 }  // namespace
 
-Spooler::Spooler(Context& context) : context_(context) {}
+Spooler::Spooler(Context& context, mailbox::Outbox& gate, std::function<void(ConnectionId, ByteView)> answer)
+    : context_(context),
+      coordinator_(gate, {[&context](spool::Order order) { context.environment.OrderSpool(std::move(order)); },
+                          std::move(answer)}) {}
 
 void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source) {
-  EndTurn();  // The shelf must have read its folder first.
-  if (!has_only_copy()) awaited_since_ = context_.watch.awake();
+  InspectIfDue();  // The shelf must have read its folder first.
   last_ = last_.next();
   Consignment& consignment = unsafe_[last_];
   consignment.source = source;
   consignment.first_segment = std::exchange(context_.first_segment, end_of_wal);
   consignment.end_segment = end_of_wal;
-  spool::Keep order{last_, {context_.environment.Next()}};
+  spool::Keep order{.number = last_, .first_id = {context_.environment.Next()}, .frees_wal = source == Source::kWal};
   for (Ended& ended : copies) {
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
     HITLESS_ASSERT(copy->whole || !ended.exact);
     order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
                             ended.provisional, ended.no_successor, context_.mates_wal});
-    consignment.lineages.push_back(copy->lineage);
     consignment.bytes += order.copies.back().bytes();
   }
-  context_.environment.OrderSpool(std::move(order));
+  coordinator_.Hand(std::move(order));
 }
 
 void Spooler::OnReport(const spool::Report& report) {
-  awaited_since_ = context_.watch.awake();
-  has_remains_ = report.has_remains;
-  spools_.clear();
-  leftovers_.clear();
-  for (const spool::Status& spool : report.spools) (spool.leftover ? leftovers_ : spools_).push_back(spool);
-  listed_ = report.seen;
-  incomplete_ = report.incomplete;
+  coordinator_.OnReport(report);
+  has_report_ = true;
+  last_report_ = {.spools = report.spools,
+                  .incomplete = report.incomplete,
+                  .has_files = report.has_files,
+                  .seen = report.seen,
+                  .copied = report.copied,
+                  .digest = report.digest,
+                  .in_memory = report.in_memory,
+                  .gathered = report.gathered,
+                  .fetched_in_memory = report.fetched_in_memory};
   for (const spool::Consignment number : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
     context_.environment.RemoveWal(safe.first_segment, safe.end_segment);
   }
-  if (all_safe()) return largest_sizes_.clear();
-  for (const spool::Status& spool : spools_) {
+  if (unsafe_.empty()) return largest_sizes_.clear();
+  for (const spool::Status& spool : last_report_.spools) {
     uint64_t& largest = largest_sizes_[spool.id];
     if (spool.file_size > largest) bytes_written_ += spool.file_size - std::exchange(largest, spool.file_size);
   }
 }
 
+bool Spooler::all_safe() const {
+  return std::ranges::all_of(unsafe_, [&](const auto& entry) { return IsCopied(entry.first); });
+}
+
 bool Spooler::has_only_copy() const {
-  return std::ranges::any_of(unsafe_, [](const auto& entry) { return entry.second.source == Source::kMemory; });
+  return std::ranges::any_of(
+      unsafe_, [&](const auto& entry) { return entry.second.source == Source::kMemory && !IsCopied(entry.first); });
 }
 
-bool Spooler::hangs() const { return has_only_copy() && context_.watch.awake() >= awaited_since_ + kHangsAfter; }
-
-bool Spooler::has_unsaved_spool() const {
-  return hangs() ||
-         (has_only_copy() && std::ranges::count(spools_, spool::State::kInMemory, &spool::Status::state) > 0);
+// The mate's heartbeats say what it has now. What it once fetched may have gone with its disk.
+bool Spooler::has_single_copy() const {
+  const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
+  const bool mate_has_all = last_report_.digest == 0 || (mates.digest == last_report_.digest && !mates.in_memory);
+  return !mate_has_all || has_only_copy() || last_report_.seen != last_;
 }
 
-std::vector<spool::Status> Spooler::Describe() const {
-  std::vector<spool::Status> spools = spools_;
-  if (!hangs()) return spools;
-  for (spool::Status& spool : spools) {
-    if (spool.state == spool::State::kWriting) spool.state = spool::State::kInMemory;
-  }
-  // The shelf has not come to these, so nothing but their lineage is known.
-  for (const auto& [number, consignment] : unsafe_) {
-    if (number <= listed_) continue;
-    for (const Lineage& lineage : consignment.lineages)
-      spools.push_back({.lineage = lineage, .state = spool::State::kInMemory});
-  }
-  return spools;
+pair::SpoolsHeld Spooler::held() const {
+  return {.digest = last_report_.digest,
+          .in_memory = last_report_.in_memory,
+          .more_to_come = !is_all_listed(),
+          .unspooled = context_.membership.lineage_held()};
 }
 
 void Spooler::OnWholeCopy(const Lineage& lineage) {
-  std::erase_if(spools_, [&](const spool::Status& spool) {
+  std::erase_if(last_report_.spools, [&](const spool::Status& spool) {
     const bool replaced = spool.provisional && spool.lineage == lineage && spool.state == spool::State::kOnDisk;
     if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
     return replaced;
@@ -83,48 +87,87 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
 }
 
 std::optional<WalReach> Spooler::FindDisproofOf(const Replica& copy) const {
-  for (const spool::Status& spool : spools_) {
+  for (const spool::Status& spool : last_report_.spools) {
     if (spool.provisional && spool.lineage == copy.lineage && copy.resumptions.FellShortOf(spool.wal_synced))
       return spool.wal_synced;
   }
   return std::nullopt;
 }
 
-void Spooler::EndTurn() {
+void Spooler::EndTurn(const Circumstances& circumstances) {
   // Whoever else removes segments begins at `first_segment`.
   for (const auto& [number, consignment] : unsafe_) {
     HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
   }
-  const bool has_files = incomplete_ || has_remains_ || !spools_.empty() || !leftovers_.empty();
-  const bool due =
-      listed_ ? has_files && context_.watch.awake() >= inspected_at_ + kInspectEvery : inspected_at_ == kLongAgoAwake;
+  InspectIfDue();
+  const Replica& replica = circumstances.replica;
+  spool::Coordinator::Situation situation{.view = ViewOf(circumstances), .epoch = replica.epoch};
+  situation.is_concerned = last_report_.has_files || situation.view.calls;
+  if (replica.whole && situation.view.living == replica.lineage) situation.store = &replica.mailboxes;
+  if (situation.view.standing == spool::Standing::kPrimary) {
+    const bool has_mate = context_.mate.alive() || circumstances.feeds_mate;
+    if (!has_mate || context_.MateIsCurrent()) situation.log = circumstances.log;
+    situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
+  }
+  coordinator_.Step(context_.watch.now(), situation);
+}
+
+void Spooler::InspectIfDue() {
+  const bool has_work = last_report_.incomplete || last_report_.has_files || DiffersFromMate();
+  const bool due = has_report_ ? has_work && context_.watch.awake() >= inspected_at_ + kInspectEvery
+                               : inspected_at_ == kLongAgoAwake;
   if (!due) return;
   inspected_at_ = context_.watch.awake();
   context_.environment.OrderSpool(spool::Inspect{});
 }
 
-mailbox::SpoolListing Spooler::List(const std::string& application, std::optional<Lineage> held) const {
-  mailbox::SpoolListing listing{.known = listed_ && !incomplete_};
-  if (held) listing.to_come.push_back(*held);
-  for (const auto& [number, consignment] : unsafe_) {
-    if (number > listed_) std::ranges::copy(consignment.lineages, std::back_inserter(listing.to_come));
+spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
+  const pair::Role role = context_.membership.role();
+  const sctp::Store& store = circumstances.replica.associations;
+  // In steps, so that the shelf is not told of each message.
+  const size_t held = (store.inbound_bytes() + store.outbound_bytes()) / (4 * kMiB) * (4 * kMiB);
+  const bool writes_wal = !circumstances.stopping && (!context_.config.pair.single || context_.config.pair.wal_always);
+  spool::View view{.wal_room = writes_wal ? kWalRoomPerByteHeld * held + context_.config.wal_slack : 0,
+                   .memory = circumstances.receive_memory};
+  if (role != pair::Role::kJoining) {
+    view.standing = role == pair::Role::kPrimary ? spool::Standing::kPrimary : spool::Standing::kFollower;
+    view.living = context_.membership.term().lineage;
   }
-  for (const spool::Status& spool : spools_) {
-    if (spool.application != application) continue;
-    if (spool.state == spool::State::kWriting) {
-      listing.to_come.push_back(spool.lineage);
-    } else {
-      listing.offers.push_back({spool.id, spool.lineage});
-    }
-  }
-  for (const spool::Status& spool : leftovers_) {
-    if (spool.application == application) listing.leftovers.push_back({spool.id, spool.lineage});
-  }
-  return listing;
+  // A node without a mate may have been displaced, and some other machine be primary.
+  const bool may_have_primary = context_.mate.alive() ? context_.MateIsCurrent() : context_.config.pair.has_spares();
+  const bool has_business =
+      DiffersFromMate() || last_report_.in_memory ||
+      (context_.mate.alive() ? context_.mate.node_status().spools.in_memory : last_report_.digest != 0);
+  view.calls = role != pair::Role::kPrimary && may_have_primary && has_business;
+  return view;
+}
+
+bool Spooler::DiffersFromMate() const {
+  return context_.mate.alive() && context_.mate.node_status().spools.digest != last_report_.digest;
+}
+
+bool Spooler::MateHasMoreToGive(const Lineage& living) const {
+  if (!context_.mate.alive()) return false;
+  const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
+  const bool is_gathered = mates.digest == 0 || mates.digest == last_report_.digest ||
+                           std::ranges::count(last_report_.gathered, mates.digest) > 0;
+  return !is_gathered || mates.more_to_come || mates.unspooled.value_or(living) != living;
+}
+
+mailbox::SpoolListing Spooler::List(const std::string& application) const {
+  const pair::Role role = context_.membership.role();
+  const auto waits = [&](const spool::Status& spool) {
+    const bool has_ended =
+        role == pair::Role::kJoining ? !spool.provisional : spool.lineage != context_.membership.term().lineage;
+    return spool.application == application && has_ended;
+  };
+  return {.offer = coordinator_.Offer(application),
+          .waits = std::ranges::any_of(last_report_.spools, waits),
+          .has_other_voice = role == pair::Role::kPrimary && context_.mate.alive()};
 }
 
 size_t Spooler::bytes_in_memory() const {
-  size_t total = 0;
+  size_t total = last_report_.fetched_in_memory;
   for (const auto& [number, consignment] : unsafe_) total += consignment.bytes;
   return total;
 }

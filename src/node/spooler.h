@@ -1,14 +1,14 @@
 #pragma once
 
-#include "mailbox/service.h"
 #include "node/context.h"
 #include "node/replica.h"
+#include "spool/coordinator.h"
 
 namespace hitless::node {
 
 // The node's side of the spools. It hands the copies of an ended lineage to the shelf, and keeps what stands in for
 // them until the shelf has them safe: their WAL's segments, and their share of the receive memory. So the node
-// itself can go on to the next lineage at once.
+// itself can go on to the next lineage at once. It also tells the spool::Coordinator how the pair stands.
 class Spooler {
  public:
   struct Ended {
@@ -20,10 +20,17 @@ class Spooler {
 
   enum class Source { kWal, kMemory };
 
-  // The shelf reports after each step of 4 MiB. A disk that merely stalls must not make the verdict flicker.
-  static constexpr Duration kHangsAfter = 10s;
+  // What only the node knows, in each turn.
+  struct Circumstances {
+    const Replica& replica;
+    mailbox::Recorder* log = nullptr;  // of a primary
+    bool feeds_mate = false;           // It keeps that log for a mate.
+    size_t receive_memory = 0;         // as configured
+    bool stopping = false;
+  };
 
-  explicit Spooler(Context& context);
+  // `answer` takes the one answer to each request.
+  Spooler(Context& context, mailbox::Outbox& gate, std::function<void(ConnectionId, ByteView)> answer);
 
   // Takes the WAL's segments before `end_of_wal` too.
   void Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source);
@@ -32,44 +39,51 @@ class Spooler {
   void OnWholeCopy(const Lineage& lineage);
   // What a provisional spool knows of a WAL, if that copy stems from less of it.
   std::optional<WalReach> FindDisproofOf(const Replica& copy) const;
-  void EndTurn();
+  void Ask(ConnectionId connection, const std::string& application, const mailbox::frame::SpoolRequest& request) {
+    coordinator_.Ask(connection, application, request);
+  }
+  void OnCall(spool::Call call) { coordinator_.Pass(std::move(call)); }
+  // Before the primary's own.
+  void EndTurn(const Circumstances& circumstances);
+  bool wants_turn() const { return coordinator_.wants_turn(); }
 
-  // `held` is the lineage of the copies that the node itself still has, if it has any.
-  mailbox::SpoolListing List(const std::string& application, std::optional<Lineage> held) const;
-  // For the operator. A write that hangs is shown like one that has failed.
-  std::vector<spool::Status> Describe() const;
+  mailbox::SpoolListing List(const std::string& application) const;
+  pair::SpoolsHeld held() const;
+  const std::vector<spool::Status>& Describe() const { return last_report_.spools; }
   size_t bytes_in_memory() const;
-  bool all_safe() const { return unsafe_.empty(); }
-  // Something that is not safe yet is in no WAL either.
+  // Each of the node's copies is on its own disk, or on the pair's other one.
+  bool all_safe() const;
+  // Something that is on neither of them is in no WAL either.
   bool has_only_copy() const;
-  // The same, and the disk has failed a spool, or hangs. One that is merely being written does not count.
-  bool has_unsaved_spool() const;
+  // To lose this machine now could lose a spool.
+  bool has_single_copy() const;
   // What an attempt writes again, after one that failed, does not count.
   uint64_t bytes_written() const { return bytes_written_; }
 
  private:
   struct Consignment {
-    std::vector<Lineage> lineages;
     Source source = Source::kMemory;
     size_t bytes = 0;
     uint64_t first_segment = 0;
     uint64_t end_segment = 0;
   };
 
-  bool hangs() const;
+  void InspectIfDue();
+  bool IsCopied(spool::Consignment number) const { return std::ranges::count(last_report_.copied, number) > 0; }
+  bool is_all_listed() const { return has_report_ && !last_report_.incomplete && last_report_.seen == last_; }
+  bool MateHasMoreToGive(const Lineage& living) const;
+  bool DiffersFromMate() const;
+  spool::View ViewOf(const Circumstances& circumstances) const;
 
   Context& context_;
+  spool::Coordinator coordinator_;
   std::map<spool::Consignment, Consignment> unsafe_;
   spool::Consignment last_;
-  std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
-  bool incomplete_ = false;                   // an error has kept it from reading all
-  bool has_remains_ = false;
-  std::vector<spool::Status> spools_;
-  std::vector<spool::Status> leftovers_;
+  bool has_report_ = false;                             // The shelf has read its folder.
+  spool::Report last_report_;                           // without its answers and calls
   std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe
   uint64_t bytes_written_ = 0;
   AwakeTime inspected_at_ = kLongAgoAwake;
-  AwakeTime awaited_since_ = kLongAgoAwake;  // the shelf's next report, while there is an only copy
 };
 
 }  // namespace hitless::node

@@ -75,8 +75,7 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      nullptr},
     {"unconfirmed", false, Lack::kSafeguard, "some peers have yet to confirm the address of the machine that was away",
      nullptr},
-    {"unsaved-spool", false, Lack::kNothing, "a disk has failed a spool, which is only in that machine's memory",
-     nullptr},
+    {"unsaved-spool", false, Lack::kNothing, "the {0} has a spool that the {1}'s disk lacks", nullptr},
     {"arbiter", false, Lack::kNothing, "the arbiter does not answer the {0}",
      "the arbiter has not lately answered the {0}"},
 });

@@ -30,6 +30,19 @@ constexpr const char* ToString(Role role) {
 // What a node can read of its mate's facts and link messages. Version 1 does not send this field, so it reads as zero.
 inline constexpr uint8_t kProtocol = 2;
 
+// What a node has of ended lineages: see node::Spooler.
+struct SpoolsHeld {
+  uint64_t digest = 0;               // the same for two nodes that have the same spools; zero for none
+  bool in_memory = false;            // some of those is not on its disk
+  bool more_to_come = false;         // the digest does not cover all of them yet
+  std::optional<Lineage> unspooled;  // of the copy that it keeps in its memory or its WAL
+
+  friend bool operator==(const SpoolsHeld&, const SpoolsHeld&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.digest, self.in_memory, self.more_to_come, self.unspooled);
+  }
+};
+
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
 struct NodeStatus {
   Member member;
@@ -64,6 +77,7 @@ struct NodeStatus {
   uint64_t other_store = 0;        // see ArbiterMove
   bool has_unsaved_spool = false;  // see node::Spooler
   bool wal_keeps_failing = false;  // from a primary: see WalDuty
+  SpoolsHeld spools;
   uint8_t protocol = 0;            // see kProtocol
   Findings findings;               // of the checks that a machine makes alone
   std::optional<Verdict> verdict;  // from a primary
@@ -83,7 +97,8 @@ struct NodeStatus {
           Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
           Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
-          Appended(self.wal_keeps_failing), Appended(self.protocol), Appended(self.findings), Appended(self.verdict));
+          Appended(self.wal_keeps_failing), Appended(self.protocol), Appended(self.spools), Appended(self.findings),
+          Appended(self.verdict));
   }
 };
 

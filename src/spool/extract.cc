@@ -29,8 +29,11 @@ std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
 Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(copy)) {
   const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
   const mailbox::Position& position = mailbox.position();
-  summary_ = {copy_.exact,   position.owner,        position.committed,
-              position.last, position.last_request, position.checkpoint};
+  const std::span<const mailbox::ReleasedNames> releases = copy_.mailboxes->releases().Of(application);
+  head_ = {.summary = {copy_.exact, position.owner, position.committed, position.last, position.last_request,
+                       position.checkpoint},
+           .branch = copy_.associations->first_since_wal().value,
+           .releases = {releases.begin(), releases.end()}};
   TakeDeliveries(mailbox);
   for (const auto& [id, checkpoint] : mailbox.checkpoints()) remnants_[id].checkpoint = checkpoint;
   const sctp::TcbTable& table = copy_.associations->table();
@@ -148,11 +151,6 @@ Extract::Fragments Extract::TakeRun(Fragments& fragments) {
   });
   const size_t count = last == some.end() ? some.size() : last - some.begin() + 1;
   return std::exchange(fragments, fragments.subspan(count)).first(count);
-}
-
-mailbox::SpoolCount Extract::CountIn(uint32_t block) const {
-  const Slice& slice = slices_.at(block - 1);
-  return {slice.messages.size(), slice.sends.size()};
 }
 
 mailbox::SpoolBlock Extract::Block(uint32_t number) const {

@@ -2,10 +2,9 @@
 
 #include <memory>
 
-#include "mailbox/spool_contents.h"
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
-#include "spool/wal_reach.h"
+#include "spool/file.h"
 
 namespace hitless::spool {
 
@@ -35,10 +34,9 @@ class Extract {
   Extract(Copy copy, const std::string& application);
   static std::vector<std::string> ApplicationsOf(const Copy& copy);
 
-  const mailbox::SpoolSummary& summary() const { return summary_; }
-  bool empty() const { return slices_.empty() && summary_.checkpoint.empty(); }
+  const Head& head() const { return head_; }
+  bool empty() const { return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty(); }
   uint32_t blocks() const { return static_cast<uint32_t>(slices_.size()); }
-  mailbox::SpoolCount CountIn(uint32_t block) const;
   mailbox::SpoolBlock Block(uint32_t number) const;
 
  private:
@@ -76,7 +74,7 @@ class Extract {
   static Fragments TakeRun(Fragments& fragments);
 
   Copy copy_;
-  mailbox::SpoolSummary summary_;
+  Head head_;
   std::map<AssociationId, Remnant> remnants_;
   std::deque<sctp::Message> assembled_;  // from held chunks
   std::vector<Slice> slices_;

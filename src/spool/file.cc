@@ -9,10 +9,9 @@ namespace {
 
 constexpr std::string_view kPartialSuffix = ".partial";
 constexpr size_t kPrefixSize = sizeof(SpoolId) + 2 * sizeof(uint32_t);
-constexpr size_t kMaxBodySize = 4 * kMiB;  // well above a block that ends in the largest message
-constexpr size_t kMostCompanions = 64;     // well above what a library reads together
+constexpr size_t kMaxBodySize = 16 * kMiB;  // well above a head with all the releases that a log keeps
 
-enum class Kind : uint8_t { kSummary, kBlock };
+enum class Kind : uint8_t { kHead, kBlock };
 
 void AppendChecked(Bytes& out, SpoolId id, const auto&... fields) {
   const size_t start = out.size();
@@ -56,7 +55,7 @@ std::optional<uint64_t> FindFrame(Folder& folder, SpoolId id, uint64_t offset) {
 
 struct Frame {
   Label label;
-  std::variant<mailbox::SpoolSummary, mailbox::SpoolBlock> content;
+  std::variant<Head, mailbox::SpoolBlock> content;
   size_t size = 0;
 };
 
@@ -68,54 +67,61 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   Decoder decoder(*body);
   decoder(frame.label, kind);
   if (frame.label.version != Label::kVersion) return std::nullopt;
-  if (kind == Kind::kBlock) frame.content.emplace<mailbox::SpoolBlock>();
-  std::visit(decoder, frame.content);
-  if (auto* const block = std::get_if<mailbox::SpoolBlock>(&frame.content))
-    decoder(Appended(block->checkpoint), Appended(block->fragments));
-  decoder(Appended(frame.label.wal_synced));
+  if (kind == Kind::kBlock) {
+    decoder(frame.content.emplace<mailbox::SpoolBlock>(), Appended(frame.label.wal_synced));
+  } else {
+    Head& head = std::get<Head>(frame.content);
+    decoder(head.summary, Appended(frame.label.wal_synced), Appended(head.branch), Appended(head.releases));
+  }
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
-// Without a sound cursor, the reader gets again what it has released.
+// Without a sound cursor, only the log knows what has been released.
 void ReadCursor(Folder& folder, Index& index) {
-  if (const auto cursor = ReadChecked(folder, CursorName(index.label.id), index.label.id, 0))
-    Decoder{*cursor}(index.cursor, Appended(index.companions));
+  const auto cursor = ReadChecked(folder, CursorName(index.label.id), index.label.id, 0);
+  if (cursor && !index.is_leftover()) Decoder{*cursor}(index.cursor);
+}
+
+std::optional<uint64_t> NumberIn(std::string_view name) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number, 16);
+  return error == std::errc() ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace
 
+Index::Entry Index::Entry::Of(const mailbox::SpoolBlock& block, uint64_t offset) {
+  Entry entry{.count = {block.messages.size(), block.sends.size()}, .offset = offset};
+  if (!block.fragments.empty())
+    entry.fragments = {block.association.tags(), {block.fragments.front().tsn, block.fragments.back().tsn}};
+  return entry;
+}
+
+SpoolDigest DigestOf(Mark mark, SpoolId id) {
+  Bytes encoded;
+  Encoder{encoded}(mark, id);
+  return {Crc64(encoded)};
+}
+
+SpoolDigest Index::Edition() const {
+  const SpoolDigest sound = DigestOf(Mark::kRead, label.id);
+  if (!is_damaged()) return sound;
+  Bytes readable;
+  Encoder{readable}(head.has_value());
+  for (const auto& [number, entry] : blocks) Encoder{readable}(number);
+  return {Crc64(readable, sound.value)};
+}
+
 mailbox::SpoolCount Index::Unreleased() const {
   mailbox::SpoolCount total;
-  for (auto block = blocks.lower_bound(cursor.block); block != blocks.end(); ++block) {
+  const Place& place = cursor.before;
+  for (auto block = blocks.lower_bound(place.block); block != blocks.end(); ++block) {
     const auto [messages, sends] = block->second.count;
-    const uint64_t released = block->first == cursor.block ? std::min<uint64_t>(cursor.item, messages + sends) : 0;
+    const uint64_t released = block->first == place.block ? std::min<uint64_t>(place.item, messages + sends) : 0;
     total.messages += messages - std::min(released, messages);
     total.sends += sends - (released - std::min(released, messages));
   }
   return total;
-}
-
-bool Index::Release(mailbox::SpoolPlace before, std::span<const mailbox::SpoolCursor> others) {
-  bool moves = before > cursor;
-  cursor = std::max(cursor, before);
-  for (const mailbox::SpoolCursor& other : others) {
-    const auto known = std::ranges::find(companions, other.id, &mailbox::SpoolCursor::id);
-    if (known == companions.end() && companions.size() < kMostCompanions) {
-      companions.push_back(other);
-      moves = true;
-    } else if (known != companions.end() && other.before > known->before) {
-      *known = other;
-      moves = true;
-    }
-  }
-  return moves;
-}
-
-// Without an epoch or a summary, it never passes for the latest copy.
-void Index::HideAllButFragments() {
-  label = {.id = label.id, .application = label.application, .lineage = label.lineage, .blocks = label.blocks};
-  summary = {};
-  std::erase_if(blocks, [](const auto& entry) { return !entry.second.has_fragments; });
 }
 
 std::string ToString(SpoolId id) { return fmt::format("{:016x}", id.value); }
@@ -125,45 +131,48 @@ std::string PartialName(const std::string& name) { return name + std::string(kPa
 bool IsPartial(std::string_view name) { return name.ends_with(kPartialSuffix); }
 
 std::optional<SpoolId> IdOfFile(std::string_view name) {
-  SpoolId id;
-  std::from_chars(name.data(), name.data() + name.size(), id.value, 16);
+  const SpoolId id{NumberIn(name).value_or(0)};
   return name == FileName(id) ? std::optional(id) : std::nullopt;
 }
 
-void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& summary) {
-  AppendChecked(out, label.id, label, Kind::kSummary, summary, label.wal_synced);
+std::string RemovalName(SpoolDigest edition) { return fmt::format("{:016x}.removed", edition.value); }
+
+std::optional<SpoolDigest> EditionOfRemoval(std::string_view name) {
+  const SpoolDigest edition{NumberIn(name).value_or(0)};
+  return name == RemovalName(edition) ? std::optional(edition) : std::nullopt;
+}
+
+void AppendFrame(Bytes& out, const Label& label, const Head& head) {
+  AppendChecked(out, label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch, head.releases);
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
-  AppendChecked(out, label.id, label, Kind::kBlock, block, block.checkpoint, block.fragments, label.wal_synced);
+  AppendChecked(out, label.id, label, Kind::kBlock, block, label.wal_synced);
 }
 
 Index ReadIndex(Folder& folder, SpoolId id) {
   Index index{.label = {.id = id}};
-  bool has_summary = false;
   for (std::optional<uint64_t> offset = 0; offset;) {
-    const std::optional<Frame> frame = ReadFrame(folder, id, *offset);
+    std::optional<Frame> frame = ReadFrame(folder, id, *offset);
     if (!frame) {
       offset = FindFrame(folder, id, *offset + 1);
       continue;
     }
     index.label = frame->label;
     if (const auto* block = std::get_if<mailbox::SpoolBlock>(&frame->content)) {
-      index.blocks[block->number] = {{block->messages.size(), block->sends.size()}, *offset, !block->fragments.empty()};
+      index.blocks[block->number] = Index::Entry::Of(*block, *offset);
     } else {
-      index.summary = std::get<mailbox::SpoolSummary>(frame->content);
-      has_summary = true;
+      index.head = std::get<Head>(std::move(frame->content));
     }
     index.file_size = *offset += frame->size;
   }
-  index.damaged = !has_summary || index.blocks.size() < index.label.blocks;
   ReadCursor(folder, index);
   return index;
 }
 
 Index ReadHead(Folder& folder, SpoolId id) {
   const std::optional<Frame> frame = ReadFrame(folder, id, 0);
-  Index index{.label = frame ? frame->label : Label{.id = id}, .damaged = !frame};
+  Index index{.label = frame ? frame->label : Label{.id = id}};
   ReadCursor(folder, index);
   return index;
 }
@@ -178,44 +187,10 @@ Folder::Error WriteCursor(Folder& folder, const Index& index) {
   const SpoolId id = index.label.id;
   const std::string partial = PartialName(CursorName(id));
   Bytes frame;
-  AppendChecked(frame, id, index.cursor, index.companions);
+  AppendChecked(frame, id, index.cursor);
   Folder::Error error = folder.Remove(partial);
   if (!error) error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));
-  if (error) folder.Remove(partial);
-  return error;
-}
-
-std::optional<Leftover> CutToFragments(Folder& folder, const Index& index) {
-  std::vector<mailbox::SpoolBlock> blocks;
-  size_t bytes = 0;
-  for (auto entry = index.blocks.begin(); entry != index.blocks.end() && bytes < Leftover::kMostBytes; ++entry) {
-    if (!entry->second.has_fragments) continue;
-    std::optional<mailbox::SpoolBlock> block = ReadBlock(folder, index.label.id, entry->second.offset);
-    if (!block) return std::nullopt;
-    for (const mailbox::SpooledFragment& one : block->fragments) bytes += sctp::Charge(one.chunk.payload.size());
-    block->number = static_cast<uint32_t>(blocks.size() + 1);
-    blocks.push_back(*std::move(block));
-  }
-  Leftover cut{.index = {.label = index.label, .cursor = index.cursor, .companions = index.companions}};
-  cut.index.HideAllButFragments();
-  cut.index.label.blocks = static_cast<uint32_t>(blocks.size());
-  AppendFrame(cut.file, cut.index.label, cut.index.summary);
-  for (const mailbox::SpoolBlock& block : blocks) {
-    cut.index.blocks[block.number] = {.offset = cut.file.size(), .has_fragments = true};
-    AppendFrame(cut.file, cut.index.label, block);
-  }
-  cut.index.file_size = cut.file.size();
-  return cut;
-}
-
-Folder::Error WriteLeftover(Folder& folder, const Leftover& leftover) {
-  const SpoolId id = leftover.index.label.id;
-  const std::string partial = PartialName(FileName(id));
-  Folder::Error error = folder.Remove(partial);
-  if (!error) error = WriteCursor(folder, leftover.index);
-  if (!error) error = folder.Append(partial, leftover.file);
-  if (!error) error = folder.Rename(partial, FileName(id));
   if (error) folder.Remove(partial);
   return error;
 }

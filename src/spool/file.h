@@ -2,16 +2,20 @@
 
 #include <map>
 
-#include "mailbox/spool_contents.h"
+#include "mailbox/spool_releases.h"
 #include "spool/folder.h"
 #include "spool/wal_reach.h"
 
-// A spool on the disk is ID.spool, which never changes, and ID.cursor once some of it has been released.
+// A spool on the disk is ID.spool, which has the same name on every machine that has a copy of it.
 //
-// The first is a series of frames: the summary, and then each block. A frame begins with the spool's id, its length and
-// its CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows.
+// It is a series of frames: the head, and then each block. A frame begins with the spool's id, its length and its
+// CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows.
+//
+// ID.cursor says up to where all of it is known to have been released. The log decides that, so the file only spares
+// work, and informs whoever has nothing but the disk.
 namespace hitless::spool {
 
+using mailbox::SpoolDigest;
 using mailbox::SpoolId;
 
 struct Label {
@@ -31,38 +35,77 @@ struct Label {
   }
 };
 
+// What a spool says beside its blocks.
+struct Head {
+  mailbox::SpoolSummary summary;
+  // Differs between two copies of a lineage if a WAL was resumed in between. That WAL may have been an old one, so the
+  // later copy need not account for the earlier one's commits.
+  uint64_t branch = 0;
+  // What the application had released, in that lineage, of earlier lineages' spools.
+  std::vector<mailbox::ReleasedNames> releases;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases); }
+};
+
+// Comes before an item of a block.
+struct Place {
+  uint32_t block = 1;
+  uint32_t item = 0;
+
+  friend auto operator<=>(const Place&, const Place&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.block, self.item); }
+};
+
+struct Cursor {
+  // Version 1 recorded, with each spool, how far a release went in the others that were read with it.
+  struct Companion {
+    SpoolId id;
+    Place before;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.id, self.before); }
+  };
+
+  Place before;  // Fragments do not count: the rest of their message may be yet to come.
+  std::vector<Companion> companions;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.before, Appended(self.companions)); }
+};
+
 // All that is known of a spool without reading its messages.
 struct Index {
   struct Entry {
     mailbox::SpoolCount count;
+    std::optional<mailbox::ReleasedNames::Range> fragments;
     uint64_t offset = 0;  // of its frame
-    bool has_fragments = false;
+
+    static Entry Of(const mailbox::SpoolBlock& block, uint64_t offset = 0);
+    bool is_checkpoint() const { return count.messages + count.sends == 0 && !fragments; }
   };
 
   Label label;
-  mailbox::SpoolSummary summary;
+  std::optional<Head> head;          // nothing if it cannot be read
   std::map<uint32_t, Entry> blocks;  // those that are sound
-  mailbox::SpoolPlace cursor;
-  std::vector<mailbox::SpoolCursor> companions;  // of the spools that were read with it, kept with its own cursor
+  Cursor cursor;
   uint64_t file_size = 0;
-  bool damaged = false;
 
+  bool is_damaged() const { return !head || blocks.size() < label.blocks; }
+  // It has only the fragments of a spool that has been released. They wait for a copy with the rest of their messages.
+  bool is_leftover() const { return label.epoch == Epoch{} && !label.application.empty(); }
+  // Version 1 recorded so that it had been released to its end.
+  bool is_spent() const { return !is_leftover() && label.blocks > 0 && cursor.before.block > label.blocks; }
+  // The same for two copies of a spool exactly if the same parts of them can be read.
+  SpoolDigest Edition() const;
   mailbox::SpoolCount Unreleased() const;
-  // Returns whether any cursor has moved.
-  bool Release(mailbox::SpoolPlace before, std::span<const mailbox::SpoolCursor> others);
-  // It has been released, and stays only for its fragments.
-  bool is_leftover() const { return label.blocks > 0 && cursor.block > label.blocks && !damaged; }
-  // Its readers then get no more than its Leftover would give them.
-  void HideAllButFragments();
 };
 
-// A spool that is cut down to its fragments.
-struct Leftover {
-  static constexpr size_t kMostBytes = 4 * kMiB;
-
-  Index index;
-  Bytes file;
+// The names under which the log says something of a whole spool.
+enum class Mark : uint8_t {
+  kRead,      // A sound copy has been read to its end. This is that copy's edition.
+  kForkRead,  // Its checkpoints have been given, though a later copy has others.
+  kPassedOn,  // The log has taken over the releases in its head.
+  kLeftover,  // No mark: the id of its leftover.
 };
+SpoolDigest DigestOf(Mark mark, SpoolId id);
 
 std::string ToString(SpoolId id);
 std::string FileName(SpoolId id);
@@ -71,7 +114,11 @@ std::string PartialName(const std::string& name);  // until it is whole
 bool IsPartial(std::string_view name);
 std::optional<SpoolId> IdOfFile(std::string_view name);
 
-void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& summary);
+// An empty file of this name is the operator's word that no machine is to keep that edition of a spool.
+std::string RemovalName(SpoolDigest edition);
+std::optional<SpoolDigest> EditionOfRemoval(std::string_view name);
+
+void AppendFrame(Bytes& out, const Label& label, const Head& head);
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block);
 
 // Reads and checks the whole file.
@@ -81,9 +128,6 @@ Index ReadHead(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, const Index& index);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);
-// Of a spool that has been released to its end. Nothing if its fragments cannot be read.
-std::optional<Leftover> CutToFragments(Folder& folder, const Index& index);
-Folder::Error WriteLeftover(Folder& folder, const Leftover& leftover);
 // Renames it to ID.damaged, which nothing reads or removes.
 Folder::Error SetAside(Folder& folder, SpoolId id);
 

@@ -21,6 +21,7 @@ class Folder {
   virtual Error Append(const std::string& name, ByteView bytes) = 0;  // creates the file if need be
   virtual Error Rename(const std::string& from, const std::string& to) = 0;
   virtual Error Remove(const std::string& name) = 0;  // one that is not there is no error
+  virtual std::optional<uint64_t> Room() = 0;         // the bytes that are free on its disk, if that is known
 };
 
 }  // namespace hitless::spool

@@ -14,12 +14,47 @@ struct Keep {
   Consignment number;
   mailbox::SpoolId first_id;  // its spools take this and the next ones
   std::vector<Copy> copies;
+  bool frees_wal = false;  // They were recovered from segments that go once they are written, so they take no room.
 };
 
+enum class Standing : uint8_t {
+  kOutsider,  // A spare, or a node that has not joined. It hands its spools over, and takes none.
+  kFollower,
+  kPrimary,
+};
+
+// All that the shelf knows of the pair.
+struct View {
+  Standing standing = Standing::kOutsider;
+  std::optional<Lineage> living;  // Its spools stay where they are, unread, until it ends.
+  bool calls = false;             // The primary may lack some of this machine's spools, or the other way round.
+  uint64_t wal_room = 0;          // that spools must leave free on the disk
+  uint64_t memory = 0;            // No copy is fetched while this much of those that were fetched is not on the disk.
+
+  friend bool operator==(const View&, const View&) = default;
+};
+
+// The releases in the node's copy of the log.
+struct Released {
+  std::shared_ptr<const mailbox::Releases> releases;
+};
+
+// From the owner of an application's mailbox.
 struct Request {
   ConnectionId connection;
   std::string application;
-  mailbox::frame::SpoolRequest frame;
+  std::variant<mailbox::frame::OpenSpool, mailbox::frame::ReadSpool> frame;
+};
+
+// From another machine's shelf to the primary's: see exchange.h.
+struct Call {
+  ConnectionId connection;
+  Bytes message;
+};
+
+// To this shelf's last call. It is empty if no primary has answered.
+struct Reply {
+  Bytes message;
 };
 
 // Once at the start, and then every second while there are spools, or may be.
@@ -30,20 +65,43 @@ struct Discard {
   mailbox::SpoolId id;
 };
 
-using Order = std::variant<Keep, Request, Inspect, Discard>;
+using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard>;
 
 struct Report {
   struct Answer {
     ConnectionId connection;
-    Bytes frame;
+    Bytes bytes;
+  };
+  struct Proposal {
+    std::string application;
+    mailbox::ReleasedNames names;
   };
 
-  std::vector<Status> spools;     // all of them
-  Consignment seen;               // the last whose spools are in that list
-  std::vector<Consignment> safe;  // since the last report: all that they held is synced, or released
-  bool incomplete = false;        // the folder may have more, which an error hides
-  bool has_remains = false;       // of released spools, which an inspection may remove
-  std::vector<Answer> answers;    // one for each request
+  std::vector<Status> spools;  // all that are yet to be read
+  bool incomplete = false;     // the folder may have more, which an error hides
+  bool has_files = false;      // of any kind, so that it wants inspections
+
+  Consignment seen;                 // the last whose spools are in that list
+  std::vector<Consignment> safe;    // since the last report: all that they held is synced, or released
+  std::vector<Consignment> copied;  // not safe, but the pair's other disk has all that this one lacks of them
+
+  // Two shelves have the same digest if they have the same spools of ended lineages. It is zero for none.
+  uint64_t digest = 0;
+  bool in_memory = false;          // some of those is not on the disk
+  std::vector<uint64_t> gathered;  // the digests of the latest callers that have nothing more to give
+  bool is_fetching = false;
+  uint64_t pieces_fetched = 0;     // ever
+  uint64_t fetched_in_memory = 0;  // bytes
+
+  // These two only from a primary's shelf. It proposes releases for as long as the log seems to lack them.
+  std::map<std::string, Lineage> offers;  // by application
+  std::vector<Proposal> proposals;
+  uint64_t releases_seen = 0;  // how many that log had settled
+
+  std::vector<Answer> answers;  // one for each Request
+  // The host carries these two. An empty reply asks it to hang up. A Reply must follow the call.
+  std::vector<Answer> replies;  // one for each Call
+  std::optional<Bytes> call;
 };
 
 }  // namespace hitless::spool

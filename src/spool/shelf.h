@@ -1,79 +1,69 @@
 #pragma once
 
-#include <set>
-
-#include "base/event_log.h"
-#include "spool/file.h"
-#include "spool/orders.h"
+#include "spool/disposal.h"
+#include "spool/exchange.h"
+#include "spool/reading.h"
 
 namespace hitless::spool {
 
-Status StatusOf(const Index& index, State state);
-
-// One machine's spools: writes them, serves their readers, and removes them once they are released.
+// One machine's part in keeping the pair's spools.
 //
-//   Keep --> writing --> on disk --> released
-//               |           ^           ^
-//               `--> in memory ---------'
+// A spool belongs to the pair, and not to the machine that wrote it. Every machine hands what it has to the primary,
+// which hands everything to its follower. The application reads from the primary alone, and each machine keeps its
+// copy until the log says that this has been read.
 class Shelf {
  public:
-  Shelf(Folder& folder, EventLog& log) : folder_(folder), log_(log) {}
+  Shelf(Folder& folder, EventLog& log) : log_(log), collection_(folder, log), disposal_(collection_, log) {}
 
   void Execute(Order order);
   // Writes a little of some spool, so that readers need not wait for all of it.
   void Step();
-  bool wants_step() const;
+  bool wants_step() const { return collection_.wants_step(); }
   Report TakeReport();
 
  private:
-  // Of a spool that is not on the disk yet.
-  struct Draft {
-    std::unique_ptr<Extract> extract;
-    Consignment consignment;
-    uint32_t written = 0;  // blocks, in this attempt
-    int failures = 0;
-    int rest = 0;  // inspections before the next attempt
+  struct Reader {
+    ConnectionId connection;
+    uint32_t number = 0;
+    Reading reading;
   };
-  struct Spool {
-    Index index;
-    std::optional<Draft> draft;
-    ConnectionId reader;
-    uint32_t failed_block = 0;  // the last that an error kept from being read
-    bool is_uncut = false;      // a leftover whose file the disk has failed to cut down
-    bool is_cursor_unwritten = false;
+  // With the primary.
+  enum class Conversation : uint8_t { kResting, kDue, kAwaitingReply };
 
-    State state() const { return !draft ? State::kOnDisk : draft->failures > 0 ? State::kInMemory : State::kWriting; }
-  };
-
-  void On(Keep& keep);
+  void On(const Keep& keep);
+  void On(const View& view);
+  void On(Released& released);
   void On(const Request& request);
+  void On(const Call& call);
+  void On(const Reply& reply);
   void On(const Inspect&);
   void On(const Discard& discard);
-  bool Load(const std::vector<std::string>& names);  // false if it must be tried again
-  bool MayPass(SpoolId id);
-  Folder::Error WriteSome(Spool& spool);
-  void OnWriteFailed(Spool& spool, const std::string& why);
-  void DropDraft(Spool& spool);
-  void NoteIfSafe(Consignment consignment);
-  bool NoteIfRemoved(const Spool& spool, const std::optional<std::vector<std::string>>& names);
-  void NoteDamage(Spool& spool);
-  bool KeepFragments(Spool& spool);  // false if it has none, or no sound file
-  void CutDown(Spool& spool);
-  void FinishReleases();
-  void LimitLeftovers();
 
   // Each appends the answer.
-  void Serve(Spool& spool, const mailbox::frame::OpenSpool& open, Bytes& answer);
-  void Serve(Spool& spool, const mailbox::frame::ReadSpool& read, Bytes& answer);
-  void Serve(Spool& spool, const mailbox::frame::ReleaseSpool& release, Bytes& answer);
+  void Serve(const Request& request, const mailbox::frame::OpenSpool& open, Bytes& answer);
+  void Serve(const Request& request, const mailbox::frame::ReadSpool& read, Bytes& answer);
+  std::vector<const Spool*> SpoolsOf(const std::string& application, const Lineage& lineage) const;
+  bool HasSomethingToGive(const std::vector<const Spool*>& spools);
+  void Review();
+  void ProposeWhatTheLogLacks();
 
-  Folder& folder_;
+  exchange::Message Introduce() const;
+  exchange::Message Answer(exchange::Message heard);
+  uint64_t Digest() const;
+  void ReportSpools(Report& report) const;
+
   EventLog& log_;
-  bool loaded_ = false;
-  uint64_t inspections_ = 0;
-  std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
-  std::map<SpoolId, Spool> spools_;
-  std::set<SpoolId> unremoved_;  // They are released, and the disk has failed to remove their files.
+  Collection collection_;
+  Disposal disposal_;
+  Fetcher fetcher_{collection_};
+  View view_;
+  std::map<std::string, Reader> readers_;  // by application
+  std::set<SpoolDigest> removals_;         // that a follower's operator has made, until the log has them
+  bool needs_review_ = false;              // The spools or the releases have changed.
+  Conversation conversation_ = Conversation::kResting;
+  std::optional<exchange::Message> next_call_;  // if it answers the last reply
+  bool asked_ = false;                          // for a piece, in the last call
+  std::pair<uint64_t, bool> told_;              // our digest at the last call, and whether some was in memory
   Report report_;
 };
 

@@ -5,9 +5,10 @@
 
 namespace hitless::spool {
 
+// In each of these it can be read, and copied to another machine.
 enum class State : uint8_t {
-  kWriting,   // and not offered yet, because a release could not be made durable
-  kInMemory,  // the disk has failed it; it is offered all the same, and written again later
+  kWriting,
+  kInMemory,  // the disk has failed it, or has no room to spare; it is written again later
   kOnDisk,
 };
 
@@ -23,7 +24,6 @@ struct Status {
   mailbox::SpoolCount unreleased;
   uint64_t file_size = 0;
   WalReach wal_synced;
-  bool leftover = false;  // see Index
 };
 
 }  // namespace hitless::spool

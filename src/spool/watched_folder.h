@@ -21,6 +21,7 @@ class WatchedFolder final : public Folder {
   Error Append(const std::string& name, ByteView bytes) override { return folder_.Append(name, bytes); }
   Error Rename(const std::string& from, const std::string& to) override { return folder_.Rename(from, to); }
   Error Remove(const std::string& name) override { return folder_.Remove(name); }
+  std::optional<uint64_t> Room() override { return folder_.Room(); }
 
  private:
   Folder& folder_;

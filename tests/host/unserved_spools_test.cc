@@ -28,8 +28,7 @@ class SpoolsOfASpare : public testing::Test {
     std::filesystem::create_directories(StateOf(pair));
     DiskFolder folder(SpoolPath(StateOf(pair)));
     Bytes frame;
-    spool::AppendFrame(frame, {.id = kId, .lineage = kLineage, .blocks = 1, .provisional = provisional},
-                       mailbox::SpoolSummary{});
+    spool::AppendFrame(frame, {.id = kId, .lineage = kLineage, .blocks = 1, .provisional = provisional}, spool::Head{});
     EXPECT_FALSE(folder.Append(spool::FileName(kId), frame));
     return folder;
   }
@@ -65,7 +64,7 @@ TEST_F(SpoolsOfASpare, ProvisionalOneCountsUnlessItsLineageIsKnownToLive) {
 
 TEST_F(SpoolsOfASpare, OneThatHasBeenReleasedDoesNotCount) {
   DiskFolder folder = Spool("north");
-  ASSERT_FALSE(spool::WriteCursor(folder, {.label = {.id = kId}, .cursor = {.block = 2}}));
+  ASSERT_FALSE(spool::WriteCursor(folder, {.label = {.id = kId}, .cursor = {{.block = 2}}}));
   EXPECT_EQ(spools_.Count(std::nullopt).at("north"), 0);
 }
 

@@ -164,6 +164,9 @@ void Site::Kill(Application& application) {
 void Site::Run(Duration duration) {
   for (const Instant end = now + duration; now < end; now += 1ms) {
     for (Application& application : applications) application.Step(now, machines);
+    const bool in_touch = !machines[0].silent && !machines[1].silent && !machines_are_apart;
+    a().mate = in_touch ? &b() : nullptr;
+    b().mate = in_touch ? &a() : nullptr;
     for (Machine& machine : machines) {
       if (!machine.silent) machine.gateway->Turn(now);
     }
@@ -171,6 +174,7 @@ void Site::Run(Duration duration) {
 }
 
 void Site::Reboot(size_t machine) {
+  a().mate = b().mate = nullptr;
   machines[machine].gateway.emplace("site", 100 * ++machines[machine].boot + machine);
   machines[machine].silent = false;
 }

@@ -90,6 +90,7 @@ class Site : public ::testing::Test {
   Instant now{1s};
   std::array<Machine, 2> machines;
   std::list<Application> applications;
+  bool machines_are_apart = false;
   bool tells_the_pair = true;  // to those that it starts
 
  private:

@@ -1,81 +1,9 @@
-#include "lineages.h"
 #include "mailbox/snapshot.h"
 #include "sctp/state/snapshot.h"
+#include "spools.h"
 
 namespace hitless::mailbox::testing {
 namespace {
-
-using client::Status;
-using ::testing::Contains;
-using ::testing::SizeIs;
-
-class Spools : public Lineages {
- protected:
-  Spools() {
-    Begin({.auto_commit = false});
-    Run(frame::kRoleInterval);  // The first commit is freed.
-  }
-
-  // They reach the gateway, and not the library.
-  Bytes Strand(const Lines& texts) {
-    for (const std::string& text : texts) a().replica->Arrive(id, text);
-    return a().replica->log;
-  }
-  void Lose() {
-    ColdStart();
-    Run();
-    while (!application->Receive().empty()) continue;
-  }
-  void ComeBack(const Bytes& log, bool exact) {
-    Reboot(0);
-    a().Spool(now, kFirst, {1}, log, exact);
-    Run(600ms);
-  }
-  void RestartWith(const sim::SpoolFolder& folder) {
-    Reboot(0);
-    a().folder = folder;
-    Run(600ms);
-  }
-  void Succeed() {
-    Kill(*application);
-    application = &StartOwner({.auto_commit = false});
-    Run(600ms);
-  }
-  void OpenAsAnother(Gateway& gateway) {
-    Bytes frames;
-    AppendRecord(frames, frame::Hello{.application = "app"});
-    AppendRecord(frames, frame::OpenSpool{{gateway.spools().at(0).id, 1}});
-    gateway.server.OnBytes(now, gateway.Accept(), frames);
-    Run();
-  }
-
-  // Until the status is another than kOk, which is then in `status`.
-  Lines Read(size_t limit = SIZE_MAX) {
-    std::vector<client::Event> events;
-    for (int waits = 0; waits < 1000 && events.size() < limit; Run(1ms)) {
-      status = application->core.ReadSpool(events, limit - events.size());
-      if (status != Status::kOk && status != Status::kTimedOut) break;
-      ++waits;
-    }
-    Lines lines;
-    for (client::Event& event : events) {
-      event.maybe_seen = false;
-      lines.push_back(Line(event));
-      if (const auto* message = event.As<client::Message>()) names.push_back(message->name);
-    }
-    return lines;
-  }
-  void Release() {
-    const bool removes_two = status != Status::kOk && !a().spools().empty() && !b().spools().empty();
-    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-    Run();
-    if (removes_two) Run(2ms);  // a round trip, in which both first record the release
-    EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
-  }
-
-  Status status = Status::kOk;
-  std::vector<client::MessageName> names;
-};
 
 TEST_F(Spools, NothingEntersTheEventStreamAndTheSpoolIsGoneOnceReleased) {
   const Bytes wal = Strand({"one", "two"});
@@ -173,10 +101,10 @@ TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadLeavesItsMessagesInThatSpool) {
   const Bytes deposed = a().replica->log;
   Lose();
   Succeed();
-  b().to_come = {kFirst};
+  b().more_to_come = true;
   Run(frame::kRoleInterval);
   ComeBack(deposed, /*exact=*/false);
-  b().to_come.clear();
+  b().more_to_come = false;
   b().Spool(now, kFirst, {2}, successor, /*exact=*/false);
   Run(10ms);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
@@ -205,11 +133,11 @@ class TwoSpools : public Spools {
 };
 
 TEST_F(TwoSpools, AreMergedInStreamOrderOnceBothMachinesOfferThem) {
-  b().to_come = {kFirst};
+  b().more_to_come = true;
   Run(frame::kRoleInterval);
   ComeBack(filling, /*exact=*/false);
   EXPECT_THAT(application->Receive(), IsEmpty());
-  b().to_come.clear();
+  b().more_to_come = false;
   b().Spool(now, kFirst, {1}, stale, /*exact=*/false);
   Run(10ms);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
@@ -294,11 +222,11 @@ class SplitSpools : public Spools {
   void SpoolBoth(const std::vector<Part>& of_a, const std::vector<Part>& of_b) {
     const Bytes first = CopyWith(of_a), second = CopyWith(of_b);
     Lose();
-    b().to_come = {kFirst};
+    b().more_to_come = true;
     Run(frame::kRoleInterval);
     ComeBack(first, /*exact=*/false);
     b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-    b().to_come = {};
+    b().more_to_come = false;
     Run(600ms);
     application->Receive();
   }
@@ -323,8 +251,10 @@ TEST_F(SplitSpools, FragmentsThatMakeNoMessageAreReleasedUnseen) {
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kEndOfSpool);
   Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
-  EXPECT_THAT(b().folder.files, IsEmpty());
+  EXPECT_THAT(a().spools(), IsEmpty());
+  EXPECT_THAT(b().spools(), IsEmpty());
+  Run(2s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
 }
 
 TEST_F(SplitSpools, FragmentsAreJoinedWithASpoolThatComesLate) {
@@ -356,26 +286,24 @@ TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
   b().Spool(now, kFirst, {1}, second, /*exact=*/false);
   Run(600ms);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "ab", "unknown accepted"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
   Release();
   EXPECT_THAT(a().folder.files, IsEmpty());
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
-// The process dies when it has written the cursor, and not yet cut the spool down.
+// The process dies before it has acted on the release.
 TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
   Lose();
-  ComeBack(first, /*exact=*/false);
-  const auto [name, whole] = *a().folder.files.begin();
+  SpoolOnPrimary(first, /*exact=*/false);
+  const sim::SpoolFolder before = b().folder;
   application->Receive();
   Read();
   Release();
-  a().folder.files.at(name) = whole;
-  RestartWith(sim::SpoolFolder(a().folder));
+  RestartPrimaryWith(before);
   Succeed();
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Run(600ms);
+  SpoolOnPrimary(second, /*exact=*/false);
   application->Receive();
   EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
 }
@@ -383,22 +311,20 @@ TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
 TEST_F(SplitSpools, LeftoverThatTheDiskFailsToCutDownIsKeptAndRepeatsNothing) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
   Lose();
-  ComeBack(first, /*exact=*/false);
-  const auto [name, whole] = *a().folder.files.begin();
+  SpoolOnPrimary(first, /*exact=*/false);
+  sim::SpoolFolder before = b().folder;
   application->Receive();
   Read();
   Release();
-  a().folder.files.at(name) = whole;
-  a().folder.full = true;
-  RestartWith(sim::SpoolFolder(a().folder));
+  before.full = true;
+  RestartPrimaryWith(before);
   Succeed();
   EXPECT_THAT(application->Receive(), IsEmpty());
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Run(600ms);
+  SpoolOnPrimary(second, /*exact=*/false);
   application->Receive();
   EXPECT_THAT(Read(), ::testing::AllOf(Contains("ab"), ::testing::Not(Contains("whole"))));
   Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
 class SplitSpoolsOnABadDisk : public SplitSpools {
@@ -406,12 +332,13 @@ class SplitSpoolsOnABadDisk : public SplitSpools {
   Lines ReadTheRestAfterARelease(bool sim::SpoolFolder::*fault) {
     const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
     Lose();
-    ComeBack(first, /*exact=*/false);
+    SpoolOnPrimary(first, /*exact=*/false);
     application->Receive();
     Read();
-    a().folder.*fault = true;
+    b().folder.*fault = true;
     Release();
-    a().folder.*fault = false;
+    b().folder.*fault = false;
+    Run(2s);
     Succeed();
     b().Spool(now, kFirst, {1}, second, /*exact=*/false);
     Run(600ms);
@@ -431,25 +358,24 @@ TEST_F(SplitSpoolsOnABadDisk, FragmentsOutlastAReleaseThatCannotWriteThem) {
 TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
   Lose();
-  ComeBack(first, /*exact=*/false);
-  const auto [name, whole] = *a().folder.files.begin();
+  SpoolOnPrimary(first, /*exact=*/false);
+  const size_t whole = b().folder.files.begin()->second.size();
   application->Receive();
   Read();
-  a().folder.full = true;
+  b().folder.full = true;
   Release();
-  ASSERT_EQ(a().folder.files.at(name), whole);
-  a().folder.full = false;
-  Run(2s);
-  EXPECT_LT(a().folder.files.at(name).size(), whole.size());
+  b().folder.full = false;
+  Run(3s);
+  ASSERT_THAT(b().folder.files, SizeIs(1));
+  EXPECT_LT(b().folder.files.begin()->second.size(), whole);
 }
 
 TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
   const Bytes second = ReleaseTheFirstHalfAlone();
-  Succeed();
   machines[0].silent = true;
-  Run(5s);
-  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
-  Run(600ms);
+  RestartPrimaryWith({});
+  Succeed();
+  SpoolOnPrimary(second, /*exact=*/false);
   application->Receive();
   EXPECT_THAT(Read(), ::testing::Not(Contains("ab")));
   Release();
@@ -473,7 +399,9 @@ TEST_F(SplitSpools, LeftoversAreLimited) {
     Read();
     Release();
   }
-  EXPECT_THAT(a().spools(), SizeIs(8));
+  Run(2s);
+  EXPECT_THAT(a().folder.files, SizeIs(8));
+  EXPECT_EQ(a().folder.files, b().folder.files);
 }
 
 TEST_F(SplitSpools, MessageThatASpoolHadWholeIsNotJoinedAgainFromLaterOnes) {
@@ -488,15 +416,12 @@ TEST_F(SplitSpools, MessageThatASpoolHadWholeIsNotJoinedAgainFromLaterOnes) {
   EXPECT_THAT(Read(), IsEmpty());
 }
 
-// The message takes more than one answer, so the reader has only its beginning when it releases the one before.
 TEST_F(SplitSpools, FragmentsAreNotReleasedBeforeTheirMessage) {
   constexpr uint64_t kParts = 900;
   std::vector<Part> most{{2, "before", true, true}};
   for (uint64_t part = 0; part < kParts; ++part) most.push_back({3 + part, std::string(1000, 'x'), part == 0});
   SpoolBoth(most, {{3 + kParts, "!", false, true}});
-  std::vector<client::Event> events;
-  for (; events.empty(); Run(1ms)) application->core.ReadSpool(events, SIZE_MAX);
-  ASSERT_THAT(events, SizeIs(2));
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "before"));
   Release();
   Succeed();
   application->Receive();
@@ -524,15 +449,16 @@ TEST_F(Spools, ReleaseWaitsForTheCommitBeforeIt) {
   ComeBack(wal, /*exact=*/true);
   application->Receive();
   Read();
-  machines[1].silent = true;
+  b().gate_shut = true;
   application->Commit({}, "has one");
   ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  Run();
+  Run(kForRelease);
   EXPECT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  EXPECT_EQ(b().replica->mailboxes.releases().last(), 0u);
   EXPECT_THAT(a().folder.files, SizeIs(1));
 
-  machines[1].silent = false;
-  Run();
+  b().gate_shut = false;
+  Run(kForRelease);
   EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
   EXPECT_THAT(a().folder.files, IsEmpty());
 }
@@ -574,20 +500,22 @@ TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturn
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
-TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease) {
-  const Bytes wal = Strand({"released", "read", "unread"});
+TEST_F(Spools, ReadingThatATakeoverBreaksOffGoesOnFromTheLastRelease) {
+  Strand({"released", "read"});
+  const Bytes wal = Strand(Lines(30, std::string(70'000, 'x')));  // more than the library fetches ahead
   Lose();
   ComeBack(wal, /*exact=*/true);
   application->Receive();
-  const sim::SpoolFolder without_cursor = a().folder;
   Read(2);
   Release();
   Read(1);
-  RestartWith(without_cursor);
+  TakeBack();
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
   EXPECT_THAT(application->Receive(), SizeIs(1));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread"));
+  const Lines rest = Read();
+  ASSERT_THAT(rest, SizeIs(32));
+  EXPECT_EQ(rest[1], "read");
 }
 
 TEST_F(Spools, ReleaseThatIsRepeatedAfterADepositionSaysWhetherItHeld) {
@@ -634,72 +562,8 @@ TEST_F(Spools, ReleaseThatMeetsADepositionSucceedsOnlyIfTheTwinIsSparedItsMessag
   EXPECT_THAT(outcomes, SizeIs(2));
 }
 
-// So may one that has been deposed, and has not heard of it yet.
-TEST_F(Spools, ReleaseFailsIfAnotherHasOpenedTheSpoolAndItsMessagesComeAgain) {
-  const Bytes wal = Strand({"one", "two"});
-  Lose();
-  ComeBack(wal, /*exact=*/true);
-  application->Receive();
-  Read(2);
-  OpenAsAnother(a());
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  Run(600ms);
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
-  EXPECT_EQ(application->core.ReleaseSpool(), Status::kNoSpool) << "asked again, after a timeout";
-  EXPECT_THAT(application->Receive(), SizeIs(1));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
-}
-
-TEST_F(Spools, ReleaseThatOnlyOneMachineRefusesIsNotRepeatedToASuccessor) {
-  const Bytes wal = Strand({"one", "two"});
-  Lose();
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  ComeBack(wal, /*exact=*/false);
-  application->Receive();
-  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
-  OpenAsAnother(a());
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  Run();
-  const bool holds = application->core.SpoolRelease() == Status::kOk;
-  Succeed();
-  application->Receive();
-  EXPECT_NE(holds, std::ranges::count(Read(), "one") == 1);
-}
-
-TEST_F(Spools, ReleaseThatOnlyOneMachineRecordsOutlastsItsRestart) {
-  const Bytes earlier = Strand({"one"});
-  const Bytes later = Strand({"two", "three"});
-  Lose();
-  b().Spool(now, kFirst, {1}, later, /*exact=*/false);
-  ComeBack(earlier, /*exact=*/false);
-  application->Receive();
-  ASSERT_THAT(Read(3), ElementsAre("up 1", "one", "two"));
-  OpenAsAnother(b());
-  Release();
-  RestartWith(sim::SpoolFolder(a().folder));
-  Succeed();
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "three", "unknown accepted"));
-}
-
 // journal/bug-refused-release-succeeds.md
-TEST_F(Spools, KnownBugReleaseThatOnlyAnAbsentMachineHasRecordedIsNotRepeated) {
-  const Bytes wal = Strand({"one", "two"});
-  Lose();
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  ComeBack(wal, /*exact=*/false);
-  application->Receive();
-  Read(2);
-  OpenAsAnother(b());
-  Release();
-  Reboot(0);  // with an empty disk
-  Succeed();
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
-}
-
-// journal/bug-refused-release-succeeds.md
-TEST_F(Spools, KnownBugReleaseWhileAMachineWasAwayIsNotRepeatedFromItsSpool) {
+TEST_F(Spools, ReleaseWhileAMachineWasAwayIsNotRepeatedFromItsSpool) {
   const Bytes wal = Strand({"one", "two"});
   Lose();
   ComeBack(wal, /*exact=*/false);
@@ -712,46 +576,26 @@ TEST_F(Spools, KnownBugReleaseWhileAMachineWasAwayIsNotRepeatedFromItsSpool) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
 }
 
-// A cursor passes over a block that cannot be read, so not all that lies before it has been given to anybody.
+// A reading passes over a block that cannot be read, so not all that lies before its place has been given to anybody.
 TEST_F(Spools, LateSpoolGivesWhatAReleaseHasPassedUnreadInAnother) {
   const std::string missed(70'000, 'x');
   const Bytes wal = Strand({missed, std::string(70'000, 'y'), std::string(70'000, 'z')});
   Lose();
-  ComeBack(wal, /*exact=*/false);
+  SpoolOnPrimary(wal, /*exact=*/false);
   const auto flip = [&](std::string_view text) {
-    sim::SpoolFolder folder = a().folder;
-    for (auto& [name, file] : folder.files) {
-      if (const auto found = std::ranges::search(file, AsBytes(text))) found.front() ^= 1;
-    }
-    RestartWith(folder);
+    sim::SpoolFolder folder = b().folder;
+    FlipBitOf(folder, text);
+    RestartPrimaryWith(folder);
   };
   flip(missed);
   application->Receive();
   ASSERT_THAT(Read(2), ElementsAre("up 1", std::string(70'000, 'y')));
   Release();
   flip("y" + missed.substr(1));  // The disk has recovered.
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
   Succeed();
   application->Receive();
   EXPECT_EQ(std::ranges::count(Read(), missed), 1);
-}
-
-TEST_F(Spools, LastReleaseThatOneMachineRefusesLeavesTheOtherSpoolAsItsRecord) {
-  const Bytes wal = Strand({"one", "two"});
-  Lose();
-  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  ComeBack(wal, /*exact=*/false);
-  application->Receive();
-  ASSERT_THAT(Read(), ElementsAre("up 1", "one", "two"));
-  OpenAsAnother(a());
-  Release();
-  Succeed();
-  application->Receive();
-  EXPECT_THAT(Read(), IsEmpty());
-  EXPECT_EQ(status, Status::kEndOfSpool);
-  Release();
-  EXPECT_THAT(a().folder.files, IsEmpty());
-  EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
 TEST_F(Spools, ReleaseCoversTheLastMessageOfItsBatchInBothSpools) {
@@ -765,59 +609,6 @@ TEST_F(Spools, ReleaseCoversTheLastMessageOfItsBatchInBothSpools) {
   Succeed();
   application->Receive();
   EXPECT_THAT(Read(), ElementsAre("up 1", "two", "unknown accepted"));
-}
-
-TEST_F(Spools, RefusedReleaseFailsThoughAMachineHasGoneThatHadNoPartInIt) {
-  const Bytes earlier = Strand({"one"});
-  const Bytes later = Strand({"two", "three"});
-  Lose();
-  b().Spool(now, kFirst, {1}, later, /*exact=*/false);
-  ComeBack(earlier, /*exact=*/false);
-  application->Receive();
-  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
-  Release();
-  ASSERT_THAT(Read(1), ElementsAre("two"));
-  OpenAsAnother(b());
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  Reboot(0);
-  Run();
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
-}
-
-TEST_F(Spools, RefusedReleaseFailsThoughAnEarlierOneIsRecordedMeanwhile) {
-  const Bytes wal = Strand({"one", "two", "three"});
-  Lose();
-  ComeBack(wal, /*exact=*/true);
-  application->Receive();
-  ASSERT_THAT(Read(2), ElementsAre("up 1", "one"));
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  while (a().spools().at(0).unreleased.messages == 3) Run(1ms);
-  application->silent = true;
-  ASSERT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
-  std::vector<client::Event> events;
-  ASSERT_EQ(application->core.ReadSpool(events, 1), Status::kOk);
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  OpenAsAnother(a());
-  application->silent = false;
-  Run(600ms);
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
-  application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three"));
-}
-
-// An application that is told kNoSpool takes back what it has done, and expects the messages again.
-TEST_F(Spools, ReleaseThatItsMachineCutsOffSaysThatItHolds) {
-  const Bytes wal = Strand({"released", "unread"});
-  Lose();
-  ComeBack(wal, /*exact=*/true);
-  application->Receive();
-  Read(2);
-  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  RestartWith(sim::SpoolFolder(a().folder));
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
-  EXPECT_EQ(application->core.ReleaseSpool(), Status::kOk) << "asked again, after a timeout";
-  EXPECT_THAT(application->Receive(), SizeIs(1));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "unread"));
 }
 
 TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritten) {
@@ -893,15 +684,15 @@ TEST_F(Spools, ReleaseThatTheDiskHasFailedIsWrittenOnceItRecovers) {
 TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
   const Bytes wal = Strand(Lines(5, std::string(70'000, 'x')));
   Lose();
-  ComeBack(wal, /*exact=*/true);
-  const sim::SpoolFolder sound = a().folder;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  const sim::SpoolFolder sound = b().folder;
   const size_t size = sound.files.begin()->second.size();
   for (const size_t position : {size_t{0}, size_t{9}, size_t{40}, size / 2, size - 1, size}) {
     sim::SpoolFolder folder = sound;
     Bytes& file = folder.files.begin()->second;
     position < size ? void(file[position] ^= 1) : file.resize(size - 1000);
-    RestartWith(folder);
-    EXPECT_THAT(a().alarms, ElementsAre("spool_damaged"));
+    RestartPrimaryWith(folder);
+    EXPECT_THAT(b().alarms, ElementsAre("spool_damaged"));
     Succeed();
     EXPECT_THAT(application->Receive(), ElementsAre(::testing::EndsWith("' late damaged")));
     names.clear();
@@ -916,21 +707,17 @@ TEST_F(Spools, DamageToAnEarlierCopyIsToldThoughTheLatestIsSound) {
   const Bytes resumed = Strand({"kept"});
   const Bytes earlier = Strand({"forgotten"});
   Lose();
-  b().to_come = {kFirst};
+  b().more_to_come = true;
   Run(frame::kRoleInterval);
   Reboot(0);
   a().Spool(now, kFirst, {2}, resumed, /*exact=*/false);
   b().Spool(now, kFirst, {1}, earlier, /*exact=*/false);
-  std::ranges::search(b().folder.files.begin()->second, AsBytes("forgotten")).front() ^= 1;
-  b().to_come.clear();
+  FlipBitOf(b().folder, "forgotten");
+  b().more_to_come = false;
   Run(600ms);
   application->Receive();
   EXPECT_THAT(Read(), ElementsAre("up 1", "kept"));
   EXPECT_EQ(status, Status::kSpoolDamaged);
-}
-
-TEST(SpoolOfNothingButACheckpoint, IsNoLeftover) {
-  EXPECT_FALSE(spool::Index{.summary = {.checkpoint = Bytes(1)}}.is_leftover());
 }
 
 TEST_F(Spools, ProvisionalOneKeepsTheMarkOfTheWalThroughARestart) {
@@ -953,42 +740,44 @@ TEST_F(Spools, ProvisionalOneKeepsTheMarkOfTheWalThroughARestart) {
 TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
-  a().folder.files.begin()->second.back() ^= 1;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  b().folder.files.begin()->second.back() ^= 1;
   application->Receive();
   Read();
   ASSERT_EQ(status, Status::kSpoolDamaged);
   Release();
-  EXPECT_THAT(a().folder.files, ElementsAre(::testing::Key(::testing::EndsWith(".damaged"))));
-  RestartWith(sim::SpoolFolder(a().folder));
-  EXPECT_THAT(a().spools(), IsEmpty());
+  EXPECT_THAT(b().folder.files, ElementsAre(::testing::Key(::testing::EndsWith(".damaged"))));
+  RestartPrimaryWith(b().folder);
+  EXPECT_THAT(b().spools(), IsEmpty());
 }
 
 TEST_F(Spools, OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
+  SpoolOnPrimary(wal, /*exact=*/true);
   application->Receive();
-  ASSERT_EQ(spool::RemoveFiles(a().folder, a().spools().at(0).id), std::nullopt);
+  ASSERT_EQ(spool::RemoveFiles(b().folder, b().spools().at(0).id), std::nullopt);
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
-  EXPECT_THAT(a().spools(), IsEmpty());
+  Run(2s);
+  EXPECT_THAT(b().spools(), IsEmpty());
+  application->Receive();
   Run(2s);
   EXPECT_THAT(application->Receive(), IsEmpty());
-  EXPECT_THAT(a().alarms, IsEmpty());
+  EXPECT_THAT(b().alarms, IsEmpty());
 }
 
 TEST_F(Spools, ErrorThatPassesIsNoDamageWhileReadingOrAtTheStart) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
+  SpoolOnPrimary(wal, /*exact=*/true);
   application->Receive();
-  a().folder.unreadable = true;
+  b().folder.unreadable = true;
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
-  RestartWith(sim::SpoolFolder(a().folder));
+  RestartPrimaryWith(b().folder);
   Run(3s);
-  a().folder.unreadable = false;
+  b().folder.unreadable = false;
   Run(2s);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
@@ -998,8 +787,8 @@ TEST_F(Spools, ErrorThatPassesIsNoDamageWhileReadingOrAtTheStart) {
 TEST_F(Spools, ErrorThatLastsDoesNotHoldUpTheReaderForEver) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
-  a().folder.unreadable = true;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  b().folder.unreadable = true;
   for (const Instant end = now + 70s; now < end && status != Status::kSpoolDamaged; Run(1s)) {
     application->Receive();
     Read();
@@ -1010,15 +799,15 @@ TEST_F(Spools, ErrorThatLastsDoesNotHoldUpTheReaderForEver) {
 TEST_F(Spools, OneThatCannotBeOpenedForOverAMinuteIsKeptAndIsWholeAfterARestart) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
-  const auto files = a().folder.files;
-  a().folder.unreadable = true;
-  RestartWith(sim::SpoolFolder(a().folder));
+  SpoolOnPrimary(wal, /*exact=*/true);
+  const auto files = b().folder.files;
+  b().folder.unreadable = true;
+  RestartPrimaryWith(b().folder);
   for (const Instant end = now + 70s; now < end; Run(1s)) application->Receive();
-  ASSERT_TRUE(a().spools().at(0).damaged);
-  EXPECT_EQ(a().folder.files, files);
-  a().folder.unreadable = false;
-  RestartWith(sim::SpoolFolder(a().folder));
+  ASSERT_TRUE(b().spools().at(0).damaged);
+  EXPECT_EQ(b().folder.files, files);
+  b().folder.unreadable = false;
+  RestartPrimaryWith(b().folder);
   Run(2s);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
@@ -1026,21 +815,22 @@ TEST_F(Spools, OneThatCannotBeOpenedForOverAMinuteIsKeptAndIsWholeAfterARestart)
 }
 
 TEST_F(Spools, SecondCopyStaysUntilTheExactOneHasBeenRead) {
-  const Bytes wal = Strand({"one", "two"});
+  Strand({"one", "two"});
+  const Bytes wal = Strand(Lines(30, std::string(70'000, 'x')));
   Lose();
-  b().to_come = {kFirst};
-  Run(frame::kRoleInterval);
-  ComeBack(wal, /*exact=*/true);
-  b().to_come.clear();
   b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
-  Run(100ms);
-  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
+  const std::string second = b().folder.files.begin()->first;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  Succeed();
+  application->Receive();
+  ASSERT_TRUE(application->core.spool_is_last_state());
   Read(2);
   Release();
-  Reboot(0);  // with an empty disk
-  Run(1s);
+  sim::SpoolFolder folder = b().folder;
+  std::erase_if(folder.files, [&](const auto& file) { return file.first != second; });
+  RestartPrimaryWith(folder);
   application->Receive();
-  EXPECT_THAT(Read(), ElementsAre("up 1", "two"));
+  EXPECT_THAT(Read(2), ElementsAre("up 1", "two"));
 }
 
 TEST_F(Spools, IsOpenedOnceThoughTwoEndpointsLeadToItsMachine) {
@@ -1059,7 +849,7 @@ TEST_F(Spools, IsOpenedOnceThoughTwoEndpointsLeadToItsMachine) {
 }
 
 TEST_F(TwoSpools, OneThatNeverComesDoesNotHoldUpTheOtherForEver) {
-  b().to_come = {kFirst};
+  b().more_to_come = true;
   Run(frame::kRoleInterval);
   ComeBack(filling, /*exact=*/false);
   Run(28s);
@@ -1107,10 +897,10 @@ TEST_F(Spools, InexactOneHasACheckpointThatOnlyItsSuccessorAcceptedAndTheMessage
 TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {
   const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(wal, /*exact=*/true);
-  a().folder.files.clear();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  b().folder.files.clear();
   Run(1s);
-  EXPECT_THAT(a().spools(), IsEmpty());
+  EXPECT_THAT(b().spools(), IsEmpty());
 }
 
 TEST_F(Spools, AnotherApplicationIsNotOfferedIt) {

@@ -76,9 +76,9 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {9, 8},
                                                                   {10, 0},
                                                                   {16, 51},
-                                                                  {24, 12},
-                                                                  {25, 16},
-                                                                  {26, 20},
+                                                                  {20, 28},
+                                                                  {21, 4},
+                                                                  {22, 36},
                                                                   {27, 29},
                                                                   {28, 8},
                                                                   {29, 8}}));
@@ -88,7 +88,7 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromGateway>,
             (LeastSizes{{32, 27}, {33, 5},  {34, 77}, {35, 49}, {36, 4},  {37, 8},  {38, 16},
                         {39, 60}, {40, 43}, {41, 44}, {42, 77}, {48, 17}, {49, 33}, {50, 40},
-                        {51, 0},  {56, 82}, {57, 21}, {58, 20}, {59, 12}, {60, 8},  {61, 16}}));
+                        {51, 0},  {52, 59}, {53, 14}, {54, 9}, {55, 4}, {60, 8},  {61, 16}}));
 }
 
 }  // namespace

@@ -199,7 +199,7 @@ class WalThatWasPutBack : public ::testing::Test {
     if (!has_other_peer || !replica.mailboxes.Find("echo")) return 0;
     const spool::Extract extract({nullptr, &replica.mailboxes, &replica.associations}, "echo");
     size_t messages = 0;
-    for (uint32_t block = 1; block <= extract.blocks(); ++block) messages += extract.CountIn(block).messages;
+    for (uint32_t block = 1; block <= extract.blocks(); ++block) messages += extract.Block(block).messages.size();
     return messages;
   }
   // In the order in which the library merges them.
@@ -455,15 +455,6 @@ TEST_F(ProvisionalSpool, IsReplacedByALineageThatReachedItsMark) {
 }
 
 // The shelf calls a read error damage after so many inspections. Until then, no spool of that lineage can be read.
-TEST(Leftover, IsInspectedThoughNothingIsOnOffer) {
-  fuzz::SmallPair pair;
-  pair.spools = {{.state = spool::State::kOnDisk, .leftover = true}};
-  pair.Form();
-  const size_t before = pair.inspections;
-  pair.RunFor(3s);
-  EXPECT_GT(pair.inspections, before);
-}
-
 TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughTheLineageGoesOn) {
   has_other_peer = true;
   EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);

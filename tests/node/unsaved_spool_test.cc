@@ -1,88 +1,137 @@
-// A pair is not protected while the only copy of an ended lineage's messages is in one machine's memory.
+// Real nodes and real shelves: where a spool gets to, and what the pair says of it meanwhile.
 #include <gtest/gtest.h>
 
+#include "../sim/world/spool_folder.h"
 #include "small_pair.h"
+#include "spool/shelf.h"
 
 namespace hitless::node {
 namespace {
 
-class UnsavedSpool : public ::testing::Test {
+class UnsavedSpool : public ::testing::Test, private EventLog {
  protected:
-  // A drops B, and then comes back empty. So B's stale copy is the last, and B begins to spool it.
-  void SetUp() override {
+  UnsavedSpool() {
+    pair.on_spool_order = [this](Side side, spool::Order order) { shelves_[Index(side)]->Execute(std::move(order)); };
+    for (const Side side : kSides) shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
+  }
+
+  // A drops B, and then comes back empty. So B's stale copy is the last, and B spools it.
+  void LeaveTheLastCopyWithB() {
     pair.Form();
     const uint32_t tag = pair.Open(Side::kA).value();
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
-    pair.RunFor(1s);
+    RunFor(1s);
     pair.paused = Side::kB;
-    pair.RunFor(1s);
+    RunFor(1s);
     pair.Kill(Side::kA);
     pair.wal(Side::kA).clear();
     pair.paused.reset();
     pair.Start(Side::kA);
-    pair.RunFor(10s);
-    ASSERT_GT(pair.spooled_messages, 0);
+    RunFor(10s);
+    ASSERT_EQ(pair.node(Side::kB).status().spools.size(), 1);
   }
 
-  void Report(spool::State state) {
-    spool::Report report{.spools = {{.state = state}}, .seen = {1}};
-    if (state == spool::State::kOnDisk) report.safe = {report.seen};
-    pair.OnSpoolReport(Side::kB, report);
-    pair.RunFor(100ms);
+  void RunFor(Duration duration) {
+    for (Duration passed{}; passed < duration; passed += 10ms) {
+      for (const Side side : kSides) RunShelf(side);
+      pair.RunFor(10ms);
+    }
   }
 
   void ExpectProtected(bool expected) {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
       EXPECT_TRUE(status.verdict.in_sync());
-      EXPECT_EQ(status.is_protected, expected) << status.why_unprotected;
+      EXPECT_EQ(status.verdict.is_protected(), expected) << status.why_unprotected;
     }
   }
 
   Side primary() const { return pair.node(Side::kA).role() == Role::kPrimary ? Side::kA : Side::kB; }
+  bool MayStop(Side side) const { return !pair.node(primary()).status().why_not_stop[Index(side)]; }
+  sim::SpoolFolder& folder(Side side) { return folders_[Index(side)]; }
 
   fuzz::SmallPair pair;
+  bool calls_get_through = true;
+
+ private:
+  void RunShelf(Side side) {
+    if (pair.paused == side) return;
+    spool::Shelf& shelf = *shelves_[Index(side)];
+    shelf.Step();
+    const spool::Report report = shelf.TakeReport();
+    pair.OnSpoolReport(side, report);
+    for (const spool::Report::Answer& reply : report.replies)
+      shelves_[Index(Other(side))]->Execute(spool::Reply{reply.bytes});
+    if (!report.call) return;
+    calls_get_through ? pair.OnSpoolCall(Other(side), {{}, *report.call}) : shelf.Execute(spool::Reply{});
+  }
+  void Write(Severity, std::string_view, std::string_view) override {}
+
+  std::array<sim::SpoolFolder, 2> folders_;
+  std::array<std::optional<spool::Shelf>, 2> shelves_;
 };
 
-TEST_F(UnsavedSpool, IsAFlawOnBothNodesFromTheFailedWriteUntilItIsOnTheDisk) {
-  Report(spool::State::kWriting);
-  ExpectProtected(true);
-  Report(spool::State::kInMemory);
+TEST_F(UnsavedSpool, IsAFlawAndForbidsStoppingItsMachineUntilBothDisksHaveIt) {
+  calls_get_through = false;
+  LeaveTheLastCopyWithB();
+  ASSERT_EQ(pair.node(Side::kB).status().spools[0].state, spool::State::kOnDisk);
   ExpectProtected(false);
-  Report(spool::State::kOnDisk);
+  EXPECT_FALSE(MayStop(Side::kB));
+  calls_get_through = true;
+  RunFor(2s);
+  EXPECT_EQ(folder(Side::kA).files, folder(Side::kB).files);
   ExpectProtected(true);
+  EXPECT_TRUE(MayStop(Side::kB));
 }
 
-TEST_F(UnsavedSpool, IsShownThoughTheShelfHasNeverReportedIt) {
-  EXPECT_TRUE(pair.node(Side::kB).status().spool_only_in_memory);
-  pair.RunFor(Spooler::kHangsAfter);
-  ExpectProtected(false);
-  const Status status = pair.node(Side::kB).status();
-  ASSERT_EQ(status.spools.size(), 1);
-  EXPECT_EQ(status.spools[0].state, spool::State::kInMemory);
-}
-
-TEST_F(UnsavedSpool, IsAFlawWhileItsWriteHangsButNotWhileThatIsSlow) {
-  for (int step = 0; step < 3; ++step) {
-    Report(spool::State::kWriting);
-    pair.RunFor(Spooler::kHangsAfter - 1s);
+TEST_F(UnsavedSpool, IsCopiedAgainToADiskThatHasLostIt) {
+  LeaveTheLastCopyWithB();
+  for (const Side side : kSides) {
+    folder(side).files.clear();
+    RunFor(3s);
+    EXPECT_EQ(folder(side).files.size(), 1);
     ExpectProtected(true);
-    EXPECT_TRUE(pair.node(Side::kB).status().spool_only_in_memory);
   }
-  pair.RunFor(2s);
-  ExpectProtected(false);
-  EXPECT_EQ(pair.node(Side::kB).status().spools.at(0).state, spool::State::kInMemory);
-  Report(spool::State::kOnDisk);
-  ExpectProtected(true);
+}
+
+TEST_F(UnsavedSpool, ThatItsDiskFailsGoesToTheOtherAndThenHoldsUpNoStop) {
+  folder(Side::kB).full = true;
+  calls_get_through = false;
+  LeaveTheLastCopyWithB();
+  EXPECT_TRUE(pair.node(Side::kB).status().spool_only_in_memory);
+  calls_get_through = true;
+  RunFor(3s);
   EXPECT_FALSE(pair.node(Side::kB).status().spool_only_in_memory);
+  ExpectProtected(false);
+  EXPECT_FALSE(MayStop(Side::kA)) << "its disk is the only one";
+  pair.Stop(Side::kB);
+  RunFor(5s);
+  EXPECT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  EXPECT_EQ(folder(Side::kA).files.size(), 1);
+}
+
+TEST_F(UnsavedSpool, StaysInMemoryRatherThanTakeTheWalsRoomUntilTheNodeStops) {
+  pair.wal_slack = 64 * kKiB;
+  folder(Side::kB).capacity = pair.wal_slack;
+  calls_get_through = false;
+  LeaveTheLastCopyWithB();
+  EXPECT_EQ(pair.node(Side::kB).status().spools[0].state, spool::State::kInMemory);
+  EXPECT_TRUE(folder(Side::kB).files.empty());
+  RunFor(60s);  // Attempts have become rare.
+  pair.Stop(Side::kB);
+  RunFor(20s);
+  EXPECT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  EXPECT_FALSE(folder(Side::kB).files.empty());
 }
 
 TEST_F(UnsavedSpool, StopsNoSwitchoverEitherWay) {
-  Report(spool::State::kInMemory);
+  folder(Side::kB).full = true;
+  calls_get_through = false;
+  LeaveTheLastCopyWithB();
   for (int turn = 0; turn < 2; ++turn) {
     const Side former = primary();
     ASSERT_EQ(pair.Switchover(former), std::nullopt);
-    pair.RunFor(3s);
+    RunFor(3s);
     EXPECT_EQ(primary(), Other(former));
     ExpectProtected(false);
   }

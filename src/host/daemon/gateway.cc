@@ -1,6 +1,7 @@
 #include "host/daemon/gateway.h"
 
 #include "host/config/parts.h"
+#include "host/spool/disk_folder.h"
 #include "host/system/clock.h"
 #include "host/wal/disk_trial.h"
 
@@ -45,10 +46,9 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
                 [this](uint64_t segment, std::string why) {
                   loop_.Post([this, segment, why] { node_.OnWalFailed(Now(), segment, why); });
                 }}),
-      spools_(SpoolPath(config.state_dir), log,
-              [this](spool::Report report) {
-                loop_.Post([this, report = std::move(report)] { node_.OnSpoolReport(Now(), report); });
-              }),
+      spools_(
+          SpoolPath(config.state_dir), log,
+          [this](spool::Report report) { loop_.Post([this, report = std::move(report)] { OnSpoolReport(report); }); }),
       peers_(
           config.io_threads, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
@@ -56,6 +56,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
       node_(config.node, *this, Now()) {
   node_.SetVoucherKeys(VoucherKeys(config));
   node_.SetApplicationEndpoints(ApplicationEndpoints(config));
+  spools_.SetPair(config);
 }
 
 absl::Status Gateway::Start() {
@@ -102,6 +103,7 @@ void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
   RenewDeathNotice();
   node_.SetVoucherKeys(VoucherKeys(config_));
+  spools_.SetPair(config_);
   node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }
 
@@ -231,15 +233,29 @@ void Gateway::RunDiskTrial(size_t room) {
   });
 }
 
+void Gateway::OnSpoolReport(const spool::Report& report) {
+  node_.OnSpoolReport(Now(), report);
+  for (const auto& [id, reply] : report.replies) {
+    reply.empty() ? connections_.Close(id) : connections_.Send(id, reply);
+    if (reply.empty()) couriers_.OnClosed(id);
+  }
+}
+
 void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
+  if (IsCourier(identity)) return couriers_.OnOpened(id);
   party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(id, std::move(identity));
 }
 
 void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
+  if (couriers_.Has(id)) {
+    if (!couriers_.OnBytes(id, bytes, std::bind_front(&node::Node::OnSpoolCall, &node_))) connections_.Close(id);
+    return;
+  }
   party == Party::kMate ? node_.OnLinkBytes(Now(), id, bytes) : node_.OnApplicationBytes(Now(), id, bytes);
 }
 
 void Gateway::OnClosed(Party party, ConnectionId id) {
+  if (couriers_.Has(id)) return couriers_.OnClosed(id);
   party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(id);
 }
 

@@ -49,6 +49,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
   void FollowHost(Instant now);
+  void OnSpoolReport(const spool::Report& report);
   void RepeatRouteTrials(Instant now);
   void RunDiskTrial(size_t room);
 
@@ -95,6 +96,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Wal wal_;
   Worker<size_t> disk_trials_{"wal-trial", [this](std::span<size_t> rooms) { RunDiskTrial(rooms.back()); }};
   SpoolThread spools_;
+  CourierConnections couriers_;
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway

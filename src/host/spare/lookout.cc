@@ -83,6 +83,7 @@ Lookout::Lookout(const Repertoire& repertoire, EventLog& log)
 absl::Status Lookout::Start() { return admin_.Start(repertoire_.AdminConfig()); }
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
+  dispatch_.SetServed(std::nullopt);
   Arbiters arbiters;
   if (absl::Status status = arbiters.Connect(repertoire_.PairsAsTheyAre()); !status.ok()) return status;
   const Config own = repertoire_.AdminConfig();
@@ -124,6 +125,7 @@ bool Lookout::PrepareClaim(Side side, const pair::Spare::Claim& claim) {
 }
 
 void Lookout::SetServing(std::optional<pair::Spare::Place> place) {
+  dispatch_.SetServed(place ? std::optional(place->pair) : std::nullopt);
   const std::lock_guard lock(mutex_);
   serving_ = place;
   pairs_in_sight_ = spools_in_memory_ = 0;

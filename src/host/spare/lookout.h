@@ -2,6 +2,7 @@
 
 #include "host/admin/server.h"
 #include "host/spare/repertoire.h"
+#include "host/spare/spool_dispatch.h"
 #include "host/spare/unserved_spools.h"
 #include "host/system/mutex.h"
 #include "spool/status.h"
@@ -35,6 +36,7 @@ class Lookout {
   // Of a displaced gateway, which stays until its disk has taken the first kind.
   std::atomic<size_t> spools_in_memory_ = 0;
   std::atomic<size_t> damaged_spools_ = 0;
+  SpoolDispatch dispatch_{repertoire_, log_};
   AdminServer admin_;
 };
 

@@ -102,6 +102,12 @@ Seat Repertoire::SeatAt(pair::Spare::Place place) const {
           .own_pair = has_own_side_ && pairs_[place.pair].pair == pairs_.front().pair};
 }
 
+std::filesystem::path Repertoire::StateDirOf(size_t pair) const {
+  const Config& config = pairs_[pair];
+  const bool is_own = has_own_side_ && config.pair == pairs_.front().pair;
+  return is_own ? config.state_dir : SpareFolder(config.state_dir) / config.pair;
+}
+
 absl::StatusOr<Config> Repertoire::ReadAgain(size_t pair) const {
   const Config& earlier = pairs_[pair];
   absl::StatusOr<Config> config = LoadConfig(earlier.file);
@@ -112,7 +118,7 @@ absl::StatusOr<Config> Repertoire::ReadAgain(size_t pair) const {
 
 std::vector<Config> Repertoire::PairsAsTheyAre() const {
   std::vector<Config> current;
-  for (size_t pair = 0; pair < pairs_.size(); ++pair) current.push_back(ReadAgain(pair).value_or(pairs_[pair]));
+  for (size_t pair = 0; pair < pairs_.size(); ++pair) current.push_back(PairAsItIs(pair));
   return current;
 }
 

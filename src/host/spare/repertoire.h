@@ -21,9 +21,11 @@ class Repertoire {
 
   // From the files as they are now, if those can be used: a gateway's reload may have changed the key or the arbiter.
   std::vector<Config> PairsAsTheyAre() const;
+  Config PairAsItIs(size_t pair) const { return ReadAgain(pair).value_or(pairs_[pair]); }
   // From the file as it is now, for a gateway to run with.
   absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
   Seat SeatAt(pair::Spare::Place place) const;
+  std::filesystem::path StateDirOf(size_t pair) const;  // on this machine, whichever side it serves
   // The configuration under which the spare answers for itself, at the machine's own address.
   Config AdminConfig() const { return AdminConfig(pairs_.front()); }
   Config AdminConfig(Config config) const;

@@ -8,7 +8,7 @@
 
 namespace hitless::host {
 
-// The spools of a machine that no gateway tells of, and that no application can read: those of every pair but the one
+// The spools of a machine that no gateway tells of: those of every pair but the one
 // that it serves. It goes by the disk, since a pair's file may be gone while its spool is still there.
 class UnservedSpools {
  public:

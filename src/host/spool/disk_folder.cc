@@ -69,4 +69,11 @@ Error DiskFolder::Remove(const std::string& name) {
   return errno == ENOENT ? Error() : Failure("remove", path_ / name);
 }
 
+std::optional<uint64_t> DiskFolder::Room() {
+  std::error_code error;
+  const std::filesystem::path there = std::filesystem::exists(path_, error) ? path_ : path_.parent_path();
+  const uint64_t available = std::filesystem::space(there, error).available;
+  return error ? std::nullopt : std::optional(available);
+}
+
 }  // namespace hitless::host

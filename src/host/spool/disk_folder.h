@@ -18,6 +18,7 @@ class DiskFolder final : public spool::Folder {
   Error Append(const std::string& name, ByteView bytes) override;
   Error Rename(const std::string& from, const std::string& to) override;
   Error Remove(const std::string& name) override;
+  std::optional<uint64_t> Room() override;
 
  private:
   std::filesystem::path path_;

@@ -1,27 +1,32 @@
 #pragma once
 
-#include "host/spool/disk_folder.h"
-#include "host/system/worker.h"
+#include "host/spool/courier.h"
+#include "host/spool/timed_folder.h"
 #include "spool/shelf.h"
 
 namespace hitless::host {
 
-// Runs the machine's spool::Shelf where it holds up no traffic. Before it is destroyed, it finishes writing.
+// Runs a machine's spool::Shelf where it holds up no traffic, and carries its calls to the primary. Before it is
+// destroyed, it finishes writing.
 class SpoolThread {
  public:
   // `report` is called on that thread.
   SpoolThread(std::filesystem::path folder, EventLog& log, std::function<void(spool::Report)> report);
+  ~SpoolThread() { courier_.Stop(); }
 
+  void SetPair(const Config& config, bool is_spare = false) { courier_.SetPair(config, is_spare); }
   void Push(spool::Order order) { worker_.Push(std::move(order)); }
 
  private:
   using Job = std::optional<spool::Order>;  // nothing only asks for the next step
 
   void Work(std::span<Job> jobs);
+  void Report();
 
-  DiskFolder folder_;
+  TimedFolder folder_;
   spool::Shelf shelf_;
   const std::function<void(spool::Report)> report_;
+  Courier courier_;
   Worker<Job> worker_;
 };
 

@@ -7,6 +7,8 @@
 
 #include <fstream>
 
+#include "host/spool/courier.h"
+
 namespace hitless::host {
 namespace {
 
@@ -31,6 +33,7 @@ absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config&
                                                     application.name, application.user));
     }
   }
+  credentials->keys_.merge(CourierIdentities(config));
   std::getline(std::ifstream(config.application_tls.ca_file), credentials->authorities_, '\0');
   auto tls = TlsContext::ForServer(credentials->keys_, config.application_tls);
   if (!tls.ok()) return tls.status();
@@ -53,6 +56,7 @@ bool Credentials::Admits(const std::string& identity, const Proof& proof) const 
   const auto found = keys_.find(identity);
   if (found == keys_.end()) return false;
   if (const Key* key = std::get_if<Key>(&proof)) return found->second == *key;
+  if (IsCourier(identity)) return false;  // No authority speaks for the pair's machines.
   return authorities_.find(std::get<std::string>(proof)) != std::string::npos;  // An authority may have been added.
 }
 

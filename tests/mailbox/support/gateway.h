@@ -5,6 +5,7 @@
 #include "mailbox/server.h"
 #include "replica.h"
 #include "sctp/engine.h"
+#include "spool/coordinator.h"
 #include "spool/shelf.h"
 #include "world/spool_folder.h"
 
@@ -53,13 +54,19 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool from_wal = false;          // for the next Serve
   std::optional<Lineage> former;  // likewise
   sim::SpoolFolder folder;
-  std::vector<Lineage> to_come;  // of which it claims to have a copy still
-  bool cut_off = false;          // from its mate and the arbiter
+  bool more_to_come = false;  // it claims to have a copy that is not spooled yet
+  bool has_old_mate = false;
+  uint64_t wal_room = 0;
+  // The other machine, while the two can reach each other.
+  Gateway* mate = nullptr;
+  bool cut_off = false;  // from its mate and the arbiter
   std::vector<std::string> alarms;
-  const std::vector<spool::Status>& spools() const { return spools_; }
+  const std::vector<spool::Status>& spools() const { return report_.spools; }
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
 
  private:
+  void TendSpools(Instant now);
+  void RunShelf();
   void Load(Instant now, Lineage lineage, ByteView log);
 
   void Send(ConnectionId id, ByteView frames) override { Append(pipes[id].gated, frames); }
@@ -71,7 +78,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   void Close(ConnectionId id) override { pipes[id].closed = true; }
   SpoolListing List(const std::string& application) const override;
   void Ask(ConnectionId id, const std::string& application, const frame::SpoolRequest& request) override {
-    shelf_.Execute(spool::Request{id, application, request});
+    coordinator_.Ask(id, application, request);
   }
   void Write(Severity severity, std::string_view event, std::string_view) override {
     if (severity == Severity::kAlarm) alarms.emplace_back(event);
@@ -83,7 +90,12 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   sctp::Counters sctp_counters_;
   std::optional<sctp::Engine> engine_;
   spool::Shelf shelf_{folder, *this};
-  std::vector<spool::Status> spools_;
+  spool::Coordinator coordinator_{*this,
+                                  {[this](spool::Order order) { shelf_.Execute(std::move(order)); },
+                                   [this](ConnectionId id, ByteView answer) { server.OnSpoolAnswer(id, answer); }}};
+  spool::Report report_;
+  Lineage lineage_;
+  Epoch epoch_;
   Instant inspect_at_;
   size_t replicated_ = 0;
   GateMark passed_;

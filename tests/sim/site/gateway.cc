@@ -19,8 +19,11 @@ Gateway::Gateway(Machine& machine)
       machine_(machine),
       fabric_(machine.around.fabric),
       name_(Name(machine.place)),
-      spool_thread_(run_, machine.disk, name_, [this](spool::Report report) {
-        Post(Source::kDisk, [this, report] { node_->OnSpoolReport(machine_.now(), report); });
+      spool_thread_(machine, [this](spool::Report report) {
+        Post(Source::kDisk, [this, report] {
+          node_->OnSpoolReport(machine_.now(), report);
+          for (const auto& [id, reply] : report.replies) spool_calls_.extract(id).mapped()(reply);
+        });
       }) {
   run_.Trace(name_, "starts");
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
@@ -191,6 +194,12 @@ void Gateway::AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name
   const ConnectionId id = last_connection_ = last_connection_.next();
   Adopt(id, std::move(end), Source::kApplications);
   Post(Source::kApplications, [this, id, name] { node_->OnApplicationOpened(id, name); });
+}
+
+void Gateway::AcceptSpoolCall(Bytes message, std::function<void(Bytes)> reply) {
+  const ConnectionId id = last_connection_ = last_connection_.next();
+  spool_calls_[id] = std::move(reply);
+  Post(Source::kApplications, [this, id, message] { node_->OnSpoolCall({id, message}); });
 }
 
 void Gateway::ResetConnections(Wire wire) {

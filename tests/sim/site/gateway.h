@@ -23,6 +23,7 @@ class Gateway final : public Program, private node::Environment {
   void OnWalSynced(uint64_t ticket);
   void OnWalFailed(uint64_t segment);
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
+  void AcceptSpoolCall(Bytes message, std::function<void(Bytes)> reply);
   void AskForSwitchover();
   void AskForHandBack();
   void AskToStop();
@@ -102,6 +103,7 @@ class Gateway final : public Program, private node::Environment {
   Fabric& fabric_;
   std::string name_;
   SpoolThread spool_thread_;
+  std::map<ConnectionId, std::function<void(Bytes)>> spool_calls_;
   std::optional<Trap> trap_;
   std::map<pair::Network, Bytes> last_heartbeats_;
   Bytes death_notice_;

@@ -11,6 +11,14 @@ Lookout::Lookout(Machine& machine)
                .cold_start_after = machine.config.pair.cold_start_after}}) {
   run_.Trace(Name(machine.place), "is a spare");
   WakeSoon();
+  OfferSpools();
+}
+
+void Lookout::OfferSpools() {
+  if (!alive() || machine_.disk.spools.files.empty()) return;
+  spool_thread_.Push(spool::View{.calls = true});
+  spool_thread_.Push(spool::Inspect{});
+  run_.After(1s, [this] { OfferSpools(); });
 }
 
 Instant Lookout::Turn() {

@@ -1,5 +1,7 @@
 #include "site/spool_thread.h"
 
+#include "site/courier.h"
+
 namespace hitless::sim {
 
 void SpoolThread::Push(spool::Order order) {
@@ -21,7 +23,16 @@ void SpoolThread::WorkLater() {
     const bool had_orders = !orders_.empty();
     for (spool::Order& order : std::exchange(orders_, {})) shelf_->Execute(std::move(order));
     if (!had_orders || run_.dice.Percent(50)) shelf_->Step();
-    report_(shelf_->TakeReport());
+    spool::Report report = shelf_->TakeReport();
+    if (report.call) {
+      if (machine_.idle()) run_.Count("spool: call from a spare");
+      CallPrimary(machine_, *std::exchange(report.call, std::nullopt), [this](Bytes reply) {
+        if (shelf_) Push(spool::Reply{std::move(reply)});
+      });
+    }
+    if (std::exchange(pieces_fetched_, report.pieces_fetched) < pieces_fetched_) run_.Count("spool: piece fetched");
+    if (!report.proposals.empty()) run_.Count("spool: releases passed on");
+    report_(std::move(report));
     if (shelf_->wants_step()) WorkLater();
   });
 }

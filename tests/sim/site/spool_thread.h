@@ -1,15 +1,15 @@
 #pragma once
 
+#include "site/machine.h"
 #include "spool/shelf.h"
-#include "world/disk.h"
 
 namespace hitless::sim {
 
-// The thread of a gateway that runs the real shelf, at the pace of the disk.
+// The thread of a gateway or a spare that runs the real shelf, at the pace of the disk.
 class SpoolThread final : private EventLog {
  public:
-  SpoolThread(Run& run, Disk& disk, std::string name, std::function<void(spool::Report)> report)
-      : run_(run), disk_(disk), name_(std::move(name)), report_(std::move(report)) {}
+  SpoolThread(Machine& machine, std::function<void(spool::Report)> report)
+      : machine_(machine), report_(std::move(report)) {}
 
   void Push(spool::Order order);
   void Kill();
@@ -23,13 +23,15 @@ class SpoolThread final : private EventLog {
   void WorkLater();
   void Write(Severity severity, std::string_view event, std::string_view message) override;
 
-  Run& run_;
-  Disk& disk_;
-  std::string name_;
+  Machine& machine_;
+  Run& run_ = machine_.around.run;
+  Disk& disk_ = machine_.disk;
+  std::string name_{Name(machine_.place)};
   std::function<void(spool::Report)> report_;
   std::optional<spool::Shelf> shelf_{std::in_place, disk_.spools, static_cast<EventLog&>(*this)};
   std::vector<spool::Order> orders_;
   std::vector<std::pair<std::weak_ptr<const void>, spool::Copy>> copies_;  // which own nothing
+  uint64_t pieces_fetched_ = 0;
   bool busy_ = false;
 };
 

@@ -35,8 +35,15 @@ class SpoolFolder final : public spool::Folder {
     files.erase(name);
     return {};
   }
+  std::optional<uint64_t> Room() override {
+    if (!capacity) return std::nullopt;
+    uint64_t used = 0;
+    for (const auto& [name, bytes] : files) used += bytes.size();
+    return *capacity - std::min(*capacity, used);
+  }
 
   std::map<std::string, Bytes> files;
+  std::optional<uint64_t> capacity;  // It is only reported.
   bool full = false;
   bool unreadable = false;
   bool unlistable = false;

@@ -1,0 +1,186 @@
+#include "spool/coordinator.h"
+
+namespace hitless::spool {
+namespace {
+
+namespace frame = mailbox::frame;
+
+// The shelf gets a copy of all the releases, and moves its cursors for them.
+constexpr Duration kBetweenReleasesTold = 100ms;
+
+// Of several workers, the first reads the spools.
+bool IsReader(const mailbox::Position& position, mailbox::InstanceId instance) {
+  return instance != mailbox::InstanceId{} &&
+         instance == (position.seats.empty() ? position.owner : position.seats.front().instance);
+}
+
+}  // namespace
+
+void Coordinator::Ask(ConnectionId connection, const std::string& application, frame::SpoolRequest request) {
+  // A release can wait for long, and its library repeats it on each new connection.
+  if (const auto* const release = std::get_if<frame::ReleaseSpool>(&request)) {
+    std::erase_if(asked_, [&](const Asked& earlier) {
+      const auto* const same = std::get_if<frame::ReleaseSpool>(&earlier.request);
+      const bool is_repeated = same != nullptr && earlier.application == application && !earlier.awaits &&
+                               same->instance == release->instance && earlier.connection < connection;
+      if (is_repeated) Refuse(earlier);
+      return is_repeated;
+    });
+  }
+  asked_.push_back({connection, application, std::move(request)});
+}
+
+void Coordinator::Hand(Keep keep) {
+  TellView();
+  outlets_.shelf(std::move(keep));
+}
+
+void Coordinator::TellView() {
+  if (std::exchange(view_told_, view_) != view_) outlets_.shelf(view_);
+}
+
+void Coordinator::OnReport(const Report& report) {
+  offers_ = report.offers;
+  if (!report.proposals.empty() || report.releases_seen != releases_seen_) proposals_ = report.proposals;
+  releases_seen_ = report.releases_seen;
+  is_fetching_ = report.is_fetching;
+  if (std::exchange(pieces_fetched_, report.pieces_fetched) != pieces_fetched_) held_up_since_ = kNever;
+}
+
+void Coordinator::Step(Instant now, const Situation& situation) {
+  const bool is_primary = situation.view.standing == Standing::kPrimary;
+  const auto term = is_primary ? std::optional(std::pair(*situation.view.living, situation.epoch)) : std::nullopt;
+  if (std::exchange(term_, term) != term) BeginTerm();
+  if (situation.log != nullptr) Settle(situation);
+  DecideOffers(now, situation);
+  std::erase_if(asked_, [&](Asked& asked) {
+    if (!is_primary) Refuse(asked);
+    return !is_primary ||
+           std::visit([&](const auto& request) { return Advance(asked, request, situation); }, asked.request);
+  });
+  if (situation.log != nullptr) Settle(situation);
+  TellShelf(now, situation);
+}
+
+// The marks were those of another gate.
+void Coordinator::BeginTerm() {
+  settlement_.reset();
+  proposals_.clear();
+  offers_.clear();
+  held_up_since_ = kNever;
+  for (Asked& asked : asked_) asked = {asked.connection, std::move(asked.application), std::move(asked.request)};
+}
+
+// A new primary settles what its predecessor has left, too.
+void Coordinator::Settle(const Situation& situation) {
+  const mailbox::Releases& releases = situation.store->releases();
+  if (settlement_ && settlement_->mark <= gate_.passed())
+    situation.log->Record(mailbox::ReleasesSettled{std::exchange(settlement_, std::nullopt)->through});
+  if (releases_seen_ == releases.last()) {
+    for (Report::Proposal& proposal : std::exchange(proposals_, {})) {
+      if (proposal.names.IsWellFormed())
+        Record(situation, {.application = std::move(proposal.application), .names = std::move(proposal.names)});
+    }
+  }
+  if (!settlement_ && releases.settled() < releases.last()) settlement_ = {gate_.Mark(), releases.last()};
+}
+
+void Coordinator::Record(const Situation& situation, mailbox::SpoolReleased fact) {
+  fact.sequence = situation.store->releases().last() + 1;
+  has_removals_ = has_removals_ || !fact.names.spools.empty();
+  situation.log->Record(fact);
+}
+
+// No earlier owner can release anything from now on, so the reading will leave out all that they have.
+bool Coordinator::Advance(Asked& asked, const frame::OpenSpool& open, const Situation& situation) {
+  if (!may_offer_ || !IsReader(situation.store->PositionOf(asked.application), open.instance)) {
+    Refuse(asked);
+    return true;
+  }
+  const mailbox::Releases& releases = situation.store->releases();
+  if (!asked.awaits) asked.awaits = releases.last();
+  if (releases.settled() < *asked.awaits) return false;
+  Pass(Request{asked.connection, asked.application, open});
+  releases_told_at_ = kLongAgo;
+  return true;
+}
+
+bool Coordinator::Advance(Asked& asked, const frame::ReadSpool& read, const Situation&) {
+  Pass(Request{asked.connection, asked.application, read});
+  return true;
+}
+
+// No name owns a mailbox twice. So a release that is not in the log when its instance has been deposed never will be.
+bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, const Situation& situation) {
+  const mailbox::Releases& releases = situation.store->releases();
+  if (!asked.awaits) {
+    const std::optional<bool> is_recorded = releases.Has(release.instance, release.number);
+    const bool is_reader = IsReader(situation.store->PositionOf(asked.application), release.instance);
+    const bool records = is_recorded != true && is_reader && release.names.IsWellFormed();
+    if (records && situation.log == nullptr) return false;
+    if (records) Record(situation, {0, asked.application, release.instance, release.number, release.names});
+    // To take back a release that holds would lose its messages, so a doubt counts as a yes.
+    asked.holds = records || is_recorded.value_or(true);
+    asked.awaits = releases.last();
+  }
+  if (releases.settled() < *asked.awaits) return false;
+  if (!asked.mark) asked.mark = gate_.Mark();
+  if (gate_.passed() < *asked.mark) return false;
+  Bytes answer;
+  AppendRecord(answer, frame::ReleaseOutcome{release.number, asked.holds});
+  outlets_.application(asked.connection, answer);
+  return true;
+}
+
+void Coordinator::Refuse(const Asked& asked) {
+  const auto reading_of = []<typename Frame>(const Frame& request) -> uint32_t {
+    if constexpr (std::is_same_v<Frame, frame::ReleaseSpool>) {
+      return 0;
+    } else {
+      return request.reading;
+    }
+  };
+  Bytes answer;
+  AppendRecord(answer, frame::SpoolGone{std::visit(reading_of, asked.request)});
+  outlets_.application(asked.connection, answer);
+}
+
+bool Coordinator::wants_turn() const {
+  if (!term_) return false;
+  const auto has_passed = [&](const Asked& asked) { return asked.mark && *asked.mark <= gate_.passed(); };
+  return (may_settle_ && settlement_ && settlement_->mark <= gate_.passed()) || std::ranges::any_of(asked_, has_passed);
+}
+
+void Coordinator::TellShelf(Instant now, const Situation& situation) {
+  view_ = situation.view;
+  if (orders_.empty() && !situation.is_concerned && !view_told_.calls) return;
+  TellView();
+  if (situation.store != nullptr) {
+    const mailbox::Releases& releases = situation.store->releases();
+    const std::pair version(view_.living, releases.settled());
+    const bool is_urgent =
+        version.first != releases_told_.first || (has_removals_ && releases.settled() == releases.last());
+    if (version != releases_told_ && (is_urgent || now >= releases_told_at_ + kBetweenReleasesTold)) {
+      outlets_.shelf(Released{std::make_shared<const mailbox::Releases>(releases)});
+      releases_told_ = version;
+      releases_told_at_ = now;
+      has_removals_ = has_removals_ && releases.settled() < releases.last();
+    }
+  }
+  for (Order& order : std::exchange(orders_, {})) outlets_.shelf(std::move(order));
+}
+
+// The wait begins anew with each piece that arrives.
+void Coordinator::DecideOffers(Instant now, const Situation& situation) {
+  const bool is_held_up = !offers_.empty() && (situation.more_to_come || is_fetching_);
+  held_up_since_ = is_held_up ? std::min(held_up_since_, now) : kNever;
+  may_settle_ = situation.log != nullptr;
+  may_offer_ = may_settle_ && !offers_.empty() && (!is_held_up || now >= held_up_since_ + kWaitForOtherCopies);
+}
+
+std::optional<Lineage> Coordinator::Offer(const std::string& application) const {
+  const auto offer = offers_.find(application);
+  return may_offer_ && offer != offers_.end() ? std::optional(offer->second) : std::nullopt;
+}
+
+}  // namespace hitless::spool

@@ -1,0 +1,120 @@
+#include "spool/disposal.h"
+
+#include <fmt/core.h>
+
+namespace hitless::spool {
+namespace {
+
+// Most are of messages that a crash left unfinished, and no spool with the rest will ever come.
+constexpr size_t kMostLeftovers = 8;
+constexpr size_t kLargestLeftover = 4 * kMiB;
+constexpr size_t kMostFinishedRemembered = 4096;
+
+}  // namespace
+
+void Disposal::OnReleases(std::shared_ptr<const mailbox::Releases> releases) {
+  releases_ = std::move(releases);
+  advanced_.clear();
+}
+
+void Disposal::OnFinished(SpoolDigest edition) {
+  if (finished_.size() == kMostFinishedRemembered) finished_.clear();
+  finished_.insert(edition);
+}
+
+// A sound copy has all that a damaged one has, but not the other way round.
+bool Disposal::IsFinished(const Label& label, SpoolDigest edition) const {
+  return std::ranges::any_of(std::array{edition, DigestOf(Mark::kRead, label.id)}, [&](SpoolDigest mark) {
+    return finished_.contains(mark) || collection_.removals().contains(mark) || HasMark(*releases_, label, mark);
+  });
+}
+
+bool Disposal::IsSpent(const Spool& spool) const {
+  const Index& index = spool.index;
+  if (index.is_spent() || IsFinished(index.label, index.Edition())) return true;
+  if (!index.is_leftover() || advanced_.contains(spool.serial)) return false;
+  const ReleaseFilter released(*releases_, index.label);
+  return std::ranges::none_of(index.blocks, [&](const auto& entry) { return released.Awaits(entry.second); });
+}
+
+void Disposal::Step() {
+  std::vector<SpoolId> ids;
+  for (const auto& [id, spool] : collection_.spools()) ids.push_back(id);
+  for (const SpoolId id : ids) {
+    Spool& spool = *collection_.Find(id);
+    spool.is_finished = spool.is_finished || IsSpent(spool);
+    if (!spool.is_finished) {
+      if (advanced_.insert(spool.serial).second) AdvanceCursor(spool);
+    } else if (spool.index.is_leftover() || KeepFragments(spool)) {
+      if (!spool.index.is_leftover())
+        log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been released.", ToString(id)));
+      const bool may_have_unread = !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
+      OnFinished(spool.index.Edition());
+      collection_.Remove(id, may_have_unread);
+    }
+  }
+  LimitLeftovers();
+  for (const SpoolDigest edition : std::set(collection_.removals())) {
+    if (HasMark(*releases_, {}, edition)) collection_.ForgetRemoval(edition);
+  }
+}
+
+// It passes only what the log names. So it stops at a block that cannot be read, which another copy may yet give.
+void Disposal::AdvanceCursor(Spool& spool) {
+  const Index& index = spool.index;
+  if (index.is_leftover() || releases_->Find(index.label.application, index.label.lineage) == nullptr) return;
+  const ReleaseFilter released(*releases_, index.label);
+  Place place = index.cursor.before;
+  for (; index.blocks.contains(place.block); place = {place.block + 1, 0}) {
+    if (index.blocks.at(place.block).fragments) continue;
+    const auto read = collection_.Read(spool, place.block);
+    const auto* const block = std::get_if<mailbox::SpoolBlock>(&read);
+    if (block == nullptr) break;
+    while (place.item < block->size() && released.Has(*block, place.item)) ++place.item;
+    if (place.item < block->size()) break;
+  }
+  place = std::min(place, {index.label.blocks, UINT32_MAX});  // See Index::is_spent.
+  if (place > index.cursor.before) collection_.MoveCursor(spool, place);
+}
+
+bool Disposal::KeepFragments(Spool& spool) {
+  const Label& label = spool.index.label;
+  const SpoolId id{DigestOf(Mark::kLeftover, label.id).value};
+  if (const Spool* const leftover = collection_.Find(id)) return leftover->state() != State::kWriting;
+  if (finished_.contains(DigestOf(Mark::kRead, id))) return true;
+  const ReleaseFilter released(*releases_, label);
+  Blocks blocks;
+  size_t size = 0;
+  for (uint32_t number = 1; number <= label.blocks && size < kLargestLeftover; ++number) {
+    if (!spool.index.blocks.contains(number) || !released.Awaits(spool.index.blocks.at(number))) continue;
+    auto read = collection_.Read(spool, number);
+    if (auto* const block = std::get_if<mailbox::SpoolBlock>(&read)) {
+      const uint32_t new_number = block->number = static_cast<uint32_t>(blocks.size() + 1);
+      size += SizeOf(blocks[new_number] = std::move(*block));
+    } else if (std::get<Collection::Absence>(read) == Collection::Absence::kForNow) {
+      return false;
+    }
+  }
+  if (blocks.empty()) return true;
+  const auto count = static_cast<uint32_t>(blocks.size());
+  collection_.Add({.label = {.id = id, .application = label.application, .lineage = label.lineage, .blocks = count},
+                   .head = Head{}},
+                  std::move(blocks));
+  collection_.Find(id)->draft->takes_room = false;  // It frees the whole spool.
+  return false;
+}
+
+// Every machine drops the same ones.
+void Disposal::LimitLeftovers() {
+  std::vector<std::pair<uint64_t, SpoolId>> by_age;
+  for (const auto& [id, spool] : collection_.spools()) {
+    if (spool.index.is_leftover()) by_age.emplace_back(spool.index.label.lineage.number(), id);
+  }
+  std::ranges::sort(by_age, std::greater());
+  for (; by_age.size() > kMostLeftovers; by_age.pop_back()) {
+    OnFinished(DigestOf(Mark::kRead, by_age.back().second));
+    collection_.Remove(by_age.back().second, /*may_have_unread=*/false);
+  }
+}
+
+}  // namespace hitless::spool

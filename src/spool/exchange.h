@@ -1,0 +1,96 @@
+#pragma once
+
+#include "spool/collection.h"
+
+// How spools get from machine to machine. Any machine calls the primary, which replies, and so on in turn. Each
+// message lists what its sender has, may ask for a piece of something that the other has listed, and may bring the
+// piece that was asked for. No message depends on the connection that it comes by, so any may be lost.
+//
+// A copy is fetched into memory, and is then written like any other spool. So it can be read even if the disk fails.
+namespace hitless::spool {
+
+namespace exchange {
+
+inline constexpr size_t kMaxSize = 32 * kMiB;
+
+struct Listed {
+  Label label;
+  SpoolDigest edition;
+  bool on_disk = false;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.label, self.label.wal_synced, self.edition, self.on_disk); }
+};
+
+struct Want {
+  SpoolDigest edition;
+  uint32_t from = 0;  // a block, or zero for the beginning
+
+  friend bool operator==(const Want&, const Want&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.edition, self.from); }
+};
+
+struct Piece {
+  Want answers;
+  std::optional<Head> head;  // These two come only at the beginning.
+  Cursor cursor;
+  std::vector<mailbox::SpoolBlock> blocks;
+  std::optional<uint32_t> next;  // nothing at the end
+
+  static void Fields(auto& self, auto&& visit) { visit(self.answers, self.head, self.cursor, self.blocks, self.next); }
+};
+
+struct Message {
+  static constexpr uint8_t kType = 1;
+  Standing standing = Standing::kOutsider;
+  uint64_t digest = 0;  // as in Report
+  std::vector<Listed> spools;
+  std::vector<SpoolDigest> removed;   // by the sender's operator
+  std::vector<SpoolDigest> finished;  // of those that the other has listed
+  std::optional<Want> want;
+  std::optional<Piece> piece;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
+  }
+};
+
+}  // namespace exchange
+
+// Nothing, if that edition is not here, or cannot be read just now.
+std::optional<exchange::Piece> CutPiece(Collection& collection, const exchange::Want& want);
+
+// Fetches the spools that this machine lacks, or has only damaged, one at a time.
+class Fetcher {
+ public:
+  explicit Fetcher(Collection& collection) : collection_(collection) {}
+
+  void OnPiece(exchange::Piece piece);
+  // Gives up on a machine that has stopped sending.
+  void Inspect();
+  bool Lacks(const exchange::Listed& listed) const;
+  // What to ask of a machine that has those. It begins no spool while `memory` is used up.
+  std::optional<exchange::Want> Choose(std::span<const exchange::Listed> lacking, uint64_t memory);
+
+  bool is_fetching() const { return incoming_.has_value(); }
+  uint64_t pieces() const { return pieces_; }
+  uint64_t bytes_in_memory() const;
+
+ private:
+  struct Incoming {
+    exchange::Want want;
+    Index index;
+    Blocks blocks;
+    uint64_t size = 0;
+    int idle = 0;  // inspections since the last piece
+  };
+
+  void Complete(Incoming incoming);
+
+  Collection& collection_;
+  std::optional<Incoming> incoming_;
+  // By damaged spool: its own edition, and the others that would add nothing to that.
+  std::map<SpoolId, std::pair<SpoolDigest, std::set<SpoolDigest>>> merged_;
+  uint64_t pieces_ = 0;
+};
+
+}  // namespace hitless::spool

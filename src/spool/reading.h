@@ -1,0 +1,69 @@
+#pragma once
+
+#include "mailbox/fragment_joiner.h"
+#include "spool/collection.h"
+#include "spool/release_filter.h"
+
+namespace hitless::spool {
+
+// One pass over all the spools that one lineage has left for one application. It merges them into one stream, with a
+// block of each in memory, and leaves out what has been released.
+//
+// Every spool has the same order: associations by their tags, then each one's checkpoint, its messages by TSN, and its
+// sends by number. Of equal items, the latest copy's is taken.
+//
+// If the copies' histories have forked, no single checkpoint accounts for all that was committed. Each earlier branch
+// then gets a reading of its own first, which has nothing but its checkpoints.
+class Reading {
+ public:
+  // `spools` are not empty. `accepted` is the last request that the reader itself saw accepted in their lineage.
+  Reading(Collection& collection, const mailbox::Releases& releases, std::vector<const Spool*> spools,
+          RequestNumber accepted);
+
+  // The caller fills in the `reading` of both.
+  const mailbox::frame::SpoolOpened& opened() const { return opened_; }
+  // Nothing, if the spools have changed or cannot be read just now. Another reading must then begin.
+  std::optional<mailbox::frame::SpoolBlocks> Next();
+
+ private:
+  enum class Kind : uint8_t { kCheckpoint, kMessage, kSend };
+  using Key = std::tuple<uint64_t, Kind, uint64_t>;
+
+  struct Source {
+    SpoolId id;
+    uint64_t serial = 0;
+    Place start;
+    uint32_t next_block = 1;
+    std::optional<mailbox::SpoolBlock> block;  // nothing at its end
+    size_t item = 0;
+
+    Key key() const;
+  };
+
+  void BeginMerge(std::span<const Spool* const> spools, RequestNumber accepted);
+  bool Wants(const Source& source, uint32_t number, const Index::Entry& entry) const;
+  bool Fill(Source& source);  // false if the reading is broken
+  Source* FirstInOrder();
+  void Take(Source& source, mailbox::frame::SpoolBlocks& out);
+  void TakeCheckpoint(const Source& source, mailbox::frame::SpoolBlocks& out);
+  void TakeMessage(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message,
+                   mailbox::frame::SpoolBlocks& out);
+  bool Conclude(mailbox::frame::SpoolBlocks& out) const;
+  bool IsDamaged() const;
+
+  Collection& collection_;
+  Lineage lineage_;
+  ReleaseFilter released_;
+  mailbox::frame::SpoolOpened opened_;
+  std::vector<Source> sources_;  // the latest first
+  std::vector<Source> skipped_;  // behind an exact one
+  mailbox::FragmentJoiner joiner_;
+  // What this pass has given.
+  mailbox::ReleasedNames given_messages_;  // of the present association
+  absl::flat_hash_set<SpoolDigest> given_sends_;
+  std::pair<AssociationId, uint64_t> last_checkpoint_;  // the id and tags of its association
+  size_t work_ = 0;                                     // bytes read for this answer
+  size_t output_ = 0;
+};
+
+}  // namespace hitless::spool

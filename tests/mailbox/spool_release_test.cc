@@ -1,0 +1,324 @@
+// A release is a fact in the log, and a spool belongs to both machines.
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+constexpr Lineage kThird{.cluster_id = 1, .first_epoch = {9}};
+
+class SpoolReleases : public Spools {
+ protected:
+  // Both machines have the spool, and the owner has read "one" of it.
+  SpoolReleases() : wal(Strand({"one", "two", "three"})) {
+    Lose();
+    ComeBack(wal, /*exact=*/false);
+    application->Receive();
+    EXPECT_THAT(Read(2), ElementsAre("up 1", "one"));
+  }
+
+  Lines ReadAsSuccessor() {
+    Succeed();
+    application->Receive();
+    return Read();
+  }
+
+  Bytes wal;
+};
+
+TEST_F(SpoolReleases, HoldsThoughEveryCursorIsLost) {
+  Release();
+  Reboot(0);  // with an empty disk
+  sim::SpoolFolder folder = b().folder;
+  ASSERT_EQ(std::erase_if(folder.files, [](const auto& file) { return file.first.ends_with(".cursor"); }), 1);
+  RestartPrimaryWith(folder);
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+}
+
+TEST_F(SpoolReleases, HoldsForACopyThatTurnsUpAfterTheFirstHasBeenRemoved) {
+  Read();
+  Release();
+  ASSERT_THAT(b().folder.files, IsEmpty());
+  Succeed();
+  ComeBack(wal, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), IsEmpty());
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
+TEST_F(SpoolReleases, MachineThatWasAwayRemovesItsCopyUnread) {
+  machines[0].silent = true;
+  Read();
+  Release();
+  Succeed();
+  machines[0].silent = false;
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
+TEST_F(SpoolReleases, IsPassedOnWhenItsOwnLineageEnds) {
+  Release();
+  const Bytes second = b().replica->log;
+  Reboot(0);
+  Reboot(1);
+  a().Serve(now, kThird, kThird.first_epoch);
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+  Release();
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), IsEmpty()) << "a spool of nothing but releases is not announced";
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+// The application has been told that it failed, and has taken the batch back.
+TEST_F(SpoolReleases, OneThatOnlyADeposedPrimaryHadIsNeitherActedOnNorPassedOn) {
+  Read();
+  b().gate_shut = true;
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(kForRelease);
+  ASSERT_EQ(b().replica->mailboxes.releases().last(), 1u);
+  EXPECT_THAT(b().spools(), SizeIs(1));
+  const Bytes deposed = b().replica->log;
+  application->silent = true;
+  TakeBack();
+  StartOwner();
+  Run(600ms);
+  application->silent = false;
+  Run(600ms);
+  ASSERT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
+
+  while (&applications.back() != application) Kill(applications.back());
+  const sim::SpoolFolder folder = a().folder;
+  Reboot(0);
+  a().folder = folder;
+  a().Serve(now, kThird, kThird.first_epoch);
+  a().Spool(now, kSecond, kSecond.first_epoch, deposed, /*exact=*/false);
+  EXPECT_THAT(ReadAsSuccessor(), Contains("one"));
+}
+
+TEST_F(SpoolReleases, OneThatATakeoverCutsOffAtAnyStepTakesEffectOnce) {
+  for (int steps = 0; steps < 3; ++steps) {
+    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+    Run(steps * 2ms);
+    RestartPrimaryWith(b().folder);
+    EXPECT_EQ(application->core.SpoolRelease(), Status::kOk) << steps;
+    EXPECT_EQ(b().replica->mailboxes.releases().settled(), steps + 1u);
+    Read(1);
+  }
+  EXPECT_THAT(ReadAsSuccessor(), ElementsAre("up 1", "unknown accepted"));
+}
+
+// Its answer was lost with the primary, and a twin has the mailbox by the time that it asks the next.
+TEST_F(SpoolReleases, DeposedOwnerLearnsFromTheNextPrimaryThatItHolds) {
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(1ms);
+  Application* const paused = std::exchange(application, nullptr);
+  paused->silent = true;
+  Run();
+  TakeBack();
+  application = &StartOwner({.auto_commit = false});
+  Run(600ms);
+  ASSERT_EQ(paused->core.SpoolRelease(), Status::kTimedOut);
+  paused->silent = false;
+  Run(600ms);
+  EXPECT_EQ(paused->core.SpoolRelease(), Status::kOk);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+}
+
+TEST_F(SpoolReleases, LaterOneFailsAtADepositionThoughAnEarlierOneHolds) {
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(1ms);
+  Application* const paused = std::exchange(application, nullptr);
+  paused->silent = true;
+  application = &StartOwner({.auto_commit = false});
+  std::vector<client::Event> events;
+  ASSERT_EQ(paused->core.ReadSpool(events, 1), Status::kOk);
+  ASSERT_EQ(paused->core.ReleaseSpool(), Status::kOk);
+  paused->silent = false;
+  Run(600ms);
+  EXPECT_EQ(paused->core.SpoolRelease(), Status::kNoSpool);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three", "unknown accepted"));
+}
+
+TEST_F(SpoolReleases, WaitsWhileAMateCouldNotReadItsFacts) {
+  b().has_old_mate = true;
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run(600ms);
+  EXPECT_EQ(b().replica->mailboxes.releases().last(), 0u);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  b().has_old_mate = false;
+  Run(kForRelease);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+}
+
+TEST_F(SpoolReleases, OperatorsRemovalOnOneMachineReachesTheOther) {
+  const spool::SpoolId spool = a().spools().at(0).id;
+  a().folder.files[spool::RemovalName(spool::ReadIndex(a().folder, spool).Edition())];
+  ASSERT_EQ(spool::RemoveFiles(a().folder, spool), std::nullopt);
+  Run(3s);
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+class SpoolCopies : public Spools {
+ protected:
+  SpoolCopies() : wal(Strand({Text('x'), Text('y'), Text('z')})) { Lose(); }
+
+  static std::string Text(char letter) { return std::string(70'000, letter); }
+  static sim::SpoolFolder Damaged(sim::SpoolFolder folder, char letter) {
+    FlipBitOf(folder, Text(letter));
+    return folder;
+  }
+
+  Bytes wal;
+};
+
+TEST_F(SpoolCopies, OutlastTheMachineThatWroteTheSpool) {
+  ComeBack(wal, /*exact=*/true);
+  Reboot(0);
+  Run(600ms);
+  EXPECT_EQ(a().folder.files, b().folder.files);
+  application->Receive();
+  EXPECT_THAT(Read(), SizeIs(4));
+}
+
+TEST_F(SpoolCopies, PrimaryWhoseDiskIsFullServesTheStandbysSpoolFromMemory) {
+  b().folder.full = true;
+  ComeBack(wal, /*exact=*/true);
+  EXPECT_EQ(b().spools().at(0).state, spool::State::kInMemory);
+  application->Receive();
+  EXPECT_THAT(Read(), SizeIs(4));
+}
+
+TEST_F(SpoolCopies, SpoolThatWouldTakeTheWalsRoomIsReadFromMemory) {
+  b().wal_room = kMiB;
+  b().folder.capacity = kMiB + 100'000;
+  Run();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  EXPECT_THAT(b().folder.files, IsEmpty());
+  EXPECT_THAT(b().alarms, Contains("spool_failed"));
+  application->Receive();
+  EXPECT_THAT(Read(), SizeIs(4));
+}
+
+TEST_F(SpoolCopies, TwoDamagedOnesMakeASoundOne) {
+  ComeBack(wal, /*exact=*/true);
+  const sim::SpoolFolder sound = a().folder;
+  machines[0].silent = true;
+  RestartPrimaryWith(Damaged(sound, 'x'));
+  RestartWith(Damaged(sound, 'z'));
+  Run(2s);
+  EXPECT_EQ(a().folder.files, sound.files);
+  EXPECT_EQ(b().folder.files, sound.files);
+}
+
+TEST_F(SpoolCopies, ReleaseOfADamagedOneLeavesTheSoundOneToGiveTheRest) {
+  ComeBack(wal, /*exact=*/true);
+  machines[0].silent = true;
+  RestartPrimaryWith(Damaged(b().folder, 'y'));
+  Succeed();
+  application->Receive();
+  ASSERT_THAT(Read(), ::testing::Not(Contains(Text('y'))));
+  Release();
+  machines[0].silent = false;
+  Succeed();
+  application->Receive();
+  EXPECT_TRUE(Read() == (Lines{"up 1", Text('y')}));
+}
+
+TEST_F(SpoolCopies, NothingIsOfferedBesideAMateThatCouldNotReadReleases) {
+  b().has_old_mate = true;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  b().has_old_mate = false;
+  Run(100ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
+}
+
+class LibraryOfVersion1 : public SpoolCopies {
+ protected:
+  // Returns the reason of any refusal.
+  std::string Ping(Gateway& gateway, const std::string& name, InstanceId instance, bool attaches) {
+    const ConnectionId id = gateway.Accept();
+    const auto say = [&](const auto& frame) {
+      Bytes bytes;
+      AppendRecord(bytes, frame);
+      gateway.server.OnBytes(now, id, bytes);
+    };
+    const auto heard = [&]<typename Frame>(std::type_identity<Frame>) {
+      std::optional<Frame> last;
+      for (ByteView frames = gateway.pipes[id].to_client; const auto record = TakeRecord(frames);) {
+        if (record->type == Frame::kType) last = DecodeRecordAs<Frame>(*record);
+      }
+      return last;
+    };
+    say(frame::Hello{.application = name});
+    if (attaches) say(frame::Attach{.term = heard(std::type_identity<frame::Role>())->term, .instance = instance});
+    for (int pings = 0; pings < 60; ++pings, Run(10ms)) say(frame::Ping{instance});
+    gateway.server.OnClosed(id);
+    return heard(std::type_identity<frame::Refusal>()).value_or(frame::Refusal{}).reason;
+  }
+};
+
+TEST_F(LibraryOfVersion1, IsToldOnceOfASpoolAndNotByAPrimaryThatHasAStandby) {
+  Kill(*application);
+  ComeBack(wal, /*exact=*/true);
+  EXPECT_EQ(Ping(b(), "app", {7}, /*attaches=*/true), "");
+  EXPECT_EQ(Ping(a(), "other", {1 << 20}, /*attaches=*/false), "");
+  EXPECT_THAT(Ping(a(), "app", {7}, /*attaches=*/false), ::testing::HasSubstr("upgrade the library"));
+  EXPECT_EQ(Ping(a(), "app", {7}, /*attaches=*/false), "");
+}
+
+TEST_F(LibraryOfVersion1, IsToldOnceByALonePrimary) {
+  Kill(*application);
+  SpoolOnPrimary(wal, /*exact=*/true);
+  EXPECT_THAT(Ping(b(), "app", {7}, /*attaches=*/true), ::testing::HasSubstr("upgrade the library"));
+  EXPECT_EQ(Ping(b(), "app", {7}, /*attaches=*/true), "");
+}
+
+// The standby's copy has a commit that the WAL, which was put back and resumed, has forgotten with its message.
+TEST_F(Spools, ForkedHistoriesGiveEachCopysCheckpoint) {
+  Bytes resumed = a().replica->log;
+  Strand({"forgotten"});
+  Run();
+  application->Receive();
+  application->Commit({}, "after forgotten");
+  Run(2 * frame::kRoleInterval);
+  const Bytes standbys = a().replica->log;
+  AppendRecord(resumed, sctp::Fact{sctp::Founded{.next_id = id + 1000, .first_since_wal = id + 1000}});
+  Lose();
+  Succeed();
+  b().more_to_come = true;
+  ComeBack(standbys, /*exact=*/false);
+  b().Spool(now, kFirst, {2}, resumed, /*exact=*/false);
+  b().more_to_come = false;
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after forgotten' late"));
+  EXPECT_THAT(Read(), IsEmpty());
+  Release();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unknown accepted"));
+  Release();
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST(ReleasedNames, JoinRangesInAnyOrderAndKnowTheirHoles) {
+  ReleasedNames some;
+  ReleasedNames others;
+  for (const uint64_t first : {20, 40}) some.AddMessage(7, {{first}, {first + 9}});
+  for (const uint64_t first : {30, 10}) others.AddMessage(7, {{first}, {first + (first == 30 ? 8 : 9)}});
+  others.AddMessage(8, {{0}, {0}});
+  some.AddAll(others);
+  EXPECT_THAT(some.messages, SizeIs(3));
+  EXPECT_TRUE(some.IsWellFormed());
+  for (uint64_t tsn = 0; tsn < 60; ++tsn) EXPECT_EQ(some.HasMessage(7, {tsn}), tsn >= 10 && tsn < 50 && tsn != 39);
+  EXPECT_FALSE(some.HasMessage(6, {10}));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -1,0 +1,103 @@
+#pragma once
+
+#include "lineages.h"
+
+namespace hitless::mailbox::testing {
+
+using client::Status;
+using ::testing::Contains;
+using ::testing::SizeIs;
+
+// Flips a bit of that text, wherever the folder has it.
+inline void FlipBitOf(sim::SpoolFolder& folder, std::string_view text) {
+  for (auto& [name, file] : folder.files) {
+    const auto found = std::search(file.begin(), file.end(), text.begin(), text.end());
+    if (found != file.end()) *found ^= 1;
+  }
+}
+
+// `a` serves the lineage that ends, and `b` the next.
+class Spools : public Lineages {
+ protected:
+  // Two commits, and the time that the shelves may take to hear of them.
+  static constexpr Duration kForRelease = 120ms;
+
+  Spools() {
+    Begin({.auto_commit = false});
+    Run(frame::kRoleInterval);  // The first commit is freed.
+  }
+
+  // They reach the gateway, and not the library.
+  Bytes Strand(const Lines& texts) {
+    for (const std::string& text : texts) a().replica->Arrive(id, text);
+    return a().replica->log;
+  }
+  void Lose() {
+    ColdStart();
+    Run();
+    while (!application->Receive().empty()) continue;
+  }
+  void ComeBack(const Bytes& log, bool exact) {
+    Reboot(0);
+    a().Spool(now, kFirst, {1}, log, exact);
+    Run(600ms);
+  }
+  void RestartWith(const sim::SpoolFolder& folder) {
+    Reboot(0);
+    a().folder = folder;
+    Run(600ms);
+  }
+  // `a` stays away, so `b` has the only copy.
+  void SpoolOnPrimary(const Bytes& log, bool exact) {
+    b().Spool(now, kFirst, {1}, log, exact);
+    Run(600ms);
+  }
+  void RestartPrimaryWith(sim::SpoolFolder folder) {
+    const Bytes log(b().replicated().begin(), b().replicated().end());
+    Reboot(1);
+    b().folder = std::move(folder);
+    b().former = kFirst;
+    b().Serve(now, kSecond, epoch = epoch.next(), log);
+    Run(600ms);
+  }
+  // `b` falls silent, and `a` goes on from what it had replicated.
+  void TakeBack() {
+    machines[1].silent = true;
+    a().former = kFirst;
+    a().Serve(now, kSecond, epoch = epoch.next(), b().replicated());
+    Run(600ms);
+  }
+  void Succeed() {
+    Kill(*application);
+    application = &StartOwner({.auto_commit = false});
+    Run(600ms);
+  }
+
+  // Until the status is another than kOk, which is then in `status`.
+  Lines Read(size_t limit = SIZE_MAX) {
+    std::vector<client::Event> events;
+    for (int waits = 0; waits < 1000 && events.size() < limit; Run(1ms)) {
+      status = application->core.ReadSpool(events, limit - events.size());
+      if (status != Status::kOk && status != Status::kTimedOut) break;
+      ++waits;
+    }
+    Lines lines;
+    for (client::Event& event : events) {
+      event.maybe_seen = false;
+      lines.push_back(Line(event));
+      if (const auto* message = event.As<client::Message>()) names.push_back(message->name);
+    }
+    return lines;
+  }
+  void Release() {
+    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+    Run(kForRelease);
+    EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  }
+
+  Epoch epoch = kSecond.first_epoch;
+  Status status = Status::kOk;
+  std::vector<client::MessageName> names;
+};
+
+}  // namespace hitless::mailbox::testing

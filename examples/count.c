@@ -74,6 +74,20 @@ static void Consume(hitless_client* client, const hitless_event* event) {
   if (event->type == HITLESS_DOWN) Forget(CounterOf(event->association));
 }
 
+/* Its associations are gone, so nothing can be answered. A real application would store the messages, drop any whose name
+ * it has stored before, and read a large spool a little at a time, as echo.c does. */
+static void ReadSpool(hitless_client* client) {
+  size_t messages = 0;
+  size_t count = 0;
+  hitless_status status;
+  while ((status = hitless_read_spool(client, 256, -1, &count)) == HITLESS_OK) {
+    for (size_t i = 0; i < count; ++i) messages += hitless_event_at(client, i)->type == HITLESS_MESSAGE;
+  }
+  if (status != HITLESS_END_OF_SPOOL && status != HITLESS_SPOOL_DAMAGED) return; /* It will be announced again. */
+  fprintf(stderr, "%zu messages of a spool were not answered\n", messages);
+  hitless_release_spool(client, 0);
+}
+
 int main(int argc, const char** argv) {
   if (argc < 4) {
     fprintf(stderr, "usage: %s APPLICATION KEY_FILE ENDPOINT...\n", argv[0]);
@@ -94,15 +108,21 @@ int main(int argc, const char** argv) {
 
   for (;;) {
     const size_t count = hitless_receive(client, 256, -1);
+    int has_spool = 0;
     for (size_t i = 0; i < count; ++i) {
       const hitless_event* const event = hitless_event_at(client, i);
       if (event->type == HITLESS_RESUMED) {
         Resume(event);
+      } else if (event->type == HITLESS_SPOOLED) {
+        has_spool = 1;
+      } else if (event->type == HITLESS_REFUSED) {
+        fprintf(stderr, "%s: %s\n", event->endpoint, event->refusal);
       } else if (event->type == HITLESS_REACHABILITY && !(event->flags & HITLESS_REACHABLE)) {
         fprintf(stderr, "no gateway can be reached: %s\n", event->refusal);
       } else if (event->sequence != 0) {
         Consume(client, event);
       }
     }
+    if (has_spool) ReadSpool(client); /* It takes the place of the batch. */
   }
 }

@@ -29,6 +29,17 @@ def commit(client, progress, answers):
                     client.abort(full.association)
 
 
+def read_spool(client):
+    """Its associations are gone, so nobody can be answered. A real application would store each message by name."""
+    messages = 0
+    with contextlib.suppress(hitless.NoSpool, hitless.NotOwner):  # It will be announced again.
+        with contextlib.suppress(hitless.SpoolDamaged):
+            while events := client.read_spool():
+                messages += sum(isinstance(event, hitless.Message) for event in events)
+        print(f"{messages} messages of a spool were not answered", file=sys.stderr)
+        client.release_spool()
+
+
 def serve(client: hitless.Client) -> None:
     counts = collections.Counter()
     while True:
@@ -51,6 +62,10 @@ def serve(client: hitless.Client) -> None:
                 case hitless.Down():
                     through[event.association] = event.sequence
                     del counts[event.association]
+                case hitless.Spooled():
+                    read_spool(client)
+                case hitless.Refused():
+                    print(f"{event.endpoint}: {event.reason}", file=sys.stderr)
                 case hitless.Reachability(reachable=False):
                     print(f"no gateway can be reached: {event.reason}", file=sys.stderr)
         progress = [hitless.Progress(each, sequence, COUNT.pack(counts[each])) for each, sequence in through.items()]

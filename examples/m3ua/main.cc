@@ -45,6 +45,9 @@ void OnNews(const Event& event, uint32_t routing_context, m3ua::Asp& asp, Waitin
     waiting.clear();
     asp = m3ua::Asp(routing_context, resumed->checkpoint);
     std::cout << "resumed with " << asp.active_links() << " active, after message " << asp.served() << std::endl;
+  } else if (const auto* spooled = event.As<Spooled>()) {
+    std::cerr << "A SPOOL WAITS, with up to " << spooled->messages
+              << " messages of links that have gone. This example reads none: see `hitless spool export`.\n";
   } else if (const auto* refused = event.As<Refused>()) {
     std::cerr << refused->endpoint << ": " << refused->reason << '\n';
   } else if (const auto* news = event.As<Reachability>()) {

@@ -12,7 +12,7 @@ import time
 import hitless
 import pytest
 from rig import BIN, TIMEOUT_S, Gateway
-from test_examples import ECHOES
+from test_examples import COUNTERS, ECHOES
 
 _STAMP_SIZE = 20
 _PAYLOADS = [b"one", b"two" * 30_000, b"three"]
@@ -98,9 +98,9 @@ def test_application_reads_and_releases_it_under_the_same_names(folder, near, at
         application.client.read_spool(0)
 
 
-@pytest.mark.parametrize("language", ECHOES)
-def test_each_echo_reads_and_releases_it(folder, near, received, language):
-    command = [*ECHOES[language], "app", folder / "app.key", near.address]
+@pytest.mark.parametrize("language", ECHOES | COUNTERS)
+def test_each_example_reads_and_releases_it(folder, near, received, language):
+    command = [*(ECHOES | COUNTERS)[language], "app", folder / "app.key", near.address]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as echo:
         try:
             _await(lambda: _listed(folder) == [])

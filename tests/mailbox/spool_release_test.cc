@@ -240,6 +240,33 @@ TEST_F(SpoolCopies, NothingIsOfferedBesideAMateThatCouldNotReadReleases) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
 }
 
+TEST_F(SpoolCopies, OlderOneGivesWhatTheExactOneTurnsOutToLack) {
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  const sim::SpoolFolder older = b().folder;
+  SpoolOnPrimary(wal, /*exact=*/true);
+  Succeed();
+  application->Receive();
+  FlipBitOf(b().folder, Text('y'));
+  for (const auto& [name, file] : older.files) b().folder.files[name] = file;
+  EXPECT_THAT(Read(), IsEmpty());
+  Run(600ms);
+  application->Receive();
+  EXPECT_EQ(std::ranges::count(Read(), Text('y')), 1);
+}
+
+// Only one of two machines recorded a release, and named how far that went in the other's spool.
+TEST_F(SpoolCopies, CursorOfVersion1HoldsForItsCompanion) {
+  b().more_to_come = true;
+  SpoolOnPrimary(wal, /*exact=*/false);
+  ComeBack(wal, /*exact=*/false);
+  spool::Index index = spool::ReadIndex(b().folder, b().spools().at(0).id);
+  index.cursor = {.before = {.block = 3}, .companions = {{b().spools().at(1).id, {.block = 3}}}};
+  ASSERT_EQ(spool::WriteCursor(b().folder, index), std::nullopt);
+  RestartPrimaryWith(b().folder);
+  application->Receive();
+  EXPECT_TRUE(Read() == (Lines{"up 1", Text('z')}));
+}
+
 class LibraryOfVersion1 : public SpoolCopies {
  protected:
   // Returns the reason of any refusal.

@@ -76,8 +76,7 @@ class Client {
   virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                            size_t limit = 1024) = 0;
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are
-  // accepted and the machines have recorded that, or have gone: only then may a successor get it again. After the
-  // spool's end it removes the spool, and the next one is announced.
+  // accepted and the pair has recorded that. After the spool's end it removes the spool, and the next one is announced.
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 };
 

@@ -74,8 +74,8 @@ static void Consume(hitless_client* client, const hitless_event* event) {
   if (event->type == HITLESS_DOWN) Forget(CounterOf(event->association));
 }
 
-/* Its associations are gone, so nothing can be answered. A real application would store the messages, drop any whose name
- * it has stored before, and read a large spool a little at a time, as echo.c does. */
+/* Its associations are gone, so nothing can be answered. A real application would store the messages, drop any whose
+ * name it has stored before, and read a large spool a little at a time, as echo.c does. */
 static void ReadSpool(hitless_client* client) {
   size_t messages = 0;
   size_t count = 0;

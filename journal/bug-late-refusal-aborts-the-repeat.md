@@ -3,7 +3,7 @@
 Review: new. Found by the check of the promises. Status: mended.
 
 **How it showed.** As memory came free, one INIT was refused, and its repeat was accepted 12 ms later. The refusal's ABORT left 30 ms after the COOKIE ACK, and ended the new association, which had carried nothing.
-It was seen once, on a host that was held up at times: `little-memory-one-takeover` of [this check](../docs/results/promises/bf8a1cc.md).
+It was seen once, on a host that was held up at times: `little-memory-one-takeover` of this check, `git show d15bcc54:docs/results/promises/bf8a1cc.md`.
 
 **Cause.** Both INITs have the same tag, so the peer believes that ABORT. A refusal waits at the barrier for a round trip to the standby, and an INIT ACK does not, so the refusal could leave second.
 It was dropped only if the association was already up by then. This was found by reading and shown by a test; that run's records were not traced.

@@ -3,7 +3,7 @@
 Review: new, found by `make promises`. Status: mended.
 
 **How it showed.** In one starved run of `plain`, three associations of `carrier` peers carried nothing inbound for the last 31 to 40 s, so 9,287 messages never arrived. None had been SACKed.
-The peers had sent their last chunks to a machine that had just failed, and went on with heartbeats ([the verdict](../docs/results/promises/b9139b4.md)).
+The peers had sent their last chunks to a machine that had just failed, and went on with heartbeats (the verdict, `git show d15bcc54:docs/results/promises/b9139b4.md`).
 
 **Cause.** usrsctp 0.9.5 can end up with unacknowledged chunks and no retransmission timer, in two ways. Both need a round-trip estimate above RTO.Max, since a timeout passes over each chunk that is younger than the estimate.
 

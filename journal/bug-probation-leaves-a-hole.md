@@ -3,7 +3,7 @@
 Review: new, found by `make promises`. Status: partly mended.
 
 **How it showed.** In `lone-disk` with seed 81408, a lone primary lost power and resumed from its WAL. On two associations, 266 messages that it then acknowledged in gap blocks, and 42 in the holes before them, had not reached the
-application when the run ended, 25 s after the resumption. The associations were up, and nobody was told ([the verdict](../docs/results/promises/ee027ed.md)).
+application when the run ended, 25 s after the resumption. The associations were up, and nobody was told (the verdict, `git show d15bcc54:docs/results/promises/ee027ed.md`).
 
 **Mended: the wait that was ours.** On probation the gateway hid its gap blocks from a peer that had [forgotten a hole](forgotten-holes.md) for only 2 s, and then waited 90 s. Now they stay hidden until the peer retransmits (`HoleWatch`).
 The limit was there for a peer that discards our SACKs, and resends only a chunk that is newer than the watch. Now such a chunk grows old within two periods, and one beyond the reach of a gap block counts at once.

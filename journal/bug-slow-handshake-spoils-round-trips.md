@@ -27,7 +27,7 @@ Answers with the bytes unchanged would need a heartbeat to the dialled address, 
 A dead primary whose clock had been ahead made its successor vouch for the dead address. Mended: `RoundTripSamples.*ClockWasAhead`.
 An avalanche of handshakes, and a real distant peer that gets the samples over a shorter path, were not run.
 
-**It showed once more,** in `plain` 71103 ([the check](../docs/results/promises/4e66245.md)). A peer dialled the standby's address during a pause and needed three INITs. The primary dropped the standby's catch-up between the COOKIE ECHO and the heartbeat,
+**It showed once more,** in `plain` 71103 (the check, `git show d15bcc54:docs/results/promises/4e66245.md`). A peer dialled the standby's address during a pause and needed three INITs. The primary dropped the standby's catch-up between the COOKIE ECHO and the heartbeat,
 and a rule then withheld the samples, so as not to vouch for an address that had left with the mate. The peer lost its first DATA there, did not resend it, and aborted 2.5 s later. That is just when the samples are needed, so the rule is gone.
 
 `RoundTripSamples.AreGivenThough*` fail with the rule. They replace a test that demanded it. The scenario `slow-handshakes` widens that gap. With seed 1, 29 slow handshakes got no samples, seven associations were lost, and the worst stall was 3.8 s.

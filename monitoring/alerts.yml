@@ -71,7 +71,7 @@ groups:
         expr: increase(hitless_wal_give_ups_total[1m]) > 0 or hitless_wal_given_up == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its disk, so only its standby can save messages."
+          summary: "{{ $labels.pair }}/{{ $labels.node }} goes on without any disk, so messages are only in memory."
 
       - alert: HitlessSpoolFailed
         expr: max by (pair, node) (hitless_spools{state="in-memory"}) + max by (pair, node) (hitless_spools_damaged) > 0

@@ -2,7 +2,6 @@
 
 #include "node/config.h"
 #include "node/counters.h"
-#include "node/disk_wait.h"
 #include "node/link.h"
 #include "node/load_controller.h"
 #include "pair/membership.h"
@@ -23,8 +22,6 @@ struct Context {
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
   // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
-  // c223497 neither sends link::Saved nor heeds it. See journal/bug-successor-reveals-what-no-disk-has.md.
-  bool MateIgnoresDisks() const { return config.pair.wal_always && !mate.node_status().settings.known(); }
 
   Config config;
   Environment& environment;
@@ -42,10 +39,9 @@ struct Context {
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
-  uint64_t wal_tickets = 0;     // that this process has given out
-  size_t disk_room = SIZE_MAX;  // at the latest trial of the disk
-  DiskWait disk_wait{config.pair};
-  WalReach mates_wal;                // as we last heard while we followed it
+  uint64_t wal_tickets = 0;          // that this process has given out
+  size_t disk_room = SIZE_MAX;       // at the latest trial of the disk
+  WalReach mates_wal;                // as we last heard; it outlasts the process, in our own WAL
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
   LoadController load;
 };

@@ -16,6 +16,7 @@ Departure::Step Departure::Next(const Belongings& belongings) {
     relieved_ = std::exchange(primary_, primary);
     since_ = progress_at_ = served_at_ = awake;
     ready_at_ = kNever;
+    saves_through_.reset();
   }
   const Step step = primary_ ? AsPrimary(belongings) : AsFollower(belongings);
   const bool awaits_disk = step == Step::kWriteWal || (step == Step::kLeave && belongings.spool);
@@ -55,13 +56,19 @@ Departure::Step Departure::AsFollower(const Belongings& belongings) {
   if (MateServesOurState() && context_.mate.since_round_trip() < patience) {
     served_at_ = context_.watch.awake();
     if (!context_.mate.node_status().has_whole_wal) {
-      // A mate of an earlier version would write none beside us, and would not say so.
-      if (waited < kMateWalTimeout && context_.mate.node_status().settings.known()) return Step::kWait;
-      if (!config.wal_optional) return Step::kSpool;
+      if (waited < kMateWalTimeout) return Step::kWait;
+      if (!config.wal_optional) return SaveCopy(belongings);
     }
     return belongings.spool || context_.mate.HasAnsweredSince(ready_at_) ? Step::kLeave : Step::kWait;
   }
-  return MayYetTakeOver() && context_.watch.AwakeSince(served_at_) < patience ? Step::kWait : Step::kSpool;
+  return MayYetTakeOver() && context_.watch.AwakeSince(served_at_) < patience ? Step::kWait : SaveCopy(belongings);
+}
+
+// A WAL keeps the associations too, and the node's vote. What comes later is revealed only once some disk has it.
+Departure::Step Departure::SaveCopy(const Belongings& belongings) {
+  if (!belongings.in_wal) return Step::kSpool;
+  if (!saves_through_) saves_through_ = belongings.latest;
+  return belongings.in_wal >= saves_through_ ? Step::kLeave : Step::kWait;
 }
 
 bool Departure::MateServesOurState() const {

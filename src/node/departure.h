@@ -13,7 +13,7 @@ class Departure {
  public:
   // Of a disk that takes nothing. An operator who sees the alarm may still make room.
   static constexpr Duration kDiskTimeout = 30s;
-  // For the mate's WAL, whose progress is not known here. After that the node writes a spool.
+  // For the mate's WAL, whose progress is not known here. After that the node relies on its own disk.
   static constexpr Duration kMateWalTimeout = 10s;
 
   // What would be lost with the process.
@@ -21,6 +21,8 @@ class Departure {
     bool copy = false;   // of the state, that is not on the disk
     bool spool = false;  // likewise
     uint64_t saved = 0;  // grows whenever the disk gets further with either
+    replication::LogIndex latest;
+    std::optional<replication::LogIndex> in_wal;  // if that is whole, and keeps up
   };
   enum class Step {
     kWait,
@@ -39,6 +41,7 @@ class Departure {
   // Each returns kLeave if the copy is no reason to stay.
   Step AsPrimary(const Belongings& belongings);
   Step AsFollower(const Belongings& belongings);
+  Step SaveCopy(const Belongings& belongings);
   bool MateServesOurState() const;
   bool MateMayNotKeepIt() const;
   bool MateMayHaveForgotten(const pair::Record& record) const;
@@ -50,6 +53,7 @@ class Departure {
   AwakeTime since_ = context_.watch.awake();  // it was asked, or `primary_` changed
   Instant ready_at_ = kNever;                 // Since then, only the mate's answer is missing.
   AwakeTime served_at_ = since_;              // the last time that the mate was seen to serve our state
+  std::optional<replication::LogIndex> saves_through_;
   uint64_t saved_ = 0;
   AwakeTime progress_at_ = since_;
 };

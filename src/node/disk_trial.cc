@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "node/wal.h"
+
 namespace hitless::node {
 namespace {
 
@@ -11,6 +13,10 @@ constexpr Duration kLongestDiskTrial = 2s;
 constexpr int kSlowTrialsToFail = 3;
 // A WAL grows to twice what it describes, and its successor is written before it is removed.
 constexpr size_t kDiskPerByteHeld = 3;
+// Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
+constexpr int kLaggingFraction = 10;
+// So a disk that freezes every few seconds does not pass in between.
+constexpr Duration kLatenessCountsFor = 6s;
 
 }  // namespace
 
@@ -22,9 +28,26 @@ void DiskTrial::Step(size_t held) {
   context_.environment.TryDisk(kDiskPerByteHeld * held + context_.config.wal_slack);
 }
 
+void DiskTrial::Watch(const Wal* wal) {
+  const Duration limit = context_.config.pair.slow_wal;
+  const bool lags = lag_.Note(context_.watch.awake(), wal && wal->delay() > limit / kLaggingFraction, limit);
+  const bool is_bad = wal && !wal->keeps_up();
+  // The disk of a standby of version 1 never counts. Only a change of roles can end such a stall.
+  holds_up_output_ = is_bad && context_.mate.alive() && !context_.MateIsCurrent();
+  if (!lags && !is_bad) return;
+  if (!was_late() && !wal->has_failed()) {
+    context_.environment.Write(Severity::kAlarm, "disk_late",
+                               fmt::format("A sync of the WAL has taken {:.0f} ms. This disk could not carry the "
+                                           "traffic alone.",
+                                           Milliseconds(wal->delay())));
+  }
+  late_at_ = context_.watch.awake();
+}
+
+bool DiskTrial::was_late() const { return context_.watch.awake() < late_at_ + kLatenessCountsFor; }
+
 void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   trying_ = false;
-  context_.disk_wait.OnSynced(context_.watch.awake(), context_.watch.AwakeSince(tried_at_));
   slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;
@@ -37,13 +60,14 @@ void DiskTrial::OnTried(std::optional<std::string_view> failure) {
 pair::Finding DiskTrial::finding() const {
   if (context_.config.pair.wal_optional) return {};
   const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  return {fails() ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
+  const bool failed = fails() || was_late();
+  return {failed ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
 }
 
 bool DiskTrial::fails() const {
   if (context_.config.pair.wal_optional) return false;
   const Duration limit = std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  return !passed_ || (trying_ && context_.watch.AwakeSince(tried_at_) > limit);
+  return !passed_ || holds_up_output_ || (trying_ && context_.watch.AwakeSince(tried_at_) > limit);
 }
 
 }  // namespace hitless::node

@@ -3,61 +3,174 @@
 namespace hitless::node {
 namespace {
 
+using replication::LogIndex;
+
 // The messages that have piled up in a takeover go first. The WAL still gets all that they touch.
 constexpr Duration kBeforeFirstSnapshot = 10ms;
-
-// A standby that ends a stall must still do so soon, though its disk may be bad too.
-constexpr Duration kLongestWaitForStandIn = 1500ms;
+// Of slow_wal. A disk that takes longer to write `Shared` is passed over, which costs one swap.
+constexpr int kPatienceForShared = 10;
 
 }  // namespace
 
-void Durability::Begin(Standby::Legacy& legacy, std::optional<replication::Position> wal_after) {
-  if (!mate_ && term_.standby) unsent_.emplace(log_, replication::Position{});
+// A new epoch reveals nothing until a disk that counts has its first index. So if it has revealed anything, that disk's
+// log outranks every log of an earlier epoch.
+void Durability::Begin(Standby::Legacy& legacy) {
+  if (!mate_ && term_.standby) unsent_.emplace(log(), replication::Position{});
+  if (!mate_) local_.mates_disk().is_sound = false;
   // Before any input, so that the WAL hears as live facts all that the first output reveals.
-  if (wal_after || rules().wal()) StartWal(term_.wal.id, wal_after.value_or(replication::Position{}));
-  if (wal_after) wal_->OnRecovered();
-  if (wal_ && legacy.unreplicated) wal_->RestateFirst(*std::move(legacy.unreplicated));
-  if (wal_ && legacy.unsaved) wal_->RestateFirst(*std::move(legacy.unsaved));
-  if (wal_ && term_.reason == pair::Reason::kTakeover)
-    wal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
+  if (rules().wal() && !wal()) {
+    StartWal();
+    if (legacy.unreplicated) wal()->RestateFirst(*std::move(legacy.unreplicated));
+  }
+  if (wal() && term_.reason == pair::Reason::kTakeover)
+    wal()->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
+  // The WAL that was resumed may end in `Sole`.
+  if (term_.reason == pair::Reason::kResumed) {
+    claim_ = Claim::kSole;
+    claimed_id_ = term_.wal.id;
+  }
+  log().RecordNoOp();
 }
 
-void Durability::EndTurn() {
-  const bool whole = wal_ && wal_->state() == WalState::kComplete;
-  if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), whole, gap_ && mate_gates());
-  if (mate_ && wal_ && wal_->has_all_revealed()) mate_->OnSynced(wal_->progress().durable, wal_->Holds(), mate_gates());
-  if (mate_) mate_->EndTurn(mate_gates());
-  if (wal_) wal_->EndTurn();
-  // Not before the mate has everything: a segment that cannot be marked is removed.
-  const bool may_spare_wal = mate_gates() ? mate_->follower().Holds() >= released_ : context_.config.pair.wal_optional;
-  if (wal_ && may_spare_wal) wal_->RevokeIfItCannotMove();
+// With memory alone, what the log had before is in the standby's copy, or was never promised a second one.
+void Durability::StartWal() {
+  local_.StartWal();
+  if (!context_.config.pair.wal_always) wal()->RelyOnFilling();
 }
 
-void Durability::Describe(pair::Progress& progress) const {
-  if (wal_) progress.wal = wal_->progress();
-  progress.erasing_wal = erasing_wal();
-  progress.erasure_moves_home = erasing_wal() && erasure_->home != context_.arbiter.record()->home();
-}
-
-// One that ignores disks erases it once it has caught up. But if our disk is bad, only the mate can end the stall.
-bool Durability::MateShouldKeepItsWal() const {
-  return context_.MateIgnoresDisks() && wal_ && wal_->state() == WalState::kFilling && !wal_->has_all_revealed() &&
-         wal_->progress().delay <= context_.config.pair.slow_wal;
+void Durability::OnMatesDisk(const link::OnDisk& report) {
+  if (report.epoch != term_.epoch) return;
+  MatesDisk& mates = local_.mates_disk();
+  mates = {std::max(mates.holds, std::min(report.holds, log().latest())), report.is_sound};
+  if (mates.holds > inherited_) context_.mates_wal = {term_.epoch, pair::kNoWal, mates.holds.value};
 }
 
 void Durability::MatchWalToRules() {
-  const std::optional<uint64_t> wanted = rules().wal();
-  if (wal_ && wal_->id() != wanted) StopWal(wanted.has_value());
-  if (gap_) TendGap();
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
-  if (wanted && !wal_) {
-    // It must reach as far as the record says. A position is left out, so that it cannot seem to continue the
-    // revoked one.
-    StartWal(*wanted, erasure_ && erasure_->id == wanted ? erasure_->end.next() : replication::Position{});
-    if (was_gated) wal_->RestateFirst(unreplicated());
+  if (wal() && !rules().wal()) local_.EraseWal();
+  if (!wal() && rules().wal()) {
+    StartWal();
+    if (was_gated) wal()->RestateFirst(unreplicated());
   }
-  if (gap_ && wal_ && !gated_on_mate_ && !context_.config.pair.wal_optional) RelyOnWal();
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
+  context_.counters.wal_give_ups += !std::exchange(was_waived_, rules().wal_waived()) && was_waived_;
+  ChooseClaim();
+  if (!wal()) return;
+  // A chain that is filling lacks what the log had when it began. It may count only if the mate's disk has that.
+  if (!MateCanShare() && local_.mates_disk().holds >= wal()->began_at()) wal()->RelyOnFilling();
+  VoidWalIfItCannotMove();
+}
+
+// If both disks are bad the claim stays as it is, so that whichever recovers first ends the stall.
+void Durability::ChooseClaim() {
+  const uint64_t named = context_.arbiter.record()->wal.id;
+  const bool has_ended = claim_ == Claim::kEndingSole && wal() && wal()->Holds() >= claimed_at_;
+  if (!wal() || claimed_id_ != named || has_ended) claim_ = Claim::kShared;
+  if (!wal()) return;
+
+  const bool shares = MateCanShare() && !(rules().wal_must_stand_alone() && wal()->keeps_up());
+  const bool has_no_choice = !gated_on_mate_ || !context_.config.pair.wal_always;
+  if (shares && claim_ == Claim::kSole) {
+    claim_ = Claim::kEndingSole;
+  } else if (!shares && claim_ != Claim::kSole && (has_no_choice || wal()->keeps_up())) {
+    claim_ = Claim::kSole;
+    claimed_id_ = named;
+  } else {
+    return;
+  }
+  log().RecordNoOp();
+  claimed_at_ = log().latest();
+}
+
+// A former store would still resume it, so until it is gone the record may neither admit a standby nor waive the disks.
+void Durability::VoidWalIfItCannotMove() {
+  if (!wal()->has_failed() || !wal()->moves_home()) return;
+  const bool is_replaced = is_sole() && relief().on_mates_disk > wal()->Holds();
+  if (is_replaced || rules().asks_for_waiver()) wal()->Void();
+}
+
+Wal::Relief Durability::relief() const {
+  return {.on_mates_disk = MateHasSoundDisk() ? std::optional(local_.mates_disk().holds) : std::nullopt,
+          .is_awaited = !rules().wal_waived()};
+}
+
+Instant Durability::EndTurn() {
+  if (mate_) {
+    mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
+    if (wal() && wal()->whole_through() > inherited_) {
+      // A WAL that is put back to `Sole` looks honest, but to a mate that has heard of a later sync.
+      const LogIndex proof_needed_through = claim_ == Claim::kSole ? log().latest().next() : claimed_at_;
+      mate_->OnSynced({context_.arbiter.record()->wal.id, wal()->whole_through().value},
+                      mate_gates() ? proof_needed_through : LogIndex{});
+    }
+    mate_->EndTurn(mate_gates());
+  }
+  const size_t turn_bytes = local_.EndTurn(relief(), claim_ == Claim::kSole ? claimed_id_ : 0);
+  TrackUnsynced(turn_bytes);
+  return wal() ? WeighDisks() : kNever;
+}
+
+void Durability::TrackUnsynced(size_t turn_bytes) {
+  const LogIndex synced = wal() && !rules().wal_waived() ? OnFirstDisk() : log().latest();
+  if (unsynced_.empty() || unsynced_.back().index < log().latest()) {
+    unsynced_.push_back({log().latest(), turn_bytes, context_.watch.awake()});
+    unsynced_bytes_ += turn_bytes;
+  }
+  for (; !unsynced_.empty() && unsynced_.front().index <= synced; unsynced_.pop_front())
+    unsynced_bytes_ -= unsynced_.front().bytes;
+}
+
+Instant Durability::WeighDisks() {
+  const LogIndex first = OnFirstDisk(), second = std::min(wal()->Holds(), OnMatesDisk());
+  if (!MatesDiskWorksAndCounts() || !wal()->is_whole()) {
+    leads_.clear();
+    on_disks_ = first;
+    return kNever;
+  }
+  const AwakeTime awake = context_.watch.awake();
+  if (leads_.empty() || leads_.back().index < first) leads_.push_back({first, awake});
+  while (!leads_.empty() && leads_.front().index <= second) leads_.pop_front();
+  while (leads_.size() > 1 && leads_[1].since <= awake - kGrace) leads_.pop_front();  // One shows that it is late.
+  const Duration left = leads_.empty() ? 0s : kGrace - (awake - leads_.front().since);
+  on_disks_ = left > 0s ? std::max(std::min(on_disks_, first), second) : first;
+  return left > 0s ? context_.watch.now() + left : kNever;
+}
+
+LogIndex Durability::OnMatesDisk() const {
+  const LogIndex holds = local_.mates_disk().holds;
+  return !is_sole() && mate_gates() && holds > inherited_ ? holds : LogIndex{};
+}
+
+LogIndex Durability::Committed() const {
+  LogIndex committed = log().latest();
+  if (rules().gating_mate()) committed = mate_gates() ? mate_->Holds() : LogIndex{};
+  if (!wal() || rules().wal_waived()) return committed;
+  committed = std::min(committed, on_disks_);
+  HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
+               !wal()->follower().lacks_unreplicated() || committed == LogIndex{});
+  HITLESS_RULE(OnlyItsOwnDiskCountsWhileSole, !is_sole() || committed <= wal()->Holds());
+  return committed;
+}
+
+bool Durability::HasAllRevealed() const { return wal() && wal()->whole_through() >= std::max(released_, inherited_); }
+
+bool Durability::may_stop() const {
+  return HasAllRevealed() && (!wal()->keeps_up() || (claim_ == Claim::kSole && wal()->whole_through() >= claimed_at_));
+}
+
+void Durability::Describe(pair::Progress& progress) const {
+  if (!wal()) return;
+  const bool is_slow_to_share =
+      !wal()->is_whole() || wal()->delay() > context_.config.pair.slow_wal / kPatienceForShared;
+  progress.wal = {
+      .position = OnFirstDisk().value,
+      .has_all_revealed = std::max(wal()->whole_through(), OnMatesDisk()) >= std::max(released_, inherited_),
+      .failed = wal()->has_failed() && !MatesDiskWorksAndCounts(),
+      .delay = unsynced_.empty() ? 0s : context_.watch.AwakeSince(unsynced_.front().ended_at),
+      .is_sound = (wal()->is_whole() && wal()->keeps_up()) || MatesDiskWorksAndCounts(),
+      .may_be_sole = is_sole(),
+      .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
+      .moves_home = wal()->moves_home()};
 }
 
 Unreplicated Durability::unreplicated() const {
@@ -65,87 +178,11 @@ Unreplicated Durability::unreplicated() const {
   return follower ? Unreplicated::In(follower->feed()) : Unreplicated{};
 }
 
-// One that is only revoked counts: the record still names it, and an earlier copy lacks the mark.
-bool Durability::HasWal() const { return wal_ || (erasure_ && is_named(erasure_->id)); }
-
-void Durability::StartWal(uint64_t id, replication::Position after) {
-  wal_.emplace(context_, log_, replication::WalName{id, term_.lineage, term_.epoch}, after);
-}
-
-// A swap that voids the WAL may land late, when that has become the only second copy. Its successor then replaces it.
-void Durability::StopWal(bool has_successor) {
-  if (rules().wal_given_up()) {
-    GiveUpWal();
-  } else if (!has_successor) {
-    Wal::Erase(context_);
-  }
-  if (is_named(wal_->id())) {
-    erasure_ = {.id = wal_->id(),
-                .end = wal_->follower().feed().sealed(),
-                .home = wal_->home(),
-                .ticket = ++context_.wal_tickets};
-    context_.environment.SyncWalRemovals(erasure_->ticket);
-  }
-  wal_.reset();
-}
-
-void Durability::GiveUpWal() {
-  ++context_.counters.wal_give_ups;
-  if (gap_ && gap_->has_segments) {
-    wal_->RemoveUnlessWhole();
-  } else {
-    // This changes nothing, but the standby acknowledges it only when its disk has what ours lacks.
-    const sctp::Store& store = log_.replica().associations;
-    log_.Record(sctp::Founded{store.secret(), store.next_id()});
-    gap_ = {log_.latest()};
-    // A disk that is only late has not stopped the traffic, and peers with short timers would give up in this wait.
-    const bool has_stopped_traffic = wal_->progress().failed || wal_->progress().delay >= kLongShut;
-    if (has_stopped_traffic && mate_gates() && mate_->has_unsaved_snapshot())
-      gap_->awaits_stand_in_until = context_.watch.awake() + kLongestWaitForStandIn;
-  }
-  context_.environment.RevokeWal(context_.first_segment, context_.next_segment);
-}
-
-// A standby that has just joined must first write all that it holds. That can take longer than it may keep back an
-// acknowledgement, however sound its disk is, so it is we who wait.
-bool Durability::AwaitsWholeStandIn() const {
-  const bool mate_writes_one = context_.config.pair.wal_always && !context_.MateIgnoresDisks();
-  return gap_ && mate_writes_one && !mate_has_it_on_disk_ && context_.watch.awake() < gap_->awaits_stand_in_until;
-}
-
-// Output relies on this try alone. So if it is given up, it must be kept, and the next standby be told, as at first.
-// What the last WAL failed to write may still be in the gate, and no stand-in have had it.
-void Durability::RelyOnWal() {
-  if (released_ < gap_->standby_told_at) wal_->HoldNothingUntilWhole();
-  gap_.reset();
-}
-
-// The segments may take the room that the next WAL needs.
-void Durability::TendGap() {
-  if (wal_) return;
-  const bool is_over = !rules().wal() && !rules().wal_given_up();  // with memory alone
-  const bool is_replaced = mate_gates() && mate_has_it_on_disk_ && mate_->follower().Holds() >= gap_->standby_told_at;
-  const bool makes_room = is_replaced && context_.disk_room / 2 < mate_->follower().snapshot_size() + kMiB;
-  if (!is_over && !makes_room) return;
-  if (std::exchange(gap_->has_segments, false)) Wal::Erase(context_);
-  if (is_over) gap_.reset();
-}
-
-void Durability::OnWalSynced(uint64_t ticket) {
-  if (erasure_ && erasure_->ticket == ticket) erasure_->durable = true;
-  if (wal_) wal_->OnSynced(ticket);
-  if (wal_ && wal_->state() == WalState::kComplete) gap_.reset();
-}
-
-replication::LogIndex Durability::Committed() const {
-  if (erasing_wal()) return {};
-  replication::LogIndex committed = log_.latest();
-  if (const auto& gating = rules().gating_mate()) {
-    committed = mate_ && mate_->incarnation() == *gating ? mate_->Holds() : replication::LogIndex{};
-    if (gap_ && committed < gap_->standby_told_at) return {};
-    if (AwaitsWholeStandIn()) return {};
-  }
-  return wal_ ? std::min(committed, wal_->Holds()) : committed;
+Unreplicated Durability::HandOver() {
+  local_.EndTurn({});  // If the successor dies, we may be the first to reveal these facts after all.
+  Unreplicated left = unreplicated();
+  unsent_.reset();
+  return left;
 }
 
 }  // namespace hitless::node

@@ -1,78 +1,109 @@
 #pragma once
 
+#include "node/local_log.h"
 #include "node/mate_feed.h"
 #include "node/standby.h"
-#include "node/wal.h"
 
 namespace hitless::node {
 
 // With the gate shut for this long, timers would blame the peers for not answering what has not left.
 constexpr Duration kLongShut = 1s;
 
-// The primary's commit rule: how much of the log is safe to reveal. It keeps the WAL that the rule counts on.
+// The primary's commit rule: output waits for both memories, and for one disk that *counts*.
+//
+// This machine's disk always counts. The mate's counts unless our WAL may end in `Sole`, under the id that the record
+// names. Such a WAL is resumed without asking the mate, so it must have everything that was revealed. A WAL that ends
+// in `Shared` is resumed only after the two machines have compared their logs. tests/model/disks.pml has these rules.
+//
+//          the mate's disk is away, and ours works
+//   shared ---------------------------------------> sole
+//     ^                                             | ^
+//     |  our disk has `Shared`, or the record       v |  the mate's disk is whole
+//     +------------ names another id ----------- ending sole
 class Durability {
  public:
+  // Output also waits for the second disk, unless that is so far behind the first. So a disk that outlives the other
+  // has mostly everything. Safety does not rest on it.
+  static constexpr Duration kGrace = 2ms;
+
   // `released` is how much of the log the primary has revealed.
-  Durability(Context& context, const pair::Record& term, Log& log, std::optional<MateFeed>& mate,
+  Durability(Context& context, const pair::Record& term, LocalLog& local, std::optional<MateFeed>& mate,
              const replication::LogIndex& released)
-      : context_(context), term_(term), log_(log), mate_(mate), released_(released) {}
+      : context_(context), term_(term), local_(local), mate_(mate), released_(released) {}
   Durability(const Durability&) = delete;
 
   // Once the mate's feed is there, and before any input.
-  void Begin(Standby::Legacy& legacy, std::optional<replication::Position> wal_after);
-  void OnWalSynced(uint64_t ticket);
-  void OnMateAcknowledged(bool on_disk) { mate_has_it_on_disk_ = on_disk; }
+  void Begin(Standby::Legacy& legacy);
+  void OnNewMate() { local_.mates_disk() = {}; }
+  void OnMatesDisk(const link::OnDisk& report);
+  // Before the turn's index is fixed, since it may add to the log.
   void MatchWalToRules();
-  // Hands the turn's facts to the mate and the WAL.
-  void EndTurn();
+  // Hands the turn's facts to the mate and the WAL. Returns when the grace runs out.
+  Instant EndTurn();
+  // In place of EndTurn, after the mate has had the last facts. Returns what it has not confirmed.
+  Unreplicated HandOver();
 
   replication::LogIndex Committed() const;
-  bool HasWal() const;
-  bool MateShouldKeepItsWal() const;
-  Unreplicated unreplicated() const;  // what the standby has not confirmed
+  size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
+  bool is_sole() const { return claim_ != Claim::kShared; }
+  // This machine's disk has all that was revealed, and will have all that is.
+  bool has_whole_wal() const { return claim_ == Claim::kSole && HasAllRevealed(); }
+  // It has all that was revealed, and could be resumed alone if it works.
+  bool may_stop() const;
   void Describe(pair::Progress& progress) const;
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
-  Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
  private:
-  // Of a WAL that has been revoked.
-  struct Erasure {
-    uint64_t id = 0;
-    replication::Position end;
-    uint64_t home = 0;
-    uint64_t ticket = 0;
-    bool durable = false;
+  enum class Claim { kShared, kSole, kEndingSole };
+
+  // A turn that no disk has yet.
+  struct Unsynced {
+    replication::LogIndex index;
+    size_t bytes = 0;
+    AwakeTime ended_at;
+  };
+  // When the first disk got so far, while the second has not.
+  struct Lead {
+    replication::LogIndex index;
+    AwakeTime since;
   };
 
-  // From when the WAL is given up until another is whole, or relied on. Its segments stay, for the spool.
-  struct Gap {
-    replication::LogIndex standby_told_at;  // Nothing is revealed until it has acknowledged this.
-    bool has_segments = true;
-    AwakeTime awaits_stand_in_until = kLongAgoAwake;
-  };
-
-  void StartWal(uint64_t id, replication::Position after);
-  void StopWal(bool has_successor);
-  void GiveUpWal();
-  bool AwaitsWholeStandIn() const;
-  void RelyOnWal();
-  void TendGap();
-  bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }
-  bool erasing_wal() const { return erasure_ && is_named(erasure_->id) && !erasure_->durable; }
+  Unreplicated unreplicated() const;
+  void StartWal();
+  void ChooseClaim();
+  void VoidWalIfItCannotMove();
+  void TrackUnsynced(size_t turn_bytes);
+  Instant WeighDisks();
+  bool HasAllRevealed() const;
+  bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
+  bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
+  bool MatesDiskWorksAndCounts() const { return !is_sole() && MateCanShare(); }
+  replication::LogIndex OnMatesDisk() const;  // as far as that counts
+  replication::LogIndex OnFirstDisk() const { return std::max(wal()->Holds(), OnMatesDisk()); }
+  Wal::Relief relief() const;
+  Wal* wal() const { return local_.wal(); }
+  Log& log() const { return local_.log(); }
   pair::PrimaryRules& rules() const { return *context_.membership.primary(); }
 
   Context& context_;
   const pair::Record& term_;
-  Log& log_;
+  LocalLog& local_;
   std::optional<MateFeed>& mate_;
   const replication::LogIndex& released_;
+  const replication::LogIndex inherited_ = log().latest();  // The indexes above it are of this epoch.
   // Collects the facts that a standby has missed, if the link to it was lost in the change of roles.
   std::optional<Follower> unsent_;
-  std::optional<Wal> wal_;
-  std::optional<Erasure> erasure_;
-  std::optional<Gap> gap_;
-  bool mate_has_it_on_disk_ = false;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
+  bool was_waived_ = false;                         // likewise
+
+  Claim claim_ = Claim::kShared;
+  uint64_t claimed_id_ = 0;
+  replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
+
+  replication::LogIndex on_disks_;  // with the grace
+  std::deque<Lead> leads_;
+  std::deque<Unsynced> unsynced_;
+  size_t unsynced_bytes_ = 0;
 };
 
 }  // namespace hitless::node

@@ -55,16 +55,11 @@ class Environment : public EventLog, public Random {
   // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure
   // (Node::OnWalFailed) nothing more is written to that segment, and none of its later tickets is reported.
   virtual void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
-  // A hint that `segment` will be the next, and that its first syncs must be quick. It may then exist before its first
-  // append, and zeros may follow its last.
-  virtual void PrepareWal(uint64_t segment) = 0;
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
-  // Marks the segments, so that Node::OnSegmentRevoked follows each in a recovery. One that cannot be marked is
-  // removed.
-  virtual void RevokeWal(uint64_t first_segment, uint64_t end_segment) = 0;
-  // Node::OnWalSynced(ticket) follows once every removal and mark before this is durable. If one has failed, nothing
-  // follows.
+  // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;
+  // Output is about to reveal the log up to there.
+  virtual void NoteRevealed(const Lineage&, pair::LogStamp) {}
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.
   // Node::OnDiskTried follows, unless the disk hangs. So does OnDiskMeasured, if the free room is known.
   virtual void TryDisk(size_t room) = 0;

@@ -38,6 +38,12 @@ void Follower::Add(const mailbox::Fact& fact) {
   AppendRecord(feed_.open(), fact);
 }
 
+void Follower::AddEncoded(ByteView facts) {
+  if (!lacks_) lacks_ = log_.latest();
+  if (!facts.empty()) std::memcpy(Extend(feed_.open(), facts.size()), facts.data(), facts.size());
+  feed_.AskForReceipt();
+}
+
 void Follower::Restate(const auto& fact) {
   const size_t before = feed_.open().size();
   AppendRecord(feed_.open(), fact);
@@ -106,7 +112,7 @@ const replication::Batch* Follower::Seal(AwakeTime awake) {
   if (paused_until_ <= awake) paused_until_.reset();
   if (snapshot_ && !urgent_ && !paused_until_) AdvanceSnapshot();
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
-  return feed_.Seal(lacks, std::exchange(restated_, 0), awake);
+  return feed_.Seal(lacks, std::exchange(restated_, 0), awake, log_.latest());
 }
 
 }  // namespace hitless::node

@@ -10,7 +10,7 @@
 
 namespace hitless::node {
 
-// The primary's view of one follower, the mate or the WAL: the live log with a snapshot mixed in.
+// A node's view of one follower of its log, the mate or the WAL: the live log with a snapshot mixed in.
 //
 // A snapshot is facts too, which restate what the follower lacks. Control state goes first, and held payloads behind
 // it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.
@@ -31,6 +31,9 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
 
   void Add(const sctp::Fact& fact);
   void Add(const mailbox::Fact& fact);
+  // Only while it is not restating, unless there are none. Even none make a batch.
+  void AddEncoded(ByteView facts);
+  bool is_restating() const { return snapshot_.has_value(); }
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(AwakeTime awake);
 
@@ -40,7 +43,6 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   }
   bool lacks_unreplicated() const { return urgent_ || feed_.acknowledged() < urgent_end_; }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
-  replication::Position snapshot_end() const { return snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
   bool wants_turn() const {

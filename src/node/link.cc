@@ -14,14 +14,16 @@ void Link::Send(ConnectionId id, const link::Message& message) {
   environment_.Send(id, encoded_);
 }
 
-// Writes the record's head by hand, so that the facts can follow from where they lie.
+// Writes the record's head and tail by hand, so that the facts can be sent from where they lie.
 void Link::SendFacts(ConnectionId id, const link::Facts& batch) {
-  const auto size = static_cast<uint32_t>(batch.facts.size());
-  constexpr uint32_t kRest = sizeof link::Facts::kType + sizeof batch.epoch + sizeof batch.position + sizeof size;
+  const auto length = static_cast<uint32_t>(EncodedSize(link::Facts::kType, batch));
   encoded_.clear();
-  Encoder{encoded_}(kRest + size, link::Facts::kType, batch.epoch, batch.position, size);
+  Encoder{encoded_}(length, link::Facts::kType, batch.epoch, batch.position, static_cast<uint32_t>(batch.facts.size()));
   environment_.Send(id, encoded_);
   environment_.Send(id, batch.facts);
+  encoded_.clear();
+  Encoder{encoded_}(batch.index);
+  environment_.Send(id, encoded_);
 }
 
 bool Link::Offer(ConnectionId id, const link::Message& message) {

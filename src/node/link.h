@@ -37,18 +37,16 @@ struct Facts {
   Epoch epoch;
   replication::Position position;
   ByteView facts;
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, self.facts); }
+  replication::LogIndex index;  // of the log, with this batch; zero from version 1
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, self.facts, Appended(self.index)); }
 };
 
 struct Acknowledgement {
   static constexpr uint8_t kType = 3;
   Epoch epoch;
   replication::Position position;
-  bool on_disk = false;  // The follower's stand-in for the primary's WAL is whole.
-  Duration disk_wait{};  // the most that it now waits for a stand-in
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.epoch, self.position, Appended(self.on_disk), Appended(self.disk_wait));
-  }
+  bool on_disk = false;  // Only for a primary of version 1: the follower's WAL is whole.
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, Appended(self.on_disk)); }
 };
 
 // A peer's packet that reached the follower.
@@ -91,12 +89,12 @@ struct Holdings {
   static void Fields(auto& self, auto&& visit) { visit(self.queues, self.last); }
 };
 
-// From a primary with `wal.always`, before its first batch on a connection and whenever this changes.
+// In place of OnDisk, between a primary with `wal.always` and its follower if either is of version 1.
 struct Saved {
   static constexpr uint8_t kType = 9;
   replication::Position position;  // A successor need not hurry what came up to here onto its own disk.
   bool whole = false;              // The primary's WAL stands alone, so the follower needs none that it wrote earlier.
-  bool given_up = false;  // It has not been whole since it was given up, so the follower is to write a StandIn.
+  bool given_up = false;           // The follower is to acknowledge only what its own disk has.
   friend bool operator==(const Saved&, const Saved&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
 };
@@ -108,7 +106,22 @@ struct Synced {
   static void Fields(auto& self, auto&& visit) { visit(self.mark); }
 };
 
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved, Synced>;
+// Each node tells the other of its disk. The primary does so before its first batch on a connection.
+struct OnDisk {
+  static constexpr uint8_t kType = 11;
+  Epoch epoch;
+  replication::LogIndex holds;     // Output may rely on the sender's disk for the log up to here.
+  bool is_sound = false;           // Its WAL is whole, and keeps up.
+  bool always = false;             // `wal.always`
+  replication::LogIndex released;  // from the primary: every possible successor has the log up to here
+  friend bool operator==(const OnDisk&, const OnDisk&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.epoch, self.holds, self.is_sound, self.always, self.released);
+  }
+};
+
+using Message =
+    std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved, Synced, OnDisk>;
 
 }  // namespace link
 

@@ -10,7 +10,23 @@ void Log::Record(const sctp::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
 void Log::Record(const mailbox::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
-bool Log::Follow(ByteView facts) {
+void Log::RecordNoOp() {
+  NoteFact();
+  for (Follower* follower : followers_) follower->AddEncoded({});
+}
+
+// A snapshot must see each fact before it is applied. Otherwise the batch is passed on as it came.
+bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier) {
+  latest_ = index;
+  turn_has_facts_ = true;
+  const bool restates = std::ranges::any_of(followers_, &Follower::is_restating);
+  for (Follower* follower : followers_) follower->AddEncoded(restates ? ByteView{} : facts);
+  const bool fits = restates ? TakeEach(facts) : replica_.Apply(facts, earlier);
+  turn_has_facts_ = false;
+  return fits;
+}
+
+bool Log::TakeEach(ByteView facts) {
   while (const auto raw = TakeRecord(facts)) {
     if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
       if (!Take(*fact)) return false;
@@ -35,6 +51,7 @@ bool Log::Take(const mailbox::Fact& fact) {
 }
 
 void Log::OnReleased(replication::LogIndex index) {
+  released_ = std::max(released_, index);
   while (HasUnreplicatedCommitThrough(index)) unreplicated_commits_.pop_front();
 }
 

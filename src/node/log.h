@@ -10,15 +10,19 @@ namespace hitless::node {
 
 class Follower;
 
-// The one way in which a primary changes its state: each fact goes to every follower, and is then applied.
+// The one way in which a node changes its state: each fact goes to every follower, and is then applied.
 class Log final : public sctp::Recorder, public mailbox::Recorder {
  public:
-  explicit Log(Replica& replica) : replica_(replica) {}
+  explicit Log(Replica& replica, replication::LogIndex latest = kInherited) : replica_(replica), latest_(latest) {}
 
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
-  // The same for a batch of another node's log. False means that a fact was malformed or did not fit.
-  [[nodiscard]] bool Follow(ByteView facts);
+  // The NoOp: a turn that changes nothing, but has an index, and so a batch for every follower.
+  void RecordNoOp();
+  // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
+  [[nodiscard]] bool Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier);
+  // What another primary has said of later indexes no longer holds.
+  void BeginEpoch() { released_ = std::min(released_, latest_); }
 
   // The index that covers every fact so far. After this call, the next fact begins another.
   replication::LogIndex EndTurn();
@@ -28,6 +32,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
 
   // Every possible successor has the facts up to there.
   void OnReleased(replication::LogIndex index);
+  replication::LogIndex released() const { return released_; }
   // The applications' commits that one may still lack.
   size_t unreplicated_commits() const override { return unreplicated_commits_.size(); }
   bool HasUnreplicatedCommitThrough(replication::LogIndex index) const {
@@ -41,13 +46,15 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   friend class Follower;  // which adds and removes itself
 
   void NoteFact();
+  bool TakeEach(ByteView facts);
   bool Take(const sctp::Fact& fact);
   bool Take(const mailbox::Fact& fact);
 
   Replica& replica_;
   std::vector<Follower*> followers_;
   std::deque<replication::LogIndex> unreplicated_commits_;
-  replication::LogIndex latest_ = kInherited;
+  replication::LogIndex latest_;
+  replication::LogIndex released_;
   bool turn_has_facts_ = false;
 };
 

@@ -15,6 +15,8 @@ constexpr Duration kLongestPiece = 250ms;
 constexpr double kNoticeableLoss = 0.0002;
 constexpr int kRoundTripsToMendLoss = 2;
 
+constexpr Duration kNewsOfDiskWaits = 4ms;
+
 }  // namespace
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
@@ -33,7 +35,8 @@ bool MateFeed::Resume(Session session, replication::Position position) {
   if (position < follower_.feed().acknowledged() || !OnAcknowledged(position)) return false;
   session_ = session;
   sent_ = position;
-  told_.reset();
+  told_report_.reset();
+  told_saved_.reset();
   told_synced_ = {};
   MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
@@ -49,30 +52,24 @@ bool MateFeed::OnAcknowledged(replication::Position position) {
   return true;
 }
 
-void MateFeed::OnDiskWait(Duration wait) {
-  mates_disk_wait_ =
-      std::clamp(wait, DiskWait::Shortest(context_.config.pair), DiskWait::Longest(context_.config.pair));
-}
-
 void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
-void MateFeed::OnSaved(replication::LogIndex index, bool whole, bool given_up) {
-  for (; !unsaved_.empty() && unsaved_.front().first <= index; unsaved_.pop_front()) {
+void MateFeed::OnOwnDisk(const link::OnDisk& report, bool whole) {
+  report_ = report;
+  for (; !unsaved_.empty() && unsaved_.front().first <= report.holds; unsaved_.pop_front()) {
     saved_.position = unsaved_.front().second;
   }
   saved_.whole = whole;
-  saved_.given_up = given_up;
 }
 
 // A mate that has not heard of a sync would take a WAL that has forgotten it for an honest one, and free its own copy.
 // One that does not gate yet need not have heard, because the record that admits it has the mark.
-void MateFeed::OnSynced(pair::WalMark mark, replication::LogIndex index, bool gating) {
-  synced_ = mark;
-  if (index <= synced_index_) return;
-  if (gating && !context_.MateIgnoresDisks()) unheard_.push_back({synced_index_, follower_.feed().AskForReceipt()});
-  synced_index_ = index;
+void MateFeed::OnSynced(pair::WalMark mark, replication::LogIndex proof_needed_through) {
+  const replication::LogIndex before{std::exchange(synced_, mark).position};
+  if (before.value < mark.position && before < proof_needed_through)
+    unheard_.push_back({before, follower_.feed().AskForReceipt()});
 }
 
 replication::LogIndex MateFeed::Holds() const {
@@ -90,12 +87,12 @@ void MateFeed::NoteStanding(bool gating) {
 void MateFeed::EndTurn(bool gating) {
   NoteStanding(gating);
   const AwakeTime awake = context_.watch.awake();
-  if (const replication::Batch* batch = follower_.Seal(awake)) unsaved_.emplace_back(log_.latest(), batch->position);
+  const replication::Batch* const batch = follower_.Seal(awake);
+  if (batch && report_.always && !context_.MateIsCurrent()) unsaved_.emplace_back(batch->through, batch->position);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
-  context_.counters.back_pressure += back_pressure_.Note(
-      awake,
-      {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_, .disk_wait = WaitForDisk()});
+  context_.counters.back_pressure +=
+      back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_});
 }
 
 // An acknowledgement may be among what this node has yet to read.
@@ -116,30 +113,24 @@ bool MateFeed::HasRoomForPackets() const {
   return back_pressure_.HasRoomForPacket(queued - std::min(queued, backlog()));
 }
 
-// A mate that ignores disks erases its WAL at the first batch, and as a successor reveals all that it has been sent.
-Duration MateFeed::WaitForOwnDisk() const {
-  if (!context_.MateIgnoresDisks() || standing_ != Standing::kGating || saved_.given_up) return 0s;
-  return sent_ == replication::Position{} ? DiskWait::Longest(context_.config.pair) : context_.disk_wait.limit();
-}
-
-bool MateFeed::AwaitsOwnDisk(const replication::Batch& batch) const {
-  const bool is_saved = batch.position <= saved_.position && (saved_.whole || sent_ > replication::Position{});
-  return !is_saved && !hands_over_ && context_.watch.AwakeSince(batch.sealed_at) < WaitForOwnDisk();
+void MateFeed::TellOfDisk() {
+  told_at_ = context_.watch.awake();
+  if (context_.MateIsCurrent()) {
+    if (std::exchange(told_report_, report_) != report_) context_.link.Send(session_.connection, report_);
+  } else if (report_.always && std::exchange(told_saved_, saved_) != saved_) {
+    context_.link.Send(session_.connection, saved_);
+  }
+  if (std::exchange(told_synced_, synced_) != synced_) context_.link.Send(session_.connection, link::Synced{synced_});
 }
 
 void MateFeed::SendUpTo(size_t backlog) {
   const replication::Feed& feed = follower_.feed();
   sent_ = std::max(sent_, feed.acknowledged());
-  if (context_.config.pair.wal_always && session() && std::exchange(told_, saved_) != saved_) {
-    context_.link.Send(session_.connection, saved_);
-  }
-  if (session() && std::exchange(told_synced_, synced_) != synced_) {
-    context_.link.Send(session_.connection, link::Synced{synced_});
-  }
+  // Such news goes with a batch if it can, which saves the mate a turn for each sync.
+  if (session() && (sent_ < feed.sealed() || context_.watch.AwakeSince(told_at_) >= kNewsOfDiskWaits)) TellOfDisk();
   while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
     const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];
-    if (AwaitsOwnDisk(batch)) return;
-    context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
+    context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts, batch.through});
     sent_ = batch.position;
     ++context_.counters.link_batches;
     context_.counters.link_bytes += batch.facts.size();
@@ -147,7 +138,6 @@ void MateFeed::SendUpTo(size_t backlog) {
 }
 
 void MateFeed::HandOver() {
-  hands_over_ = true;
   EndTurn(/*gating=*/true);
   SendUpTo(SIZE_MAX);
   if (!session()) return;
@@ -159,9 +149,7 @@ std::optional<Session> MateFeed::session() const {
 }
 
 pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Duration packets_wait) const {
-  // A slow disk is no fault of the link, or of the mate's loop. Their limits have room for the shortest wait.
-  const Duration excused = std::max<Duration>(WaitForDisk() - DiskWait::Shortest(context_.config.pair), 0s);
-  const Duration delay = std::max<Duration>(Delay() - excused, 0s);
+  const Duration delay = Delay();
   return {.incarnation = incarnation_,
           .linked = session() && context_.mate.WorksBothWays(session_.network),
           .has_snapshot = follower_.has_snapshot(),

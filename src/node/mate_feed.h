@@ -17,12 +17,12 @@ class MateFeed {
   // Goes on over a new connection. Returns false if we no longer have what follows `position`.
   bool Resume(Session session, replication::Position position);
   bool OnAcknowledged(replication::Position position);
-  void OnDiskWait(Duration wait);
   void OnHoldings(const link::Holdings& piece);
-  // The primary's own WAL has the log up to `index`, or there is none to wait for.
-  void OnSaved(replication::LogIndex index, bool whole, bool given_up);
-  // That WAL could be resumed. It is synced up to `mark`, which is the log up to `index`.
-  void OnSynced(pair::WalMark mark, replication::LogIndex index, bool gating);
+  // What the mate is to hear of the primary's disk. `whole` if that WAL stands alone.
+  void OnOwnDisk(const link::OnDisk& report, bool whole);
+  // That WAL could be resumed, and is synced up to `mark`. Output waits until the mate has heard so, unless it has
+  // heard of `proof_needed_through` already.
+  void OnSynced(pair::WalMark mark, replication::LogIndex proof_needed_through);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
@@ -30,8 +30,6 @@ class MateFeed {
 
   // How far output may go. The mate has those facts, and knows of the syncs that took them to our disk.
   replication::LogIndex Holds() const;
-  // Whether its snapshot has something that the primary's WAL may lack. It cannot tell which part that is.
-  bool has_unsaved_snapshot() const { return saved_.position < follower_.snapshot_end(); }
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
@@ -55,9 +53,7 @@ class MateFeed {
   void NoteStanding(bool gating);
   void MeasureLink();
   Duration Delay() const;  // of the oldest batch that the mate has not acknowledged
-  Duration WaitForDisk() const { return saved_.given_up ? mates_disk_wait_ : WaitForOwnDisk(); }
-  Duration WaitForOwnDisk() const;  // before a batch is sent, at most
-  bool AwaitsOwnDisk(const replication::Batch& batch) const;
+  void TellOfDisk();
   void SendUpTo(size_t backlog);
 
   Context& context_;
@@ -67,21 +63,21 @@ class MateFeed {
   const Epoch epoch_;
   Session session_;
   replication::Position sent_;  // on this session
-  std::deque<std::pair<replication::LogIndex, replication::Position>>
-      unsaved_;  // each batch, and the turn that made it
+  link::OnDisk report_;
+  std::optional<link::OnDisk> told_report_;  // on this session
+  AwakeTime told_at_ = kLongAgoAwake;
+  // For a mate of version 1: each batch that our disk lacks, with its index.
+  std::deque<std::pair<replication::LogIndex, replication::Position>> unsaved_;
   link::Saved saved_;
-  std::optional<link::Saved> told_;  // on this session
+  std::optional<link::Saved> told_saved_;  // on this session
   pair::WalMark synced_;
   pair::WalMark told_synced_;  // on this session
-  replication::LogIndex synced_index_;
   std::deque<Unheard> unheard_;
-  Duration mates_disk_wait_ = DiskWait::Shortest(context_.config.pair);
   Duration round_trip_{};
   uint64_t carried_ = 0;                        // on this session, while the link was the limit
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
-  bool hands_over_ = false;
   replication::BackPressure back_pressure_{context_.watch.awake()};
 };
 

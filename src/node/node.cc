@@ -10,6 +10,7 @@ namespace hitless::node {
 Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       replica_(std::make_unique<Replica>()),
+      local_(std::make_unique<LocalLog>(context_, *replica_)),
       work_(Joining{.recovery = std::make_unique<Recovery>(environment)}),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
               context_.config.pair.ping_interval(), context_.config.pair_name) {}
@@ -38,9 +39,10 @@ void Node::FinishRecovery(Joining& joining) {
 
   std::vector<Spooler::Ended> ended;
   for (auto one = found.begin(); one != current; ++one) ended.push_back({std::move(one->replica)});
-  if (!ended.empty()) spooler_.Keep(std::move(ended), current->first_segment, Spooler::Source::kWal);
-  for (; current != found.end(); ++current) kept_.Keep(std::exchange(replica_, std::move(current->replica)));
-  joining.recovered_to = replication::Position{remains.mark.position};
+  if (!ended.empty()) spooler_.Keep(std::move(ended), found.back().first_segment, Spooler::Source::kWal);
+  for (; current != found.end(); ++current) kept_.Keep(ReplaceCopy(std::move(current->replica)));
+  local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
+  context_.mates_wal = found.back().mates_wal;
   context_.membership.Inherit(remains);
 }
 
@@ -87,13 +89,12 @@ void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
 
 void Node::OnWalSynced(Instant now, uint64_t ticket) {
   context_.watch.Advance(now);
-  if (primary()) primary()->durability().OnWalSynced(ticket);
-  if (standby() && standby()->wal()) standby()->wal()->OnSynced(ticket);
+  if (wal()) wal()->OnSynced(ticket);
 }
 
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
-  if (Wal* const written = standby() ? standby()->wal() : wal()) written->OnFailed(segment, why);
+  if (wal()) wal()->OnFailed(segment, why);
   self_test_.disk().OnWalFailed();
 }
 
@@ -167,22 +168,21 @@ bool Node::IsWholeStandby() const { return role() == Role::kStandby && replica_-
 
 // A standby may be promoted before the copy that it has caught up with is on any disk. A resumed WAL is no such copy.
 bool Node::ReplacesProvisionalSpools() const {
-  if (!primary()) return IsWholeStandby() && !standby()->awaits_disk();
+  if (!primary()) return IsWholeStandby() && !standby()->disk().awaits_disk();
   const pair::Record& record = *context_.arbiter.record();
   if (record.reason == pair::Reason::kResumed) return false;
-  return wal() ? HasWholeWal() : !context_.config.pair.wal_always && record.standby;
+  return wal() ? wal()->is_whole() && !context_.arbiter.MayVoidWal() : record.standby.has_value();
 }
 
-bool Node::HasWholeWal() const { return wal() && wal()->has_all_revealed() && !context_.arbiter.MayVoidWal(); }
+bool Node::HasWholeWal() const {
+  return primary() && primary()->durability().has_whole_wal() && !context_.arbiter.MayVoidWal();
+}
 
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
   if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
-  if (standby() && kept_.empty() && standby()->PollWalReplaced()) {
-    EraseWal();
-    if (role() == Role::kStandby) Wal::Prepare(context_);
-  }
+  if (standby() && kept_.empty() && standby()->disk().PollWalNeedless()) EraseWal();
 
   context_.load.OnDeliveriesWait(server_.DeliveriesWait());
   const Instant load_deadline = context_.load.BeginTurn(now);
@@ -202,9 +202,11 @@ Instant Node::Turn(Instant now) {
                     receive_memory_, stopping()});
   ShareReceiveMemory();
   Steer();
+  self_test_.disk().Watch(wal());
   self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
+  if (role() == Role::kJoining) local_->EndTurn({.is_awaited = false});
   if (server_.Deliver() || spooler_.wants_turn()) deadline = std::min(deadline, now);
   side_is_taken_ |= context_.membership.side_is_taken();
   if (side_is_taken_) Stop(now);
@@ -252,7 +254,7 @@ pair::Progress Node::GatherProgress() const {
   // Even the first batch may be applied only in part, if a fact in it does not fit.
   progress.fed = standby() && (standby()->fed() || (replica_->associations.founded() && !replica_->whole));
   progress.whole = replica_->whole;
-  progress.disk_is_slow = self_test_.disk().is_slow();
+  progress.vote = local_->vote();
   progress.testimony = self_test_.testimony();
   progress.later_lineage_began = server_.later_lineage_began();
   progress.proven_stale =
@@ -349,6 +351,6 @@ bool Node::IsSafe(const Receipt& receipt) const {
 
 const sctp::Store& Node::store() const { return replica_->associations; }
 
-Wal* Node::wal() const { return primary() ? primary()->wal() : nullptr; }
+Wal* Node::wal() const { return local_->wal(); }
 
 }  // namespace hitless::node

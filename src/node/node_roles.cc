@@ -21,7 +21,7 @@ const char* Explain(pair::Reason reason) {
     case pair::Reason::kGaveWay:
       return "the primary giving way to a fitter standby";
     case pair::Reason::kResumed:
-      return "the primary resuming from its WAL";
+      return "a resumption from the WAL";
     case pair::Reason::kColdStart:
       return "a cold start, which inherited no association";
     case pair::Reason::kEnded:
@@ -54,7 +54,6 @@ void Node::ChangeRole(Role former) {
       break;
     case Role::kStandby:
       if (former == Role::kPrimary) BecomeStandby();
-      Wal::Prepare(context_);
       break;
     case Role::kPrimary:
       BecomePrimary(former);
@@ -75,23 +74,29 @@ void Node::CheckCopyIsKept(const Replica* copy, Role former) const {
 
 void Node::BecomePrimary(Role former) {
   const bool resuming = former == Role::kJoining && context_.membership.term().reason == pair::Reason::kResumed;
-  const auto recovered_to = resuming ? std::get<Joining>(work_).recovered_to : std::nullopt;
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
   if (former == Role::kStandby) context_.load.OnTakeover(context_.watch.now());
 
   Standby::Legacy legacy = standby() ? std::get<std::unique_ptr<Standby>>(TakeWork())->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);
-  work_ = std::make_unique<Primary>(context_, *replica_, std::move(legacy), recovered_to);
+  work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
+  if (resuming) kept_.ReplaceWith(*replica_);
   server_.Serve(context_.watch.now(), primary()->service());
 }
 
 void Node::BecomeStandby() {
   std::unique_ptr<Primary> former = std::get<std::unique_ptr<Primary>>(TakeWork());
-  work_ = std::make_unique<Standby>(context_, *replica_, former->HandOver());
-  standby()->SetUnreplicated(former->durability().unreplicated());
+  Primary::HandedOver handed_over = former->HandOver();
+  work_ = std::make_unique<Standby>(context_, *local_, handed_over.session);
+  standby()->SetUnreplicated(std::move(handed_over.unreplicated));
   context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
   context_.link.CloseAllBut(standby()->session());
+}
+
+std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
+  local_ = std::make_unique<LocalLog>(context_, *next);
+  return std::exchange(replica_, std::move(next));
 }
 
 Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }
@@ -102,12 +107,12 @@ void Node::StopWork() {
 }
 
 void Node::BeginCatchingUp() {
-  kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
+  kept_.Keep(ReplaceCopy(std::make_unique<Replica>()));
   ShedExcessCopies();
   if (kept_.empty()) EraseWal();  // Nothing could be read from it.
   Joining* const joining = std::get_if<Joining>(&work_);
   PacketQueue heartbeats = joining ? std::move(joining->heartbeats) : PacketQueue{};
-  work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
+  work_ = std::make_unique<Standby>(context_, *local_, std::nullopt, kept_.copies());
   standby()->SetMissed(std::move(heartbeats));
 }
 
@@ -129,7 +134,7 @@ void Node::ShedExcessCopies() {
 
 void Node::EraseWal() {
   HITLESS_RULE(WalOutlastsKeptCopies, kept_.empty() || replica_->whole);
-  Wal::Erase(context_);
+  local_->EraseWal();
 }
 
 void Node::SpoolCopies(pair::LineageEnd end) {
@@ -150,9 +155,9 @@ void Node::SpoolCopies(pair::LineageEnd end) {
   std::vector<Spooler::Ended> ended;
   for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});
   const bool exact = end.exact && !replica_->associations.was_resumed();  // It lacks whatever that WAL had lost.
-  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), exact, end.lineage_lives, end.no_successor});
+  const bool recovered = local_->is_as_recovered();
+  ended.push_back({ReplaceCopy(std::make_unique<Replica>()), exact, end.lineage_lives, end.no_successor});
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
-  const bool recovered = std::exchange(std::get<Joining>(work_).recovered_to, std::nullopt).has_value();
   spooler_.Keep(std::move(ended), context_.next_segment, recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);
 }
 
@@ -160,12 +165,14 @@ void Node::DiscardState() {
   HITLESS_ASSERT(kept_.empty());
   struct Garbage {
     std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
+    std::unique_ptr<LocalLog> local;
     Work work;
   };
   context_.link.CloseAllBut(std::nullopt);
   EraseWal();
+  std::unique_ptr<LocalLog> local = std::move(local_);
   context_.environment.Dispose(
-      std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), TakeWork()}));
+      std::make_shared<Garbage>(Garbage{ReplaceCopy(std::make_unique<Replica>()), std::move(local), TakeWork()}));
 }
 
 void Node::AnnounceRole(Role former) {

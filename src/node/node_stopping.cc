@@ -35,12 +35,14 @@ bool Node::Depart() {
 }
 
 Departure::Belongings Node::GatherBelongings() const {
-  const auto* const joining = std::get_if<Joining>(&work_);
   const bool has_copy = replica_->associations.founded() || !kept_.empty();
-  const bool on_disk = joining ? joining->recovered_to.has_value() : wal() && wal()->has_all_revealed();
+  const bool on_disk = primary() ? primary()->durability().may_stop() : local_->is_as_recovered();
+  const bool writes_it = wal() && wal()->is_whole() && wal()->keeps_up();
   return {.copy = has_copy && !on_disk,
           .spool = spooler_.has_only_copy(),
-          .saved = spooler_.bytes_written() + (wal() ? wal()->longest_segment() : 0)};
+          .saved = spooler_.bytes_written() + (wal() ? wal()->longest_segment() : 0),
+          .latest = local_->log().latest(),
+          .in_wal = writes_it ? std::optional(wal()->Holds()) : std::nullopt};
 }
 
 }  // namespace hitless::node

@@ -18,10 +18,6 @@ pair::Findings Node::Measure() const {
   if (config.single) return findings;
   self_test_.Measure(findings);
   findings.Set(Check::kDisk, self_test_.disk().finding());
-  const pair::PrimaryRules* const rules = context_.membership.primary();
-  const bool tries_again = wal() && wal()->state() == WalState::kFilling && context_.counters.wal_give_ups > 0;
-  if (rules && !config.wal_optional && (rules->wal_given_up() || rules->wal_keeps_failing() || tries_again))
-    findings.Note(Check::kDisk, false);
   findings.Note(Check::kUnsavedSpool, !spooler_.has_single_copy());
   findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
                 context_.arbiter.longest_unseen_loss());

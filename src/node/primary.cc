@@ -40,30 +40,26 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
 
 }  // namespace
 
-Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
-                 std::optional<replication::Position> wal_after)
-    : context_(context), term_(context.membership.term()), log_(replica) {
-  replica.lineage = term_.lineage;
-  replica.epoch = term_.epoch;
+Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
+    : context_(context), term_(context.membership.term()), local_(local) {
+  Replica& replica = log_.replica();
+  const bool resumes = term_.reason == pair::Reason::kResumed;
+  local_.Lead(term_);
+  if (resumes) local_.Resume(term_);
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
-  if (wal_after) {
-    replica.resumptions.Add({term_.epoch, term_.wal.id, wal_after->value});
-    replica.associations.PutOnProbation();
-    replica.associations.SkipForgottenIds(context_.environment);
-  }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
-  durability_.Begin(legacy, wal_after);
+  durability_.Begin(legacy);
   if (term_.reason == pair::Reason::kTakeover) {
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
   }
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_, legacy, wal_after.has_value()));
+                  StartupFor(term_.reason, context_, legacy, resumes));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  engine_->SetHasWal(durability_.HasWal());
+  engine_->SetHasWal(local_.wal() != nullptr);
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
                    [this] { ReportLoad(); });
 }
@@ -93,11 +89,13 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
     mate_->OnHoldings(*holdings);
     return true;
   }
+  if (const auto* report = std::get_if<link::OnDisk>(&message)) {
+    durability_.OnMatesDisk(*report);
+    return true;
+  }
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
   const bool sound =
       acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
-  if (sound) mate_->OnDiskWait(acknowledgement->disk_wait);
-  durability_.OnMateAcknowledged(sound && acknowledgement->on_disk);
   ReportLoad();
   return sound;
 }
@@ -127,8 +125,9 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
   } else if (!hello.empty || rules().Dismisses(hello.follower)) {
     return Dismiss(id, "The primary has gone on without this node.");
-  } else if (rules().accepts_follower() && !durability_.MateShouldKeepItsWal()) {
+  } else if (rules().accepts_follower()) {
     mate_.emplace(context_, log_, hello.follower, offered, /*in_sync=*/false);
+    durability_.OnNewMate();
   } else {
     return context_.link.Close(id);  // It will dial again, by when its predecessor may be out of the record.
   }
@@ -160,12 +159,12 @@ Instant Primary::FlushEngine() {
 Instant Primary::EndTurn() {
   durability_.MatchWalToRules();
   DropDismissedMate();
-  engine_->SetHasWal(durability_.HasWal());
+  engine_->SetHasWal(local_.wal() != nullptr);
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
-  durability_.EndTurn();
+  const Instant grace_ends = durability_.EndTurn();
   const bool mate_catches_up = session() && !durability_.mate_gates();
   catch_up_.Note(context_.watch.awake(), mate_catches_up ? mate_->follower().feed().Delay(context_.watch.awake()) : 0s,
                  mate_catches_up ? mate_->round_trip() : 0s);
@@ -173,9 +172,10 @@ Instant Primary::EndTurn() {
   ReportLoad();
 
   const bool more = (released && gate_.CanRelease(durability_.Committed())) ||
-                    (mate_ && mate_->follower().wants_turn()) || (wal() && wal()->follower().wants_turn());
+                    (mate_ && mate_->follower().wants_turn()) ||
+                    (local_.wal() && local_.wal()->follower().wants_turn());
   const Instant input_due = ingress_->EndTurn();
-  return more ? context_.watch.now() : input_due;
+  return more ? context_.watch.now() : std::min(input_due, grace_ends);
 }
 
 void Primary::PassBarrier() {
@@ -202,8 +202,7 @@ bool Primary::Release() {
   if (!leased) return false;
 
   const LogIndex committed = durability_.Committed();
-  const bool neither_has_all = wal() && wal()->follower().lacks_unreplicated();
-  HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas, !neither_has_all || committed == LogIndex{});
+  if (gate_.CanRelease(committed)) context_.environment.NoteRevealed(term_.lineage, {term_.epoch, committed.value});
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { egress_.Transmit(out.datagram); },
                                                [&](const replication::PerishableToPeer& out) {
@@ -212,8 +211,8 @@ bool Primary::Release() {
                                                [&](const replication::ToApplication& out) {
                                                  context_.environment.Send(out.connection, out.frames);
                                                }});
-  if (waited || log_.HasUnreplicatedCommitThrough(committed))
-    log_.OnReleased(released_ = std::max(released_, committed));
+  if (waited || log_.HasUnreplicatedCommitThrough(committed)) released_ = std::max(released_, committed);
+  log_.OnReleased(committed);
   if (!waited) return false;
   context_.counters.commit.Add(*waited);
   if (const auto since = std::exchange(predecessor_heard_at_, std::nullopt)) {
@@ -222,10 +221,11 @@ bool Primary::Release() {
   return true;
 }
 
-std::optional<Session> Primary::HandOver() {
+Primary::HandedOver Primary::HandOver() {
   if (mate_) mate_->HandOver();
-  if (wal()) wal()->EndTurn();  // If the successor dies, we may be the first to reveal these facts after all.
-  return session();
+  HandedOver handed_over{session(), durability_.HandOver()};
+  mate_.reset();
+  return handed_over;
 }
 
 pair::Progress Primary::progress() const {
@@ -246,7 +246,7 @@ void Primary::ReportLoad() {
       {.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(mate_->backlog()),
        .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
        .link_full = durability_.mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog()),
-       .wal_bytes = wal() ? wal()->follower().feed().backlog() : 0,
+       .wal_bytes = durability_.unsynced_bytes(),
        .gate_bytes = gate_.bytes()});
 }
 

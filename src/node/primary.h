@@ -15,8 +15,7 @@ namespace hitless::node {
 //                  `--> output ----------> gate ----------> Egress to the peers, and the applications
 class Primary final : private sctp::PacketSink {
  public:
-  // `wal_after` is where the WAL ends that `replica` was recovered from, if it was.
-  Primary(Context& context, Replica& replica, Standby::Legacy legacy, std::optional<replication::Position> wal_after);
+  Primary(Context& context, LocalLog& local, Standby::Legacy legacy);
   Primary(const Primary&) = delete;
   ~Primary() override {
     context_.load.OnCommitLoad({});
@@ -29,7 +28,7 @@ class Primary final : private sctp::PacketSink {
   replication::OutputGate& gate() { return gate_; }
 
   Ingress& ingress() { return *ingress_; }
-  Durability& durability() { return durability_; }
+  const Durability& durability() const { return durability_; }
 
   // After they have been carried out.
   void OnRequestsRead(size_t bytes) {
@@ -45,8 +44,12 @@ class Primary final : private sctp::PacketSink {
   Instant FlushEngine();
   Instant EndTurn();
   // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
-  // any takeover. Returns the session on which the mate will be in sync, if it is open.
-  std::optional<Session> HandOver();
+  // any takeover. The primary has let go of the log afterwards.
+  struct HandedOver {
+    std::optional<Session> session;  // on which the mate will be in sync, if it is open
+    Unreplicated unreplicated;
+  };
+  HandedOver HandOver();
 
   pair::Progress progress() const;
   bool pressed_lately() const {
@@ -59,7 +62,6 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex latest() const { return log_.latest(); }
   replication::LogIndex released() const { return released_; }
   sctp::Engine& engine() { return *engine_; }
-  Wal* wal() { return durability_.wal(); }
 
   // The lineage was resumed from a WAL that was shorter than the mate knew it to be.
   bool disproved_by_mate() const { return disproved_by_mate_; }
@@ -93,10 +95,11 @@ class Primary final : private sctp::PacketSink {
 
   Context& context_;
   const pair::Record term_;
-  Log log_;
+  LocalLog& local_;
+  Log& log_ = local_.log();
   std::optional<MateFeed> mate_;
   replication::LogIndex released_;
-  Durability durability_{context_, term_, log_, mate_, released_};
+  Durability durability_{context_, term_, local_, mate_, released_};
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;

@@ -14,42 +14,58 @@ void Recovery::Read(uint64_t segment, ByteView piece) {
 }
 
 void Recovery::Take(const replication::SegmentHeader& header) {
-  DropUnreliedOn();
-  const pair::WalMark begins_after{header.name.id, header.after.value};
-  const bool whole = latest_ && latest_->replica->whole;
-  const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
-  // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
-  if (continues && header.name.epoch != latest_->remains.epoch) {
-    latest_->replica->associations.PutOnProbation();
-    latest_->replica->resumptions.Add({header.name.epoch, begins_after.id, begins_after.position});
-  }
+  PassOverUnreliedOn();
+  const bool continues = latest_ && latest_->replica->whole && !latest_->damaged && latest_->end.id == header.name.id &&
+                         latest_->end.position == header.after;
   if (!continues) {
-    if (latest_) {
-      latest_->remains.sound = whole && !damaged_;
-      earlier_.push_back(*std::move(latest_));
-    }
-    vouched_ = {};
-    latest_ = Found{.first_segment = reader_->segment()};
-    damaged_ = false;
+    if (latest_) earlier_.push_back(*std::move(latest_));
+    latest_ = Found{.remains = {.mark = {header.name.id, header.after.value}},
+                    .first_segment = reader_->segment(),
+                    .end = {header.name.id, header.after}};
   }
-  latest_->remains = {
-      .lineage = header.name.lineage, .epoch = header.name.epoch, .mark = begins_after, .home = latest_->remains.home};
-  latest_->replica->lineage = header.name.lineage;
-  latest_->replica->epoch = header.name.epoch;
+  Replica& replica = *latest_->replica;
+  // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
+  if (continues && header.name.epoch != replica.epoch) {
+    replica.associations.PutOnProbation();
+    replica.resumptions.Add({header.name.epoch, latest_->remains.mark.id, latest_->remains.mark.position});
+  }
+  latest_->remains.lineage = replica.lineage = header.name.lineage;
+  latest_->remains.epoch = replica.epoch = header.name.epoch;
 }
 
 void Recovery::Take(const replication::WalBatch& batch) {
-  vouched_ = std::max(vouched_, batch.durable);
-  misfit_ = misfit_ || !latest_->replica->Apply(batch.facts);
-  if (!misfit_) latest_->remains.mark.position = batch.position.value;
-  latest_->remains.home = batch.home;
+  Found& found = *latest_;
+  found.remains.home = batch.home;
+  if (batch.has_stamp()) {
+    found.relied_on |= batch.relied_on;
+  } else if (!earlier_.empty()) {
+    // Version 1 goes on numbering the batches of a retry, and calls none of them durable until it is whole.
+    const WalEnd& before = earlier_.back().end;
+    found.relied_on |= found.end.id != before.id || batch.durable > before.position;
+  }
+  misfit_ = misfit_ || !found.replica->Apply(batch.facts);
+  if (misfit_) return;
+
+  found.end.position = batch.position;
+  found.end.index = batch.has_stamp() ? batch.index : replication::LogIndex{batch.position.value};
+  const uint64_t sole = batch.has_stamp() ? batch.sole : found.end.id;
+  found.remains.mark = {sole != 0 ? sole : pair::kSharedWal, found.end.index.value};
+  found.remains.vote.reset();
+  if (!batch.has_stamp()) return;
+  found.remains.epoch = found.replica->epoch = batch.epoch;
+  found.mates_wal = {batch.mate.epoch, batch.mate.wal, batch.mate.index};
+  if (batch.comparable) found.remains.vote = {{batch.epoch, batch.index.value}, {batch.mate.epoch, batch.mate.index}};
+}
+
+void Recovery::OnDamage() {
+  if (latest_) latest_->damaged = true;
 }
 
 void Recovery::EndSegment() {
   using Ending = replication::SegmentReader::Ending;
   const Ending ending = std::exchange(misfit_, false) ? Ending::kCorrupt : reader_->ending();
   if (ending == Ending::kCorrupt) {
-    damaged_ = true;
+    OnDamage();
     log_.Write(Severity::kAlarm, "wal_corrupt",
                fmt::format("Segment {} of the WAL is corrupt. Check the disk.", reader_->segment()));
   } else if (ending == Ending::kTorn) {
@@ -59,29 +75,30 @@ void Recovery::EndSegment() {
   reader_.reset();
 }
 
-// A segment that follows a gap, and never became whole, was either not yet synced or the retry after a failed write.
-// No output has relied on it, so the WAL ends before the gap.
-void Recovery::DropUnreliedOn() {
-  if (earlier_.empty() || !earlier_.back().remains.sound || latest_->replica->whole || damaged_) return;
-  const pair::WalMark end = earlier_.back().remains.mark;
-  if (latest_->remains.mark.id != end.id || vouched_.value > end.position) return;
-  latest_ = std::move(earlier_.back());
-  earlier_.pop_back();
+// A chain that never became whole, and on which no output has relied, hides nothing: the WAL ends before it. But it may
+// have the last copy of a message, so it is kept for the spool.
+void Recovery::PassOverUnreliedOn() {
+  if (earlier_.empty() || latest_->replica->whole || latest_->damaged || latest_->relied_on) return;
+  if (earlier_.back().remains.lineage == latest_->remains.lineage) std::swap(*latest_, earlier_.back());
 }
 
 std::vector<Recovery::Found> Recovery::Finish() {
   if (reader_) EndSegment();
-  DropUnreliedOn();
   if (!latest_) return {};
-  latest_->remains.sound = latest_->replica->whole && !damaged_;
+  PassOverUnreliedOn();
+  pair::Remains& remains = latest_->remains;
+  remains.sound = latest_->replica->whole && !latest_->damaged;
+  if (!remains.sound) remains.vote.reset();
   if (!latest_->replica->whole) {
     log_.Write(Severity::kAlarm, "wal_incomplete", "The WAL's snapshot is not whole, so it cannot be resumed.");
   }
-  while (latest_->remains.sound && !earlier_.empty() && earlier_.back().remains.lineage == latest_->remains.lineage) {
-    latest_->first_segment = earlier_.back().first_segment;
-    earlier_.pop_back();
-  }
-  for (Found& found : earlier_) found.remains.sound = false;
+  const uint64_t begins_with = latest_->first_segment;
+  std::erase_if(earlier_, [&](const Found& found) {
+    if (found.remains.lineage != remains.lineage) return false;
+    latest_->first_segment = std::min(latest_->first_segment, found.first_segment);
+    remains.epoch = std::max(remains.epoch, found.remains.epoch);
+    return remains.sound && found.first_segment < begins_with;
+  });
   earlier_.push_back(*std::move(latest_));
   return std::move(earlier_);
 }

@@ -26,8 +26,6 @@ constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
-// For the WAL of a primary that never says when it is whole: 6 GB at 100 MB/s.
-constexpr Duration kLongestUntoldFill = 1min;
 
 // On the wire, this tells what a follower sends for its primary from what a stale primary would send by the same port,
 // and in which epoch it was made. It can still be read after seven routers.
@@ -35,16 +33,16 @@ uint8_t HopLimitOfForwarded(Epoch epoch) { return static_cast<uint8_t>(255 - 8 *
 
 }  // namespace
 
-Standby::Standby(Context& context, Replica& replica, std::optional<Session> session, EarlierCopies earlier)
+Standby::Standby(Context& context, LocalLog& local, std::optional<Session> session, EarlierCopies earlier)
     : context_(context),
-      replica_(replica),
+      local_(local),
       term_(context.membership.term()),
       session_(session),
       session_worked_at_(context.watch.awake()),
       link_failed_at_(context.watch.awake()),
       earlier_(earlier),
       empty_(context.membership.role() == pair::Role::kCatchingUp),
-      shares_(replica.associations, context.counters, context.environment,
+      shares_(replica_.associations, context.counters, context.environment,
               [this](const sctp::Datagram& datagram, sctp::Arrival arrival) {
                 return Take(datagram, /*kept=*/arrival == sctp::Arrival::kReplayed);
               }) {}
@@ -178,6 +176,7 @@ void Standby::OnLinkOpened(ConnectionId id) {
                                      .wal_synced = context_.disproof.value_or(context_.mates_wal)});
   has_testified_ = context_.disproof.has_value();
   acknowledged_ = applied_;
+  disk_.OnConnected();
   owes_holdings_ = true;
   // The session before this one may have taken relays with it.
   tail_.ForEachUntil(relayed_at_, [&](const sctp::Datagram& datagram) {
@@ -195,7 +194,8 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
   bool sound = true;
   std::visit(Overloaded{
                  [&](const link::Facts& batch) { sound = Apply(batch); },
-                 [&](const link::Saved& saved) { OnSaved(saved); },
+                 [&](const link::Saved& saved) { disk_.OnSaved(saved); },
+                 [&](const link::OnDisk& report) { disk_.OnReport(report); },
                  [&](const link::Synced& synced) {
                    context_.mates_wal = {term_.epoch, synced.mark.id, synced.mark.position};
                  },
@@ -227,63 +227,38 @@ bool Standby::Apply(const link::Facts& batch) {
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   const EarlierCopies earlier = replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_;
-  if (!(stand_in_ ? stand_in_->Apply(batch.position, batch.facts) : replica_.Apply(batch.facts, earlier))) {
+  if (!local_.Follow(batch, earlier)) {
     context_.environment.Write(Severity::kAlarm, "log_misfit", "A fact from the primary does not fit. Starting again.");
     replica_.whole = false;
-    stand_in_.reset();
     context_.membership.OnStateCorrupt();
     return false;
   }
   applied_ = batch.position;
-  if (saved_ || context_.config.pair.wal_always) unsaved_.Add(applied_, batch.facts);
+  disk_.OnApplied(applied_);
   return true;
-}
-
-void Standby::OnSaved(const link::Saved& saved) {
-  saved_ = saved;
-  if (saved.whole) stand_in_.reset();
-  if (saved.given_up && replica_.whole && !stand_in_) {
-    stand_in_.emplace(context_, replica_, applied_, unsaved_.All());
-    wal_replaced_ = false;
-  }
-  unsaved_.OnSaved(saved.position);
-}
-
-bool Standby::PollWalReplaced() {
-  return fed() && replica_.whole && !PrimarysWalFills() && !std::exchange(wal_replaced_, true);
-}
-
-bool Standby::PrimarysWalFills() const {
-  return saved_ ? !saved_->whole : context_.MateIgnoresDisks() && context_.watch.now() - began_ < kLongestUntoldFill;
 }
 
 Instant Standby::EndTurn() {
   HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
-  const Instant disk_due = stand_in_ ? stand_in_->EndTurn(WaitForDisk()) : kNever;
+  const bool more_to_write = disk_.EndTurn();
   Acknowledge();
   if (!handed_over_) TendSession();
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());
   const bool more_missed = RelayMissed();
-  return SendHoldings() || more_missed ? context_.watch.now() : std::min(deferred_due, disk_due);
-}
-
-// A mate that is late is not admitted, so the wait is short until output depends on it.
-Duration Standby::WaitForDisk() const {
-  return saved_ && saved_->given_up ? context_.disk_wait.limit() : DiskWait::Shortest(context_.config.pair);
+  return SendHoldings() || more_missed || more_to_write ? context_.watch.now() : deferred_due;
 }
 
 void Standby::Acknowledge() {
   if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
-  const replication::Position position = stand_in_ ? std::max(stand_in_->settled(), acknowledged_) : applied_;
-  const bool on_disk = stand_in_ && stand_in_->is_whole();
-  // The primary must hear of a longer wait before it meets it, or it would blame the link.
-  const bool waits_longer = std::exchange(said_disk_wait_, WaitForDisk()) < WaitForDisk();
-  if (position == acknowledged_ && on_disk == said_on_disk_ && !waits_longer) return;
-  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk, WaitForDisk()});
+  if (const auto report = disk_.PollReport()) context_.link.Send(session_->connection, *report);
+  const replication::Position position = std::max(disk_.settled(), acknowledged_);
+  const bool on_disk = local_.wal() && local_.wal()->is_whole();
+  if (position == acknowledged_ && on_disk == said_on_disk_) return;
+  context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk});
   acknowledged_ = position;
   said_on_disk_ = on_disk;
 }
@@ -312,7 +287,7 @@ void Standby::TendSession() {
     HangUp();
   }
   if (!best || dismissed_ || watch.AwakeSince(dialled_at_) < kRedialAfter) return;
-  if (stand_in_ && stand_in_->settled() != applied_) return;  // A Hello acknowledges all that was applied.
+  if (disk_.settled() != applied_) return;  // A Hello acknowledges all that was applied.
   session_ = {context_.environment.OpenLink(*best), *best};
   dialled_at_ = session_worked_at_ = watch.awake();
 }
@@ -321,17 +296,13 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
-  if (wal()) wal()->EndTurn();  // The successor's own WAL is synced after this.
+  disk_.EndTurn();  // The last batches belong to the epoch that ends.
   const AwakeTime awake = context_.watch.awake();
   const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;
   const AwakeTime answered_until =
       context_.mate.node_status().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
-  return {tail_.Take(log_ended_at, answered_until),
-          session_,
-          last_batches_.touch_count(),
-          context_.watch.now() - began_,
-          fed() ? std::nullopt : std::move(unreplicated_),
-          unsaved_.All()};
+  return {tail_.Take(log_ended_at, answered_until), session_, last_batches_.touch_count(),
+          context_.watch.now() - began_, fed() ? std::nullopt : std::move(unreplicated_)};
 }
 
 }  // namespace hitless::node

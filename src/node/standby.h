@@ -2,14 +2,13 @@
 
 #include "node/context.h"
 #include "node/fair_queue.h"
+#include "node/follower_disk.h"
 #include "node/inventory.h"
 #include "node/last_batches.h"
 #include "node/overhearing.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
-#include "node/stand_in.h"
 #include "node/tail.h"
-#include "node/unsaved.h"
 
 namespace hitless::node {
 
@@ -20,7 +19,7 @@ class Standby {
  public:
   // A former primary starts with its state, and with the session that it had if that is still open.
   // Any other starts empty, and takes what payloads it can from `earlier`, which must last until it is whole.
-  Standby(Context& context, Replica& replica, std::optional<Session> session, EarlierCopies earlier = {});
+  Standby(Context& context, LocalLog& local, std::optional<Session> session, EarlierCopies earlier = {});
   Standby(const Standby&) = delete;
 
   void OnPacket(const sctp::Datagram& datagram);
@@ -35,7 +34,7 @@ class Standby {
   bool fed() const { return applied_ != replication::Position{}; }
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
-  Wal* wal() { return stand_in_ ? stand_in_->wal() : nullptr; }
+  FollowerDisk& disk() { return disk_; }
 
   // Of a node that has just joined: the heartbeats that came before. A peer takes their wait for the round trip, and
   // resends nothing that is younger than three times that.
@@ -43,11 +42,6 @@ class Standby {
   void SetMissed(PacketQueue heartbeats) { missed_ = std::move(heartbeats); }
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
-  // True once, when a WAL that this node wrote earlier is no longer needed. The primary has fed us, and we are whole.
-  // If it keeps everything on a disk, its own WAL is whole too.
-  bool PollWalReplaced();
-  // The primary means to have a WAL, but neither that nor a stand-in is whole.
-  bool awaits_disk() const { return PrimarysWalFills() && !(stand_in_ && stand_in_->is_whole()); }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {
@@ -56,15 +50,11 @@ class Standby {
     uint64_t doubtful_after = 0;               // see sctp::Startup
     Duration followed_for{};                   // since when no WAL has been resumed
     std::optional<Unreplicated> unreplicated;  // of a former primary that was never fed
-    std::optional<Unreplicated> unsaved;       // of any other: what its predecessor's WAL may lack
   };
   Legacy Promote();
 
  private:
   bool Apply(const link::Facts& batch);
-  void OnSaved(const link::Saved& saved);
-  bool PrimarysWalFills() const;
-  Duration WaitForDisk() const;
   void Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
@@ -90,7 +80,8 @@ class Standby {
   void HangUp();
 
   Context& context_;
-  Replica& replica_;
+  LocalLog& local_;
+  Replica& replica_ = local_.log().replica();
   const pair::Record term_;
   const Instant began_ = context_.watch.now();
 
@@ -102,12 +93,8 @@ class Standby {
   bool has_testified_ = false;  // see Context::disproof
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
-  std::optional<link::Saved> saved_;  // nothing unless the primary has `wal.always`
-  Unsaved unsaved_;
-  bool wal_replaced_ = false;
-  std::optional<StandIn> stand_in_;
+  FollowerDisk disk_{context_, local_};
   bool said_on_disk_ = false;
-  Duration said_disk_wait_ = DiskWait::Shortest(context_.config.pair);
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

@@ -43,6 +43,7 @@ struct Status {
   std::array<bool, 2> holds_addresses{};
   WalState wal = WalState::kOff;
   bool wal_always = false;
+  bool shares_log = false;  // of a primary: either disk will do for output, so neither can be resumed alone
   bool wal_given_up = false;
   bool disk_unfit = false;
 

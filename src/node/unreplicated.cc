@@ -38,16 +38,4 @@ Unreplicated Unreplicated::In(const replication::Feed& feed) {
   return unreplicated;
 }
 
-Unreplicated Unreplicated::In(ByteView facts) {
-  Unreplicated unreplicated;
-  AddFacts(facts, unreplicated);
-  return unreplicated;
-}
-
-void Unreplicated::Add(const Unreplicated& more) {
-  deliveries += more.deliveries;
-  chunks.insert(chunks.end(), more.chunks.begin(), more.chunks.end());
-  for (const auto& [id, bytes] : more.send_bytes) send_bytes[id] += bytes;
-}
-
 }  // namespace hitless::node

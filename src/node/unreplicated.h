@@ -9,15 +9,10 @@ namespace hitless::node {
 
 // The messages that a dropped standby never confirmed, and whose SACKs therefore still wait in the gate.
 //
-// The WAL that stands in for it begins after them, and its snapshot may take seconds to come to them. So they are
+// With memory alone, the WAL begins after them, and its snapshot may take seconds to come to them. So they are
 // restated first, and until then the WAL lets no output through. Everything older is in the standby's copy.
-//
-// The same goes for the messages that a successor has inherited, and that its predecessor's WAL may lack. Everything
-// older is then on the predecessor's disk.
 struct Unreplicated {
   static Unreplicated In(const replication::Feed& feed);
-  static Unreplicated In(ByteView facts);
-  void Add(const Unreplicated& more);
 
   size_t deliveries = 0;  // at most this many of a mailbox's newest, not counting failed sends
   std::vector<std::pair<AssociationId, sctp::Tsn>> chunks;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "node/context.h"
 #include "node/follower.h"
 #include "node/status.h"
@@ -7,82 +9,131 @@
 
 namespace hitless::node {
 
-// The follower on the local disk. Earlier segments are removed once its own snapshot is whole.
+// Where a whole WAL ends that was read from the disk.
+struct WalEnd {
+  uint64_t id = 0;  // of its segments
+  replication::Position position;
+  replication::LogIndex index;
+};
+
+// The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.
+//
+// It writes a *chain* of segments without a gap. A chain is whole once its first snapshot is on the disk, and earlier
+// segments are removed then. After a failure, or when it has fallen far behind, it stops, and later begins a new chain.
+//
+//   filling ---> whole
+//     ^ |          |
+//     | v          |
+//   stopped <------+
 class Wal {
  public:
-  Wal(Context& context, Log& log, const replication::WalName& name, replication::Position after);
+  // What it can leave to others.
+  struct Relief {
+    std::optional<replication::LogIndex> on_mates_disk;  // if that is whole, and keeps up
+    bool is_awaited = true;                              // Output may be waiting for this disk.
+  };
+
+  // With `recovered`, it continues the chain that the log's state was read from.
+  Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered);
 
   // Removes every segment: for when they are void.
   static void Erase(Context& context) { context.environment.RemoveWal(context.first_segment, context.next_segment); }
 
-  // For a node that may have to begin a WAL in a hurry.
-  static void Prepare(Context& context) { context.environment.PrepareWal(context.next_segment); }
-
-  // The state is what its earlier segments hold.
-  void OnRecovered() { has_all_revealed_ = true; }
+  // For the batches from now on: see replication::WalBatch.
+  void SetTerms(uint64_t sole, bool comparable) { sole_ = sole, comparable_ = comparable; }
+  // Something else keeps what the log had when this chain began. So from its next batch on, the chain counts although
+  // it is still filling. That batch says so, which forbids the resumption of any shorter log.
+  void RelyOnFilling();
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
-  void HoldNothingUntilWhole() { mending_ = mending_ || !whole_; }
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
   // For when there is no live traffic that its snapshot could delay.
   void Hurry() { follower_->feed().pacer().Tolerate(context_.config.pair.slow_wal / 4); }
+  // Of one that has failed: removes its segments, so that no store, however old, can have them resumed.
+  void Void();
+
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
-  void EndTurn();
-  // If it has failed before it could tell of the record's new home. Only a former store could still have it resumed.
-  void RevokeIfItCannotMove();
-  // For a try that is given up, and that only the first may outlast: otherwise they would fill the disk.
-  void RemoveUnlessWhole();
+  // Returns the size of the turn's batch.
+  size_t EndTurn(const Relief& relief);
 
   const Follower& follower() const { return *follower_; }
-  // Nothing, until a WAL that has failed is whole again: recovery would fall back on the segment before the gap.
-  replication::LogIndex Holds() const { return mending_ ? replication::LogIndex{} : follower_->Holds(); }
-  uint64_t id() const { return name_.id; }
-  uint64_t home() const { return home_; }  // that its latest batch tells
-  pair::WalProgress progress() const;
+  // Output may rely on this disk for the log up to there.
+  replication::LogIndex Holds() const { return held_; }
+  // The same, of a chain that is whole. Zero if there is none.
+  replication::LogIndex whole_through() const { return whole_through_; }
+  replication::LogIndex began_at() const { return began_at_; }  // the present chain
   WalState state() const;
-  bool awaits_sync() const { return !failed_at_ && !follower_->feed().unacknowledged().empty(); }
-  // Once it has been whole, it stays so through any failure of the disk, because output waits for it.
-  bool has_all_revealed() const { return has_all_revealed_; }
+  bool is_whole() const { return phase_ == Phase::kWhole; }
+  bool has_failed() const { return phase_ == Phase::kFailed; }
+  bool is_stopped() const { return phase_ == Phase::kFailed || phase_ == Phase::kBehind; }
+  // The age of the oldest write that is not synced.
+  Duration delay() const { return pending_.empty() ? 0s : context_.watch.AwakeSince(pending_.front().written_at); }
+  bool keeps_up() const { return !is_stopped() && delay() <= context_.config.pair.slow_wal; }
+  bool awaits_sync() const { return !pending_.empty(); }
+  // The disk may hold something that could be resumed, and that does not tell of the record's latest restoration.
+  bool moves_home() const;
   size_t longest_segment() const { return longest_segment_; }  // as of a sync
 
  private:
+  enum class Phase { kFilling, kWhole, kFailed, kBehind };
+
+  // A batch on its way to the disk.
+  struct Pending {
+    uint64_t ticket = 0;
+    replication::Position position;
+    replication::LogIndex index;
+    uint64_t home = 0;
+    bool relied_on = false;
+    AwakeTime written_at;
+  };
+
   // A segment that stands alone, while earlier ones are still there.
   struct Replacement {
-    uint64_t segment;
+    uint64_t segment = 0;
     replication::LogIndex whole_at;
   };
 
-  bool MayRetry() const;
-  void StartOver(replication::Position after);
+  void BeginChain(uint64_t id, replication::Position after);
   void BeginSegment();
   void FollowHome();
-  void Write(const replication::WalBatch& batch);
+  void Write(const replication::Batch& batch);
+  void Stop(Phase why, const Relief& relief);
+  void TryAgain(const Relief& relief);
+  bool IsTooFarBehind(const Relief& relief) const;
+  bool IsOvertaken(const Relief& relief) const { return relief.on_mates_disk > held_; }
   void RemoveReplacedSegments();
   void WatchSize();
   bool WorthCompacting() const;
 
   Context& context_;
   Log& log_;
-  replication::WalName name_;
-  const uint64_t began_with_ = context_.next_segment;
-  bool has_all_revealed_ = false;
-  size_t longest_segment_ = 0;
+  Phase phase_ = Phase::kFilling;
+  uint64_t sole_ = 0;
+  bool comparable_ = false;
   std::optional<Follower> follower_;
-  replication::Position durable_;
-  uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;
-  replication::Position home_from_;     // the first batch to tell of it, if an earlier one has told of another
-  std::optional<uint64_t> revocation_;  // the ticket of the marks that take that batch's place
-  // Since the last start, each batch has taken the next position and the next ticket.
-  replication::Position began_after_;
-  uint64_t tickets_before_ = 0;
+  std::deque<Pending> pending_;
+  replication::LogIndex held_;
+  replication::LogIndex whole_through_;
+  Relief relief_;  // as of the last turn
+
+  uint64_t id_ = 0;  // of the chain
   uint64_t first_segment_ = 0;
+  replication::LogIndex began_at_;
+  bool relied_on_ = false;
+
   uint64_t segment_ = 0;
   size_t segment_size_ = 0;
+  size_t longest_segment_ = 0;
+  replication::Position segment_after_;
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
-  bool whole_ = false;         // some segment's is
-  bool mending_ = false;       // from a retry, of this WAL or of one that was given up, until it is whole
   std::optional<Replacement> replacement_;
-  std::optional<AwakeTime> failed_at_;
+
+  uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;  // that new batches tell
+  uint64_t home_on_disk_ = home_;
+  std::optional<uint64_t> voiding_;  // the ticket of the removal
+
+  AwakeTime stopped_at_ = kLongAgoAwake;
+  bool keeps_failed_try_ = false;
   size_t room_at_retry_ = 0;
   AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;

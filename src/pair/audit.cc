@@ -50,7 +50,8 @@ void Audit::CheckRole() const {
   if (node_.role() != Role::kPrimary) return;
   HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self);
   if (before_.role == Role::kJoining && record().reason == Reason::kResumed) {
-    HITLESS_RULE(OnlyTheNamedWalIsResumed, before_.remains && before_.remains->mark.Reaches(record().wal));
+    const bool was_alone = before_.remains && before_.remains->mark.Reaches(record().wal);
+    HITLESS_RULE(OnlyTheNamedWalIsResumed, was_alone || (before_.remains && before_.remains->vote));
     HITLESS_RULE(WalIsResumedOnlyAtHome, before_.remains->home == record().home() || before_.remains->home == 0);
   }
 }
@@ -60,7 +61,7 @@ void Audit::CheckGating(const PrimaryRules& primary) const {
     HITLESS_RULE(OutputWaitsForTheNamedStandby, primary.gating_mate() == record().standby->incarnation);
   }
   HITLESS_RULE(OutputWaitsWhileAnAdmissionMayLand, primary.gating_mate() || !primary.swap_may_let_mate_promote());
-  HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_ || primary.wal_revoked());
+  HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_);
 }
 
 void Audit::CheckPromise() const {
@@ -92,6 +93,11 @@ void Audit::CheckSwap(const Record& next) const {
   }
   HITLESS_RULE(AdmissionWithdrawsTheOffer, !(next.holders.vacant && next.standby && !record().standby));
   HITLESS_RULE(StandbysSideIsNotOffered, !(next.holders.vacant && next.standby));
+  if (next.reason == Reason::kResumed && next.epoch != record().epoch && next.wal.id != record().wal.id) {
+    const std::optional<Vote>& mates = context_.mate.node_status().vote;
+    HITLESS_RULE(ComparisonNeedsBothVotes, mates.has_value());
+    HITLESS_RULE(OnlyTheHighestStampIsResumed, node_.remains()->vote->reach >= mates->reach);
+  }
   if (node_.primary()) return CheckSwapOfPrimary(*node_.primary(), next);
   if (record().standby != node_.self() || next.primary != node_.self()) return;
   HITLESS_RULE(PromiseIsKept, !node_.in_failsafe_mode());

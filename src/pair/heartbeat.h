@@ -76,11 +76,12 @@ struct NodeStatus {
   bool has_whole_wal = false;      // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;        // see ArbiterMove
   bool has_unsaved_spool = false;  // see node::Spooler
-  bool wal_keeps_failing = false;  // from a primary: see WalDuty
+  bool wal_keeps_failing = false;  // for a mate of version 1
   SpoolsHeld spools;
   uint8_t protocol = 0;            // see kProtocol
   Findings findings;               // of the checks that a machine makes alone
   std::optional<Verdict> verdict;  // from a primary
+  std::optional<Vote> vote;        // from a joining node; it holds for `reading`
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -98,7 +99,7 @@ struct NodeStatus {
           Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
           Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
           Appended(self.wal_keeps_failing), Appended(self.protocol), Appended(self.spools), Appended(self.findings),
-          Appended(self.verdict));
+          Appended(self.verdict), Appended(self.vote));
   }
 };
 

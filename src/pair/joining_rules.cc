@@ -20,6 +20,28 @@ bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
   return record.standby && !mate.HasOutlived(record.standby->incarnation) && !mate.HasPromisedOn(record);
 }
 
+// Whether `winner` has all that was revealed, by what the two nodes say. A disk that is behind what the other knew of
+// it was put back, and may have had more than either has now.
+bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
+  const bool both_are_honest = other.reach >= winner.mate_reached && winner.reach >= other.mate_reached;
+  return winner.can_resume && both_are_honest && winner.reach >= other.reach &&
+         winner.reach.index >= record.wal.position;
+}
+
+// After both have stopped serving. Nothing if the logs will not be compared, or neither can be resumed.
+std::optional<Prospect> Compare(const Config& config, const Arbiter& arbiter, const Mate& mate, const Vote& ours,
+                                Duration joining_for) {
+  const Record& record = *arbiter.record();
+  const std::optional<Vote> theirs = VoteOfMate(arbiter, mate);
+  const bool they_win = theirs && Outranks(*theirs, ours, record);
+  if (theirs && Outranks(ours, *theirs, record) && (!they_win || record.primary.side == config.side))
+    return Prospect::kWin;
+  const NodeStatus& said = mate.node_status();
+  const bool has_spoken = mate.alive() && said.role == Role::kJoining && said.reading == arbiter.reading();
+  if (has_spoken && !they_win) return std::nullopt;
+  return joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
+}
+
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
 bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& mate, bool has_remains,
                      Duration joining_for) {
@@ -58,6 +80,19 @@ bool IsLastWholeState(const Remains& remains, const Record& record) {
   return HadNoSuccessor(remains, record) && remains.mark.id == kNoWal;
 }
 
+// A primary with memory alone may have revealed what no disk has, and left no log of its epoch that would say so.
+std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record) {
+  if (config.single || !remains || !remains->vote || record.reason == Reason::kEnded) return std::nullopt;
+  const bool fits = remains->lineage == record.lineage && remains->epoch <= record.epoch && IsAtHome(*remains, record);
+  return fits && (config.wal_always || remains->vote->reach.epoch == record.epoch) ? remains->vote : std::nullopt;
+}
+
+std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
+  const NodeStatus& said = mate.node_status();
+  const bool is_current = arbiter.record() && said.reading == arbiter.reading();
+  return is_current && mate.HasOutlived(arbiter.record()->primary.incarnation) ? said.vote : std::nullopt;
+}
+
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
   if (!arbiter.known()) return Prospect::kWait;
@@ -75,6 +110,9 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
     if (!confirmed) return Prospect::kWait;
     if (remains && record->primary.side == config.side && NamesWal(*record, *remains)) {
       return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
+    }
+    if (const std::optional<Vote> ours = VoteOf(config, remains, *record)) {
+      if (const auto prospect = Compare(config, arbiter, mate, *ours, joining_for)) return *prospect;
     }
   }
   if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for)) {

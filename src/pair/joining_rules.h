@@ -11,6 +11,7 @@ enum class Prospect {
   kWait,
   kFollow,  // the mate is primary
   kResume,  // the record names our WAL
+  kWin,     // our log outranks the mate's, or is its equal
   kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
   kSpool,   // the lineage of what we hold has ended
   kFound,   // nobody has any state: begin a lineage
@@ -20,6 +21,11 @@ enum class Prospect {
 bool HadNoSuccessor(const Remains& remains, const Record& record);
 // Whether a spool of them is exact. Of a WAL that is never known, because it may have lost its last moments.
 bool IsLastWholeState(const Remains& remains, const Record& record);
+
+// What a node that holds `remains` may tell its mate, with that record.
+std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record);
+// That of a mate whose process is not the record's primary. It holds for one record.
+std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

@@ -8,19 +8,18 @@ void PrimaryRules::Step(const Progress& progress) {
   detour_.Step(progress.follower, gating_mate().has_value());
   gating_.Step(progress.follower);
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
-  wal_.Step(progress, has_standby(), mate_in_doubt());
-  if (!mate_in_doubt() && !wal_.to_be_struck() && !progress.erasing_wal) unhindered_at_ = context_.watch.awake();
+  wal_.Step(progress.wal, has_standby());
+  if (!mate_in_doubt() && !(progress.wal && progress.wal->hinders_mates_disk)) unhindered_at_ = context_.watch.awake();
   const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
   if (!context_.config.single) WriteRecord(progress);
 }
 
-// Whether the record may name a standby, or strike the WAL. Not in a restoration, nor after it while the former store
-// could still have that WAL resumed.
+// Whether the record may name a standby, or void the WAL. Not in a restoration, nor after it while the former store
+// could still have that WAL resumed alone.
 bool PrimaryRules::MayOutgrowWal(const Progress& progress) const {
   if (context_.arbiter.after_reset()) return false;
-  const bool moves_home = progress.erasure_moves_home || (progress.wal && progress.wal->moves_home);
-  return has_standby() || !moves_home;
+  return has_standby() || !(progress.wal && progress.wal->may_be_sole && progress.wal->moves_home);
 }
 
 Record PrimaryRules::Desired(const Progress& progress) const {
@@ -31,21 +30,25 @@ Record PrimaryRules::Desired(const Progress& progress) const {
       MayOutgrowWal(progress)) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
-  if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck() && !progress.erasing_wal) {
+  if (switchover_asked_at_ && desired.standby) {
     return {.epoch = record().epoch.next(),
             .lineage = record().lineage,
             .primary = *desired.standby,
             .standby = record().primary,
-            .wal = {wal_.next_id()},
+            .wal = {wal_.next_id(), record().wal.is_waived() ? WalMark::kWaived : 0},
             .reason = Reason::kSwitchover,
             .former = record().former,
             .holders = record().holders};
   }
   // A WAL is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();
-  // The swap that drops the standby must leave the WAL, which may then be the only second copy.
-  const bool struck = wal_.to_be_struck() && wal_.CanSpare(desired.standby.has_value());
-  if ((relieved || struck || progress.erasing_wal) && MayOutgrowWal(progress)) desired.wal = {wal_.next_id()};
+  // The swap that drops the standby must leave the id, since that WAL may then be the only second copy.
+  const bool passed_over = desired.standby && progress.wal && progress.wal->hinders_mates_disk;
+  if (relieved && MayOutgrowWal(progress)) desired.wal = {wal_.next_id()};
+  if (passed_over && MayOutgrowWal(progress)) desired.wal.id = wal_.next_id();
+  // A former store knows of no waiver, so the disk must first have noted that there is another.
+  const bool may_waive = !context_.arbiter.after_reset() && progress.wal && !progress.wal->moves_home;
+  if (wal_.asks_for_waiver() && may_waive) desired.wal.position = WalMark::kWaived;
   vacancy_.Amend(desired);
   return desired;
 }
@@ -69,9 +72,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only end failsafe mode.
   if (desired.standby && context_.arbiter.lost()) return;
-  if (progress.wal && progress.wal->durable.id == desired.wal.id) {
-    desired.wal = progress.wal->durable;
-  }
+  if (desired.epoch == record().epoch && desired.wal == record().wal) desired.wal.position = wal_.Mark(progress.wal);
   context_.arbiter.Swap(desired);
 }
 

@@ -24,7 +24,7 @@ class PrimaryRules {
   // Returns why not, if it would not be hitless.
   std::optional<std::string> RequestSwitchover();
 
-  // For the rest of the epoch a WAL is written, and never struck. Returns whether that is news.
+  // For the rest of the epoch a WAL is written, and never waived. Returns whether that is news.
   bool InsistOnWal() { return wal_.Insist(); }
 
   Vacancy& vacancy() { return vacancy_; }
@@ -33,12 +33,11 @@ class PrimaryRules {
   const std::optional<Incarnation>& gating_mate() const { return gating_.mate(); }
   bool mate_in_failsafe() const { return gating_.mate_in_failsafe_mode(); }
   bool swap_may_let_mate_promote() const { return gating_.SwapMayLetMatePromote(); }
-  // The WAL to write, and that output waits for.
+  // The id of the WAL that is to be written.
   std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
-  bool wal_keeps_failing() const { return wal_.keeps_failing(); }
-  bool wal_given_up() const { return wal_.given_up(); }
-  // The WAL that the record names is not written. It is marked as such, and output waits for that.
-  bool wal_revoked() const { return wal_.revoked(); }
+  bool wal_must_stand_alone() const { return wal_.must_stand_alone(); }
+  bool asks_for_waiver() const { return wal_.asks_for_waiver(); }
+  bool wal_waived() const { return wal_.waived(); }
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return gating_.candidacy().Dismisses(follower); }
   bool accepts_follower() const { return !gating_mate() && gating_.candidacy().open(); }

@@ -26,11 +26,17 @@ struct FollowerProgress {
   Duration lateness() const { return delay - in_transit; }
 };
 
+// Of the disks that count, taken together.
 struct WalProgress {
-  WalMark durable;
-  bool failed = false;
-  Duration delay{};
-  bool moves_home = false;  // The disk does not yet say that the record has been restored.
+  uint64_t position = 0;         // One of them has the log up to here.
+  bool has_all_revealed = true;  // in a whole WAL
+  bool failed = false;           // all of them
+  Duration delay{};              // of the oldest turn that none has
+  bool is_sound = true;          // One has a whole WAL, and keeps up.
+  bool may_be_sole = false;      // This machine's WAL may end in `Sole`, under the record's id.
+  // The mate's disk would count, but for that. And this machine's is too bad to write `Shared`.
+  bool hinders_mates_disk = false;
+  bool moves_home = false;  // This machine's disk does not yet say that the record has been restored.
 };
 
 // What the node has lately heard of the world beyond its mate.
@@ -48,9 +54,7 @@ struct Progress {
   Testimony testimony;
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<WalProgress> wal;            // of a primary
-  bool erasing_wal = false;                  // of a primary: its revoked WAL may still be on the disk
-  bool erasure_moves_home = false;           // and the record has been restored since that WAL was last written
-  bool disk_is_slow = false;                 // at its latest trial
+  std::optional<Vote> vote;                  // of the copy in memory
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
@@ -65,6 +69,7 @@ struct Remains {
   WalMark mark;
   bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
   uint64_t home = 0;   // of the record under which it was last written; zero if that is not known
+  std::optional<Vote> vote;
 };
 
 }  // namespace hitless::pair

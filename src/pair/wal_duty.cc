@@ -7,80 +7,60 @@
 namespace hitless::pair {
 namespace {
 
-// Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
-constexpr int kLaggingFraction = 10;
 // Of sound service. Otherwise a few hiccups in a year would make each later one cost the longest rest.
 constexpr Duration kForgetsDiskAfter = 60s;
-// Times slow_wal. A disk that is too slow for the load may well finish the snapshot before it is given up again.
-constexpr int kTryLasts = 3;
 
 }  // namespace
 
-void WalDuty::Step(const Progress& progress, bool has_standby, bool mate_in_doubt) {
-  if (named_id() != id_) OnVoided();
-  // A try that hangs stops output for good if the arbiter fails or is reset meanwhile. So none is made while syncs are
-  // known to be slow, if the arbiter is away already or one has failed before.
-  const bool failed_again = has_standby && given_up_again();
-  if (failed_again) failing_at_ = context_.watch.awake();
-  if ((revoked_ || failed_again) && (progress.erasing_wal || progress.disk_is_slow))
-    rests_until_ = std::max(rests_until_, context_.watch.awake() + Doubled(0s));
-  // A WAL that was needed during a rest is named, so it goes on when a standby returns.
-  if (Wanted(has_standby)) {
-    rests_until_ = kLongAgoAwake;
-    revoked_ = false;
+void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
+  if (std::exchange(id_, named().id) != id_) {
+    next_id_ = context_.random.Next();
+    begun_ = false;
   }
-  begun_ |= always() && !given_up();
-  const Disk before = std::exchange(disk_, Judge(progress.wal, has_standby));
-  if (to_be_struck() && has_standby && !mate_in_doubt && context_.arbiter.lost()) {
-    revoked_ = true;
-    GiveUp();
+  begun_ |= always();
+  const Disks before = std::exchange(disks_, Judge(wal, has_standby));
+  if (disks_ == before) return;
+  if (disks_ == Disks::kWaived) OnWaived();
+  if (disks_ == Disks::kAwaited) {
+    context_.log.Write(Severity::kAlarm, "wal_awaited",
+                       "No disk takes the log: each is full, failing, too slow or away. Traffic waits for one.");
   }
-  if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
-  context_.log.Write(
-      Severity::kAlarm, "wal_awaited",
-      "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
 }
 
-bool WalDuty::given_up_again() const { return given_up() && rest_ > Doubled(0s); }
-
-bool WalDuty::keeps_failing() const {
-  if (context_.config.wal_optional) return false;
-  return given_up_again() || context_.watch.awake() < failing_at_ + kTryLasts * context_.config.slow_wal;
+WalDuty::Disks WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_standby) const {
+  if (!wal) return Disks::kWorking;
+  const Config& config = context_.config;
+  const bool may_waive =
+      config.wal_optional && !config.single && !indispensable_ && !(has_standby && mate_relies_on_it());
+  if (waived() && may_waive) {
+    return wal->is_sound && context_.watch.AwakeSince(waived_at_) >= rest_ ? Disks::kWorking : Disks::kWaived;
+  }
+  const bool stalls = (wal->failed || wal->delay > config.slow_wal) && !wal->hinders_mates_disk;
+  if (!stalls) return Disks::kWorking;
+  if (!may_waive) return Disks::kAwaited;
+  // A swap that is unsettled may be one that lowers the mark.
+  return named().is_waived() && !context_.arbiter.unsettled() ? Disks::kWaived : Disks::kToBeWaived;
 }
 
-void WalDuty::OnVoided() {
-  id_ = named_id();
-  next_id_ = context_.random.Next();
-  begun_ = revoked_ = false;
-  if (to_be_struck()) GiveUp();
-}
-
-void WalDuty::GiveUp() {
-  disk_ = Disk::kGood;
-  begun_ = false;
-  if (context_.watch.AwakeSince(std::exchange(given_up_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
+void WalDuty::OnWaived() {
+  if (context_.watch.AwakeSince(std::exchange(waived_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
     rest_ = 0s;
   rest_ = Doubled(rest_);
-  rests_until_ = context_.watch.awake() + rest_;
   context_.log.Write(Severity::kAlarm, "wal_given_up",
-                     fmt::format("The disk is full, failing or too slow. Going on without the WAL for {:.0f} ms.",
+                     fmt::format("No disk takes the log. Going on without one for at least {:.0f} ms, as "
+                                 "wal.optional allows.",
                                  Milliseconds(rest_)));
 }
 
-WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_standby) {
-  const Duration limit = context_.config.slow_wal;
-  const bool current = wal && wal->durable.id == id_;
-  const bool bad = current && (wal->failed || wal->delay > limit);
-  const bool lags = lag_.Note(context_.watch.awake(), current && wal->delay > limit / kLaggingFraction, limit);
-  if ((bad || (lags && has_standby)) && CanSpare(has_standby)) return Disk::kToBeStruck;
-  return bad ? Disk::kAwaited : Disk::kGood;
+uint64_t WalDuty::Mark(const std::optional<WalProgress>& wal) const {
+  if (!wal) return named().position;
+  if (!named().is_waived()) return std::max(named().position, wal->position);
+  return !asks_for_waiver() && wal->has_all_revealed ? wal->position : WalMark::kWaived;
 }
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
   const bool needed = always() || begun_ || (!context_.config.single && !has_standby);
-  const bool resting = CanSpare(has_standby) && given_up();
-  if (!needed || resting) return std::nullopt;
-  return named_id();
+  return needed ? std::optional(named().id) : std::nullopt;
 }
 
 }  // namespace hitless::pair

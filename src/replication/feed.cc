@@ -4,13 +4,13 @@
 
 namespace hitless::replication {
 
-const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake) {
+const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake, LogIndex through) {
   if (!std::exchange(wants_receipt_, false) && open_.empty()) return nullptr;
   sealed_ = sealed_.next();
   backlog_ += open_.size();
   pacer_.OnSent(snapshot_bytes);
   ByteBuffer facts = TakeContent(open_, spares_, unacknowledged_.size());
-  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes});
+  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes, through});
 }
 
 bool Feed::OnAcknowledged(Position position, AwakeTime awake) {

@@ -18,6 +18,7 @@ struct Batch {
   LogIndex lacks;  // until it has this batch, the follower lacks this index and all later ones
   AwakeTime sealed_at;
   size_t snapshot_bytes = 0;
+  LogIndex through;  // with it, the follower has the log up to here
 };
 
 // The log on its way to one follower, the mate or the WAL. Batches stay until they are acknowledged, so that a
@@ -35,7 +36,7 @@ class Feed {
     return sealed_.next();
   }
   // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
-  const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake);
+  const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake, LogIndex through = {});
   // Returns false for a position that was never sealed.
   [[nodiscard]] bool OnAcknowledged(Position position, AwakeTime awake);
 

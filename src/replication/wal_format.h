@@ -17,7 +17,7 @@ inline constexpr uint32_t kWalVersion = 1;
 
 // Whose WAL it is.
 struct WalName {
-  uint64_t id = 0;  // as in the arbiter's record
+  uint64_t id = 0;  // of its chain of segments; in version 1, as in the arbiter's record
   Lineage lineage;
   Epoch epoch;
 
@@ -32,6 +32,15 @@ struct SegmentHeader {
   static void Fields(auto& self, auto&& visit) { visit(self.version, self.name, self.after); }
 };
 
+// How far the other machine's disk was known to reach.
+struct MatesReach {
+  Epoch epoch;
+  uint64_t wal = 0;  // the record's id, if the mate was the primary
+  uint64_t index = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.wal, self.index); }
+};
+
 struct WalBatch {
   static constexpr uint8_t kType = 2;
   Position position;
@@ -40,7 +49,21 @@ struct WalBatch {
   // Of the arbiter's record. Only a record with that home can say that the WAL is current. Zero from a version that
   // does not tell.
   uint64_t home = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.position, self.durable, self.facts, Appended(self.home)); }
+
+  // The stamp of the log with this batch. Version 1 has none, and each of its batches is `Sole` under the header's id.
+  Epoch epoch;
+  LogIndex index;
+  // `Sole`: the record's id, if nothing later was revealed that this WAL lacks. Zero is `Shared`.
+  uint64_t sole = 0;
+  bool comparable = false;  // The primary of that epoch revealed only what one of the two disks had.
+  bool relied_on = false;   // Output may have relied on this batch, even if no snapshot before it is whole.
+  MatesReach mate;
+
+  bool has_stamp() const { return epoch != Epoch{}; }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.position, self.durable, self.facts, Appended(self.home), Appended(self.epoch), Appended(self.index),
+          Appended(self.sole), Appended(self.comparable), Appended(self.relied_on), Appended(self.mate));
+  }
 };
 
 using WalEntry = std::variant<SegmentHeader, WalBatch>;

@@ -205,13 +205,14 @@ def test_wal_that_the_gateway_may_not_open_is_kept_until_it_may(pair):
 
 
 def test_pair_outlives_the_death_of_both_gateways(pair):
-    until(lambda: pair.status("a")["wal"] == "complete")
+    until(lambda: pair.status("a")["shares_log"])
     for node in "ab":
         pair.processes[node].send_signal(signal.SIGSTOP)
     for node in "ab":
         pair.processes[node].kill()
         pair.processes[node].wait()
-    pair.start("a")
+    for node in "ab":
+        pair.start(node)
     until(lambda: pair.status("a").get("role") == "primary")
     assert pair.status("a")["reason"] == "resumed"
 

@@ -2,7 +2,7 @@
 # check.sh REVISIONS CRASHES RESETS [RULE]
 #
 # KNOCKS=1 in the environment adds the knocks of a second machine, LOSSES=1 one-way loss, RENEWALS=1 renewals,
-# NOTICES=1 death notices, and REVOCATIONS=1 the erasure of a WAL that the record names.
+# and NOTICES=1 death notices.
 #
 # Explores every behaviour of the model within those bounds. It succeeds if none breaks the property; or, with that
 # RULE removed, only if some behaviour does. The model is pair.pml, unless MODEL names another.
@@ -21,7 +21,7 @@ else
   defect='' optimise=-O1 verdict='errors: 0'
 fi
 
-spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" -DKNOCKS="${KNOCKS:-0}" -DRENEWALS="${RENEWALS:-0}" -DREVOCATIONS="${REVOCATIONS:-0}" -DNOTICES="${NOTICES:-0}" -DLOSSES="${LOSSES:-0}" ${BOUNDS:-} $defect "${MODEL:-pair}.pml"
+spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" -DKNOCKS="${KNOCKS:-0}" -DRENEWALS="${RENEWALS:-0}" -DNOTICES="${NOTICES:-0}" -DLOSSES="${LOSSES:-0}" ${BOUNDS:-} $defect "${MODEL:-pair}.pml"
 cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
 ./pan -n -b -w23 > report
 grep -E 'assertion violated|errors:|states, stored' report

@@ -144,18 +144,6 @@ inline StartWal() {
 #define MayStopWal (self.writing_wal && disk[me].wal != known.wal)
 #endif
 
-/* Without the arbiter a WAL is erased instead of voided. Output goes on when that is durable, which is this step.
-   StartWal may then write another under the same name. */
-#define MayRevokeWal (REVOCATIONS && self.writing_wal && self.gated_on != NOBODY)
-inline RevokeWal() {
-  self.writing_wal = false;
-#ifndef DEFECT_OUTPUT_BEFORE_ERASURE
-  disk[me].wal = 0;
-  disk[me].lineage = 0;
-  disk[me].whole = false
-#endif
-}
-
 #define MayLearn(revision) (!IsDeaf(me) && revision > expected && revision <= latest)
 #define MayLearnFromMate (self.foreign && mate.seen > self.seen)
 
@@ -169,7 +157,6 @@ end:
   :: d_step { MayLeaveFailsafe -> self.failsafe_on = 0 }
   :: d_step { MayStartWal -> StartWal() }
   :: d_step { MayStopWal -> self.writing_wal = false }
-  :: d_step { MayRevokeWal -> RevokeWal() }
   :: d_step { MaySpoolWal -> SpoolWal() }
 
   :: Swap(MayAdmit, Admit)

@@ -141,13 +141,19 @@ TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   EXPECT_TRUE(!found[0].remains.sound && found[1].remains.sound);
 }
 
+// The standby's disk is full, so the primary's WAL can be resumed without it.
+void FormWithSoleWal(fuzz::SmallPair& pair) {
+  pair.wal_always = pair.writes_spools = pair.disk_full = true;
+  pair.sound_disk = Side::kA;
+  pair.Form();
+}
+
 // A primary resumes from a WAL that was put back to before TSN 1, which its paused standby still has. It takes TSN 2,
 // and is then found out. Both nodes spool what they hold.
 class WalThatWasPutBack : public ::testing::Test {
  protected:
   size_t MessagesSpooled(uint8_t first_flags, uint8_t second_flags) {
-    pair.wal_always = pair.writes_spools = true;
-    pair.Form();
+    FormWithSoleWal(pair);
     if (has_other_peer) {
       const IpAddress first = std::exchange(pair.peer, *IpAddress::Parse("10.0.1.2"));
       pair.Open(Side::kA).value();
@@ -243,8 +249,7 @@ TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughItIsStoppedAsItRe
 
 TEST(HonestWal, GoesOnThoughTheStandbyHasFactsThatWereNeverSynced) {
   fuzz::SmallPair pair;
-  pair.wal_always = pair.writes_spools = true;
-  pair.Form();
+  FormWithSoleWal(pair);
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(2s);
   const Lineage lineage = pair.node(Side::kA).status().reading.record->lineage;
@@ -266,7 +271,7 @@ TEST(HonestWal, GoesOnThoughTheStandbyHasFactsThatWereNeverSynced) {
   EXPECT_EQ(pair.spooled_messages, 0u);
 }
 
-// Revocations, stand-ins, new ids, switchovers and torn writes, with a mate that sleeps through each resumption.
+// Either disk full or slow, new ids, switchovers and torn writes, with a mate that sleeps through each resumption.
 TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
   size_t resumptions = 0;
   for (uint32_t seed = 0; seed < 40; ++seed) {
@@ -284,8 +289,8 @@ TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
     };
     for (int round = 0; round < 3; ++round) {
       for (int step = 0; step < 6; ++step) {
-        pair.sound_disk = Other(primary());
-        pair.disk_full = dice() % 4 == 0;
+        pair.sound_disk = seed % 4 == 0 ? Other(primary()) : primary();
+        pair.disk_full = dice() % 4 == 0 || (seed % 2 == 1 && step >= 3);
         pair.sync_takes = std::array<Duration, 4>{0ms, 0ms, 5ms, 400ms}[dice() % 4];
         pair.arbiter_away = dice() % 3 == 0;
         if (dice() % 6 == 0) pair.Switchover(primary());
@@ -314,13 +319,12 @@ TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
 // The link carries the message, and nothing from the news of its sync on. The primary dies just after its SACK.
 TEST(WalThatWasPutBackAtOnce, LosesNoMessageWhoseSyncTheStandbyNeverHeardOf) {
   fuzz::SmallPair pair;
-  pair.wal_always = pair.writes_spools = true;
-  pair.Form();
+  FormWithSoleWal(pair);
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(1500ms);
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
   bool is_cut = false;
-  pair.sync_takes = 16ms;
+  pair.sound_sync_takes = 16ms;
   pair.on_link = [&](Bytes& bytes) {
     ByteView rest = bytes;
     const auto record = TakeRecord(rest);
@@ -403,15 +407,16 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
   EXPECT_EQ(pair.never_sent, 1u);
 }
 
-TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileTheRecordNamesARevokedWal) {
+TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
   pair.wal_always = true;
   Queue();
+  pair.sound_disk = Side::kB;
   pair.arbiter_away = true;
   pair.RunFor(3s);
   pair.disk_full = true;
   SendWhole(pair, tag, 1);
   pair.RunFor(100ms);
-  ASSERT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFailed);
   EXPECT_FALSE(IsCalledNeverSentAfterAReset());
 }
 
@@ -420,8 +425,7 @@ class ProvisionalSpool : public ::testing::Test {
  protected:
   // Returns whether the lineage goes on.
   bool ReturnWithMark(uint64_t beyond_resumption) {
-    pair.wal_always = pair.writes_spools = true;
-    pair.Form();
+    FormWithSoleWal(pair);
     pair.Open(Side::kA).value();
     pair.RunFor(1s);
     const pair::Record record = *pair.node(Side::kA).status().reading.record;

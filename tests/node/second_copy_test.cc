@@ -4,7 +4,6 @@
 #include <set>
 
 #include "node/recovery.h"
-#include "node/unsaved.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -231,19 +230,23 @@ TEST_F(WalBesideAStandby, OutlastsASwitchoverToADeadStandby) {
   const uint64_t whole = pair.wal(Side::kA).rbegin()->first;
   pair.Kill(Side::kB);
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
-  for (; pair.node(Side::kA).status().wal != WalState::kComplete; pair.RunFor(1ms)) {
-    ASSERT_TRUE(pair.wal(Side::kA).contains(whole));
-  }
-  EXPECT_FALSE(pair.wal(Side::kA).contains(whole));
+  pair.RunFor(2s);
+  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kTakeover);
+  EXPECT_TRUE(pair.wal(Side::kA).contains(whole));
+  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
 }
 
-TEST_F(WalBesideAStandby, IsErasedOnceTheSuccessorFeedsTheFormerPrimary) {
+TEST_F(WalBesideAStandby, RunsOnThroughASwitchoverAndATakeoverWithNoSnapshot) {
+  const uint64_t segments = pair.node(Side::kA).counters().wal_segments;
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   pair.RunFor(100ms);
   Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
   pair.RunFor(100ms);
-  EXPECT_TRUE(pair.wal(Side::kA).empty());
+  for (const Side side : kSides) EXPECT_EQ(InWal(side).size(), kBacklog + 1);
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_EQ(pair.node(Side::kA).counters().wal_segments, segments);
 }
 
 // Both machines may lose power at any moment, so whatever the peer has seen SACKed must be on one of the disks.
@@ -251,11 +254,21 @@ class OnSomeDisk : public WalBesideAStandby {
  protected:
   static constexpr uint32_t kLast = 400;
 
-  void SendWhatMissesTheDiskOfA() {
+  // The standby's disk is slow, so nothing is SACKed for a while.
+  void HamperDisks() {
     pair.disk_stalls = Side::kA;
+    pair.sound_disk = Side::kB;
+    pair.sound_kib_takes = 1ms;
+  }
+  void SendWhatMissesTheDiskOfA() {
+    HamperDisks();
     Send(Side::kA, kBacklog + 1, kLast / 2, /*ordered=*/false);
     Send(Side::kA, kBacklog + kLast / 2 + 1, kLast / 2, /*ordered=*/true);
     pair.RunFor(16ms);
+  }
+  std::set<uint32_t> InWholeWalAtNextSack(Side side) {
+    RunUntilNextSack();
+    return InWal(side);
   }
   void RejoinABesideAStalledDisk() {
     pair.disk_stalls = Side::kB;
@@ -278,7 +291,7 @@ class OnSomeDisk : public WalBesideAStandby {
 TEST_F(OnSomeDisk, IsWhatASuccessorInheritsBeforeThatIsSacked) {
   SendWhatMissesTheDiskOfA();
   pair.Kill(Side::kA);
-  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  const std::set<uint32_t> in_wal = InWholeWalAtNextSack(Side::kB);
   EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
 }
 
@@ -288,15 +301,16 @@ TEST_F(OnSomeDisk, IsWhatASuccessorInheritsForEachOfTwoApplications) {
   tag = pair.Open(Side::kA).value();
   Send(Side::kA, 1, kBacklog, /*ordered=*/false);
   pair.RunFor(1s);
-  pair.disk_stalls = Side::kA;
+  HamperDisks();
   Send(Side::kA, kBacklog + 1, kLast / 2, /*ordered=*/false);
   pair.RunFor(16ms);
   pair.service_port = fuzz::SmallPair::kPort;
   tag = echos_tag;
   SendWhatMissesTheDiskOfA();
+  pair.RunFor(16ms);
   ASSERT_EQ(TsnsIn(*pair.node(Side::kB).copies().front()).size(), kBacklog + kLast);
   pair.Kill(Side::kA);
-  const std::set<uint32_t> echos = InWalAtNextSack(Side::kB), others = InWal(Side::kB, "other");
+  const std::set<uint32_t> echos = InWholeWalAtNextSack(Side::kB), others = InWal(Side::kB, "other");
   EXPECT_EQ(std::distance(echos.upper_bound(kBacklog), echos.end()), kLast);
   EXPECT_EQ(std::distance(others.upper_bound(kBacklog), others.end()), kLast / 2);
 }
@@ -304,7 +318,7 @@ TEST_F(OnSomeDisk, IsWhatASuccessorInheritsForEachOfTwoApplications) {
 TEST_F(OnSomeDisk, IsWhatIsHandedOverBeforeThatIsSacked) {
   SendWhatMissesTheDiskOfA();
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  const std::set<uint32_t> in_wal = InWholeWalAtNextSack(Side::kB);
   EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
 }
 
@@ -318,123 +332,6 @@ TEST_F(OnSomeDisk, IsTheBacklogThroughoutASwitchover) {
 TEST_F(OnSomeDisk, IsTheBacklogThoughTheFormerPrimaryRejoinsFasterThanItsSuccessorWrites) {
   RejoinABesideAStalledDisk();
   EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
-}
-
-// c223497 neither sends link::Saved nor heeds it.
-class BesideAnEarlierVersion : public OnSomeDisk {
- protected:
-  BesideAnEarlierVersion() {
-    pair.on_link = [](Bytes& bytes) {
-      ByteView rest = bytes;
-      const auto record = TakeRecord(rest);
-      if (record && record->type == link::Saved::kType && rest.empty()) bytes.clear();
-    };
-    pair.Kill(Side::kB);
-    pair.Start(Side::kB);
-    pair.RunFor(3s);
-    EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
-  }
-};
-
-TEST_F(BesideAnEarlierVersion, WhatASuccessorInheritsIsOnItsDiskBeforeThatIsSacked) {
-  SendWhatMissesTheDiskOfA();
-  pair.Kill(Side::kA);
-  RunUntilNextSack();
-  EXPECT_EQ(InWal(Side::kB).size(), kBacklog + kLast);
-}
-
-// journal/bug-successor-reveals-what-no-disk-has.md
-TEST_F(BesideAnEarlierVersion, KnownBugFormerPrimaryKeepsItsWalUntilItsSuccessorHasOne) {
-  RejoinABesideAStalledDisk();
-  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
-}
-
-// Its heartbeats show what it is. These cases are of what its mate does about that.
-class KnownToBeEarlier : public BesideAnEarlierVersion {
- protected:
-  void SetEarlier(Side side) {
-    pair.on_heartbeat = [side](Bytes& bytes) {
-      ByteView rest = bytes;
-      pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
-      if (heartbeat.node_status.member.side == side) heartbeat.node_status.settings = {};
-      bytes.clear();
-      AppendRecord(bytes, heartbeat);
-    };
-    pair.RunFor(100ms);
-  }
-  void SlowDiskOf(Side side, Duration sync_takes) {
-    pair.sound_disk = side;
-    pair.sound_sync_takes = sync_takes;
-  }
-  size_t InMemory(Side side) { return TsnsIn(*pair.node(side).copies().front()).size(); }
-};
-
-TEST_F(KnownToBeEarlier, StandbyIsSentOnlyWhatIsOnThePrimarysDisk) {
-  SetEarlier(Side::kB);
-  SendWhatMissesTheDiskOfA();
-  EXPECT_EQ(InMemory(Side::kB), kBacklog);
-}
-
-TEST_F(KnownToBeEarlier, StandbyIsNotBlamedForThePrimarysDisk) {
-  SetEarlier(Side::kB);
-  pair.on_event = [](std::string_view event) { EXPECT_NE(event, "unprotected"); };
-  const size_t sacks = pair.sacks;
-  SendWhatMissesTheDiskOfA();
-  pair.RunFor(484ms);
-  EXPECT_GT(pair.sacks, sacks);
-}
-
-TEST_F(KnownToBeEarlier, FormerPrimaryIsFedOnceTheWalIsWhole) {
-  SetEarlier(Side::kA);
-  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
-  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
-  while (InMemory(Side::kA) == kBacklog) pair.RunFor(1ms);
-  EXPECT_EQ(pair.node(Side::kB).status().wal, WalState::kComplete);
-}
-
-TEST_F(KnownToBeEarlier, MateRejoinsOnceTheWalIsWhole) {
-  SetEarlier(Side::kA);
-  SlowDiskOf(Side::kB, 200ms);
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
-  ExpectUntilComplete(Side::kB, kBacklog);
-  pair.RunFor(1s);
-  EXPECT_EQ(pair.node(Side::kA).role(), Role::kStandby);
-}
-
-TEST_F(KnownToBeEarlier, MateEndsTheStallOfAPrimaryWhoseDiskHangs) {
-  SetEarlier(Side::kA);
-  pair.disk_stalls = Side::kB;
-  pair.Kill(Side::kA);
-  pair.Start(Side::kA);
-  pair.RunFor(1s);
-  EXPECT_EQ(pair.node(Side::kA).role(), Role::kStandby);
-}
-
-TEST_F(KnownToBeEarlier, SuccessorIsGivenTimeToWriteTheBacklog) {
-  SetEarlier(Side::kB);
-  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
-  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
-  pair.RunFor(50s);
-  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
-  pair.RunFor(11s);
-  EXPECT_TRUE(pair.wal(Side::kA).empty());
-}
-
-TEST(Unsaved, OfAPrimaryThatNeverSaysIsAllThatCanWaitForItsDiskAndNotMuchMore) {
-  Bytes facts;
-  AppendRecord(facts, sctp::ChunkHeld{});
-  facts.resize(64 * kKiB, 0xff);  // The rest is no record.
-  Unsaved unsaved;
-  for (uint64_t batch = 1; batch <= 2000; ++batch) {
-    unsaved.Add({batch}, facts);
-    const size_t bytes = unsaved.All()->chunks.size() * facts.size();
-    ASSERT_GE(bytes, std::min(batch * facts.size(), 8 * kMiB));
-    ASSERT_LE(bytes, 24 * kMiB);
-  }
 }
 
 // The application consumes all that was offered, in two commits. Its association's Up is the first delivery.

@@ -137,53 +137,71 @@ class VerdictOnDisk : public Verdict {
   }
   // Too slow for the load, but not for the self-test.
   void SlowDown() {
-    pair.sync_takes = 150ms;
+    pair.sound_disk = Side::kA;
+    pair.sound_sync_takes = 150ms;
     RunUnderLoad(3s);
-    ASSERT_GE(give_ups(), 2u);
     ASSERT_FALSE(pair.node(Side::kA).status().disk_unfit);
   }
-  uint64_t give_ups() { return pair.node(Side::kA).counters().wal_give_ups; }
 };
 
-TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpIsAFlawEvenDuringItsTriesAndMovesNoRole) {
+TEST_F(VerdictOnDisk, ThatStaysTooSlowIsAFlawThroughoutAndMovesNoRole) {
   FormWithBadDiskOnA();
   SlowDown();
   RunUnderLoad(8s, false);
   for (const Side side : kSides) EXPECT_TRUE(pair.node(side).status().verdict.Fails(Side::kA, pair::Check::kDisk));
   EXPECT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
-  pair.sync_takes = 1ms;
+  pair.sound_sync_takes = 1ms;
   RunUnderLoad(10s);
   ExpectProtected(true);
 }
 
-TEST_F(VerdictOnDisk, ThatKeepsBeingGivenUpAllowsASwitchover) {
+TEST_F(VerdictOnDisk, ThatStaysTooSlowAllowsASwitchoverAndIsAFlawOfTheStandby) {
   FormWithBadDiskOnA();
   SlowDown();
   ExpectProtected(false);
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   pair.RunFor(2s);
   EXPECT_TRUE(IsSacked(Side::kB));
-  ExpectProtected(true);
+  ExpectProtected(false);
 }
 
-TEST_F(VerdictOnDisk, ThatIsGivenUpOnceIsAFlawOnlyUntilItIsWrittenAgain) {
+TEST_F(VerdictOnDisk, ThatFreezesOnceIsAFlawOnlyForAWhile) {
   FormWithBadDiskOnA();
   pair.disk_hangs = true;
   RunUnderLoad(800ms);
   ExpectProtected(false);
   pair.disk_hangs = false;
-  RunUnderLoad(500ms);
+  RunUnderLoad(6500ms);
   RunUnderLoad(3s, true);
-  EXPECT_EQ(give_ups(), 1u);
 }
 
-TEST_F(VerdictOnDisk, ThatStaysTooSlowIsAFlawFromItsFirstGiveUp) {
+TEST_F(VerdictOnDisk, ThatStaysTooSlowIsAFlawWithinASecond) {
   FormWithBadDiskOnA();
   pair.sync_takes = 150ms;
-  for (int i = 0; i < 100 && give_ups() == 0; ++i) RunUnderLoad(20ms);
-  ASSERT_EQ(give_ups(), 1u);
-  RunUnderLoad(200ms);  // Its heartbeats would have told the standby by now.
+  RunUnderLoad(1s);
   ExpectProtected(false);
+}
+
+TEST_F(VerdictOnDisk, OfTheStandbyThatFreezesEveryFewSecondsIsAFlawThroughout) {
+  FormWithBadDiskOnA();
+  pair.sound_disk = Side::kA;
+  for (int freeze = 0; freeze < 3; ++freeze) {
+    pair.disk_hangs = true;
+    RunUnderLoad(800ms);
+    pair.disk_hangs = false;
+    RunUnderLoad(4s, false);
+  }
+  EXPECT_TRUE(pair.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kDisk));
+}
+
+TEST_F(VerdictOnDisk, ThatHiccupsForLessThanThePeersBearIsNoFlaw) {
+  FormWithBadDiskOnA();
+  for (int hiccup = 0; hiccup < 3; ++hiccup) {
+    pair.disk_hangs = true;
+    RunUnderLoad(160ms, true);
+    pair.disk_hangs = false;
+    RunUnderLoad(1500ms, true);
+  }
 }
 
 TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlaw) {

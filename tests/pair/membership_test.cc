@@ -256,21 +256,12 @@ TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheWalIsOptional) {
   a_->disk_full = true;
   Run(2s);
   EXPECT_EQ(a_->membership.primary()->wal(), wal);
+  EXPECT_FALSE(a_->membership.primary()->wal_waived());
 
   a_->config.wal_optional = true;
   Run(10ms);
-  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt);
-  EXPECT_NE(world_.store.record->wal.id, wal);
-}
-
-TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups) {
-  a_->config.wal_always = true;
-  const uint64_t wal = world_.store.record->wal.id;
-  a_->disk_delay = a_->config.slow_wal / 2;
-  Run(a_->config.slow_wal / 2);
-  EXPECT_EQ(world_.store.record->wal.id, wal);
-  Run(a_->config.slow_wal);
-  EXPECT_NE(world_.store.record->wal.id, wal);
+  EXPECT_TRUE(a_->membership.primary()->wal_waived());
+  EXPECT_TRUE(world_.store.record->wal.is_waived());
 }
 
 // With a WAL the primary renews the record at every poll, so the first request to fail is a swap.
@@ -288,12 +279,6 @@ TEST_F(LostRenewal, DoesNotKeepThePrimaryFromGoingOnInFailsafeMode) {
   b_->running = false;
   Run(100ms);
   EXPECT_FALSE(AWaitsForB());
-}
-
-TEST_F(LostRenewal, DiskThatFailsMeanwhileDoesNotStopAPairThatHasItsStandby) {
-  a_->disk_full = true;
-  Run(3s);
-  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt) << "all output waits for it";
 }
 
 TEST_F(LostRenewal, ThatLandsLateDoesNotLetAStaleStandbyTakeOver) {
@@ -324,26 +309,6 @@ TEST_F(Pair, SlowWalIsNotGivenUpTogetherWithTheStandby) {
   Run(1s);
   EXPECT_FALSE(world_.store.record->standby);
   EXPECT_EQ(world_.store.record->wal.id, wal);
-}
-
-TEST_F(Pair, WalThatStoodInDuringTheDisksRestGoesOnWhenTheStandbyReturns) {
-  a_->config.wal_always = true;
-  Flip(a_->disk_full, 5ms);
-  ASSERT_EQ(a_->membership.primary()->wal(), std::nullopt);
-  Flip(b_->running, 50ms);
-  ASSERT_EQ(RoleOf(b_), Role::kStandby);
-  EXPECT_EQ(a_->membership.primary()->wal(), world_.store.record->wal.id);
-}
-
-TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatAddsFiftyMillisecondsToEveryRoundTrip) {
-  a_->config.wal_always = true;
-  const uint64_t wal = world_.store.record->wal.id;
-  a_->disk_delay = 30ms;
-  Run(2s);
-  EXPECT_EQ(world_.store.record->wal.id, wal);
-  a_->disk_delay = 50ms;
-  Run(500ms);
-  EXPECT_NE(world_.store.record->wal.id, wal);
 }
 
 TEST_F(Pair, DeposedPrimarysSpoolIsNotExactThoughTheArbiterForgetsItsSuccessor) {

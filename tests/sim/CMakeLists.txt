@@ -44,7 +44,10 @@ add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --se
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")
 add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --class outage --seeds 150 --reach
-         "disk: revoked WAL erased" "outage: WAL written again")
+         "outage: WAL written again")
+add_test(NAME sim.keeps_every_sack_on_one_of_two_disks COMMAND hitless-sim --class disks --seeds 250 --reach
+         "comparison: the primary resumed" "comparison: the standby resumed" "disk: unsynced writes reordered"
+         "disk: unsynced tail torn" "event: wal_awaited" "event: wal_given_up")
 add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class failsafe --seeds 150 --reach
          "event: failsafe_ended")
 add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 200 --reach

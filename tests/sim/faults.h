@@ -22,6 +22,9 @@ class Faults {
   // Resets the arbiter. As the record is restored, the nodes are parted and one is paused. Before it wakes, the store
   // is lost again, or the first comes back. It lets time pass.
   void ResetArbiterTwice();
+  // Kills both gateways of a protected pair, mostly while one disk is late, and starts them again. It lets time pass,
+  // and requires that the lineage goes on.
+  void RestartBothAtOnce();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
@@ -39,6 +42,7 @@ class Faults {
 
   void Crash(Machine& machine);
   void PowerOff(Machine& machine);
+  void KillBoth(Machine& machine);
   void Stop(Machine& machine);
   void StopAsMateDies(Machine& machine);
   void StopBoth(Machine& machine);

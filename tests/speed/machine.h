@@ -181,12 +181,10 @@ class Machine final : node::Environment {
   void AppendWal(uint64_t, ByteView, uint64_t ticket) override {
     news_.push_back([this, ticket](Instant now) { node_.OnWalSynced(now, ticket); });
   }
-  void PrepareWal(uint64_t) override {}
   void TryDisk(size_t) override {
     news_.push_back([this](Instant) { node_.OnDiskTried(std::nullopt); });
   }
   void RemoveWal(uint64_t, uint64_t) override {}
-  void RevokeWal(uint64_t, uint64_t) override {}
   void SyncWalRemovals(uint64_t) override {}
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}

@@ -71,9 +71,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   // What the old one was asked is never answered, which the node allows for.
   void SwitchArbiter() override { Dispose(std::exchange(arbiter_, std::exchange(next_arbiter_, nullptr))); }
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void PrepareWal(uint64_t) override { wal_.Restock(); }
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
-  void RevokeWal(uint64_t first, uint64_t end) override { wal_.Revoke(first, end); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
     wal_.Restock();

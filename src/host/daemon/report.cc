@@ -152,6 +152,7 @@ std::string Report::ToJson() const {
       {"fence", fenced},
       {"wal", Name(kWalStateNames, status.wal)},
       {"wal_always", status.wal_always},
+      {"shares_log", status.shares_log},
       {"wal_given_up", status.wal_given_up},
       {"disk_unfit", status.disk_unfit},
       {"associations", status.associations},

@@ -28,6 +28,8 @@ class Copies {
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
   // It is in the record, or a primary serves it.
   void OnLineage(const Lineage& lineage);
+  void OnPromoted(const Gateway& primary, const Lineage& lineage, pair::LogStamp inherited);
+  void OnRevealed(const Gateway& primary, const Lineage& lineage, pair::LogStamp stamp);
   void OnEpochBegan(const Gateway& primary);
 
  private:
@@ -52,7 +54,9 @@ class Copies {
   Ledger& ledger_;
   Circumstances& circumstances_;
   const std::vector<Machine*>& machines_;
-  std::map<uint32_t, Instant> struck_at_;  // by letter: when a fault last struck a machine that had it
+  std::map<uint32_t, Instant> struck_at_;        // by letter: when a fault last struck a machine that had it
+  std::map<uint64_t, pair::LogStamp> revealed_;  // by lineage
+  std::map<const Gateway*, bool> is_stale_;      // at its latest promotion
   std::optional<Lineage> first_lineage_;
   std::map<std::pair<uint64_t, Epoch>, Term> terms_;  // by lineage and epoch
   bool every_primary_writes_always_ = true;  // so far. What one with memory alone has confirmed may be on no disk.

@@ -44,7 +44,6 @@ void Gateway::Recover() {
       node_->Recover(segment, rest.first(size));
       rest = rest.subspan(size);
     } while (!rest.empty());
-    if (file.revoked) node_->OnSegmentRevoked();
   }
 }
 
@@ -321,6 +320,8 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
     run_.Require(machine_.around.circumstances.rolled_back, "the mate calls a sound WAL old");
   }
   if (event == "role_changed") lineage_.reset();
+  if (event == "role_changed" && role() == node::Role::kPrimary)
+    machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());
   changed_role_ = changed_role_ || event == "role_changed";
   if (event == "role_changed") machine_.around.copies.Look(machine_);
   if (event == "lineage_ended") machine_.around.copies.OnSpooling(machine_);
@@ -431,10 +432,6 @@ void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Do(Effect::kWal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
 }
 
-void Gateway::PrepareWal(uint64_t segment) {
-  Do(Effect::kWal, [=, this] { machine_.disk.Prepare(segment); });
-}
-
 void Gateway::TryDisk(size_t) {
   run_.After(machine_.disk.DrawLatency(), [this] {
     const auto failure = machine_.disk.full() ? std::optional("No space left on device") : std::nullopt;
@@ -452,8 +449,8 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
   });
 }
 
-void Gateway::RevokeWal(uint64_t first_segment, uint64_t end_segment) {
-  Do(Effect::kWal, [=, this] { machine_.disk.Revoke(first_segment, end_segment); });
+void Gateway::NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
+  machine_.around.copies.OnRevealed(*this, lineage, stamp);
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -91,10 +91,9 @@ class Gateway final : public Program, private node::Environment {
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void PrepareWal(uint64_t segment) override;
   void TryDisk(size_t room) override;
   void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
-  void RevokeWal(uint64_t first_segment, uint64_t end_segment) override;
+  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) override;
   void SyncWalRemovals(uint64_t ticket) override;
   void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}

@@ -30,6 +30,7 @@ enum class Class : uint8_t {
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
   kFailsafe,  // drawn as kMultiple or kRaces, with a primary that crashes in failsafe mode; only on request
   kResets,    // drawn as kMultiple or kRaces, with an arbiter that changes again while it is restored; only on request
+  kDisks,     // drawn as one of several others, with bad disks and the death of both machines; only on request
   kSurges,    // drawn as kSingle, with more load than the link carries; a flood is drawn as kNoisy; only on request
 };
 
@@ -78,6 +79,7 @@ struct Plan {
   bool outages = false;
   bool crashes_in_failsafe_mode = false;
   bool resets = false;
+  bool troubles_disks = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };

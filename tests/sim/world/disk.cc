@@ -6,8 +6,6 @@ void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Queue({.segment = segment, .bytes = Bytes(bytes.begin(), bytes.end()), .ticket = ticket});
 }
 
-void Disk::Prepare(uint64_t segment) { Queue({.segment = segment, .preparation = true}); }
-
 void Disk::Remove(uint64_t first_segment, uint64_t end_segment) {
   run_.Trace("disk", "is to remove the WAL's segments from {} to before {}", first_segment, end_segment);
   Queue({.segment = first_segment, .removal = true, .end_segment = end_segment});
@@ -40,20 +38,11 @@ void Disk::Complete(const Operation& operation) {
   if (operation.removal) {
     files_.erase(files_.lower_bound(operation.segment), files_.lower_bound(operation.end_segment));
     if (operation.ticket == 0) return;
-    run_.Count("disk: revoked WAL erased");
+    run_.Count("disk: void WAL erased");
     writer_.on_synced(operation.ticket);
     return;
   }
-  if (operation.revocation) {
-    for (auto& [segment, file] : files_)
-      file.revoked |= operation.segment <= segment && segment < operation.end_segment;
-    return;
-  }
-  if (operation.preparation) {
-    if (!full_) files_.try_emplace(operation.segment, File{.prepared = run_.dice.Between(0, 64 * kKiB)});
-    return;
-  }
-  File& file = files_[operation.segment];
+  File& file = Open(operation.segment);
   if (file.failed) return;
   if (full_) {
     Write(file, operation.bytes, run_.dice.Between(0, operation.bytes.size()));
@@ -65,13 +54,18 @@ void Disk::Complete(const Operation& operation) {
   writer_.on_synced(operation.ticket);
 }
 
+Disk::File& Disk::Open(uint64_t segment) {
+  constexpr size_t kSomeSize = 7919;
+  return files_.try_emplace(segment, File{.prepared = segment % 4 * kSomeSize}).first->second;
+}
+
 void Disk::Write(File& file, ByteView bytes, size_t count) { hitless::Append(file.bytes, bytes.first(count)); }
 
 void Disk::OnProcessDied() {
   ++processes_died_;
   for (const Operation& operation : queue_) {
-    if (operation.removal || operation.preparation || operation.revocation || full_ || run_.dice.Percent(30)) break;
-    File& file = files_[operation.segment];
+    if (operation.removal || full_ || run_.dice.Percent(30)) break;
+    File& file = Open(operation.segment);
     if (file.failed) continue;
     const bool torn = run_.dice.Percent(30);
     Write(file, operation.bytes, torn ? run_.dice.Between(0, operation.bytes.size()) : operation.bytes.size());
@@ -80,10 +74,25 @@ void Disk::OnProcessDied() {
   queue_.clear();
 }
 
+// A disk may reorder whatever it has not been told to flush. These sectors are small, since so are the batches.
+void Disk::LoseSomeSectors(File& file) {
+  constexpr size_t kSector = 64;
+  run_.Count("disk: unsynced writes reordered");
+  for (size_t at = file.synced; at < file.bytes.size(); at = (at / kSector + 1) * kSector) {
+    const size_t end = std::min(file.bytes.size(), (at / kSector + 1) * kSector);
+    if (run_.dice.Percent(30)) std::fill(file.bytes.data() + at, file.bytes.data() + end, 0);
+  }
+  file.synced = file.bytes.size();
+}
+
 void Disk::OnPowerLost() {
   for (auto& [segment, file] : files_) {
     const size_t written = file.bytes.size();
     if (written == file.synced) continue;
+    if (written % 2 == 0) {
+      LoseSomeSectors(file);
+      continue;
+    }
     run_.Count("disk: unsynced tail torn");
     file.bytes.resize(run_.dice.Between(file.synced, written));
     if (run_.dice.Percent(50)) {

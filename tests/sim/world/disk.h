@@ -15,8 +15,7 @@ class Disk {
     Bytes bytes;
     size_t synced = 0;
     bool failed = false;
-    bool revoked = false;
-    size_t prepared = 0;  // so many zeros were there before the first append
+    size_t prepared = 0;  // The host writes into files that it has filled beforehand, which read as zeros.
 
     size_t zeros_at_end() const { return prepared - std::min(prepared, bytes.size()); }
   };
@@ -30,9 +29,7 @@ class Disk {
   Disk(Run& run, Writer writer) : run_(run), writer_(std::move(writer)) {}
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
-  void Prepare(uint64_t segment);
   void Remove(uint64_t first_segment, uint64_t end_segment);
-  void Revoke(uint64_t first, uint64_t end) { Queue({.segment = first, .end_segment = end, .revocation = true}); }
   void SyncRemovals(uint64_t ticket) { Queue({.ticket = ticket, .removal = true}); }
   const Files& files() const { return files_; }
   bool IsBeingRemoved(uint64_t segment) const;
@@ -43,7 +40,7 @@ class Disk {
   }
   // Some of what the process had queued reaches the page cache.
   void OnProcessDied();
-  // Of what was not synced, any prefix stays, perhaps with zeros or rubbish after it.
+  // Of what was not synced, any prefix stays, perhaps with zeros or rubbish after it. Or any of its sectors do.
   void OnPowerLost();
 
   void SetLatency(Duration latency) { latency_ = latency; }
@@ -64,14 +61,14 @@ class Disk {
     Bytes bytes;
     uint64_t ticket = 0;
     bool removal = false;
-    uint64_t end_segment = 0;  // of a removal or a revocation
-    bool preparation = false;
-    bool revocation = false;
+    uint64_t end_segment = 0;  // of a removal
   };
 
   void Queue(Operation operation);
   void SyncLater();
   void Complete(const Operation& operation);
+  File& Open(uint64_t segment);
+  void LoseSomeSectors(File& file);
   void Write(File& file, ByteView bytes, size_t count);
 
   Run& run_;

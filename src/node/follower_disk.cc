@@ -1,0 +1,67 @@
+#include "node/follower_disk.h"
+
+namespace hitless::node {
+
+using replication::LogIndex;
+using replication::Position;
+
+void FollowerDisk::OnReport(const link::OnDisk& report) {
+  if (report.epoch != context_.membership.term().epoch) return;
+  has_report_ = true;
+  primary_always_ = report.always;
+  local_.mates_disk() = {std::max(local_.mates_disk().holds, report.holds), report.is_sound};
+  local_.log().OnReleased(report.released);
+}
+
+void FollowerDisk::OnSaved(const link::Saved& saved) {
+  saved_ = saved;
+  primary_always_ = true;
+  ReadSaved();
+}
+
+void FollowerDisk::OnApplied(Position position) {
+  applied_ = position;
+  local_.SetComparable(has_report_ && primary_always_);
+  if (saved_) return ReadSaved();
+  // A primary with memory alone promises no disk, so a successor need not wait for one to have what it inherits.
+  if (!primary_always_) local_.mates_disk() = {local_.log().latest()};
+  if (!has_report_) local_.log().OnReleased(local_.log().latest());
+}
+
+// Each batch of such a primary has taken one index.
+void FollowerDisk::ReadSaved() {
+  const LogIndex saved{local_.log().latest().value - (applied_ - std::min(applied_, saved_->position))};
+  local_.log().OnReleased(saved);
+  local_.mates_disk().is_sound = saved_->whole;
+  if (!saved_->given_up) local_.mates_disk().holds = saved;
+}
+
+bool FollowerDisk::EndTurn() {
+  if (writes() && !local_.wal() && local_.log().replica().whole) local_.StartWal();
+  const MatesDisk& mates = local_.mates_disk();
+  local_.EndTurn({.on_mates_disk = mates.is_sound ? std::optional(mates.holds) : std::nullopt, .is_awaited = false});
+  return local_.wal() && local_.wal()->follower().wants_turn();
+}
+
+std::optional<link::OnDisk> FollowerDisk::PollReport() {
+  if (!has_report_) return std::nullopt;
+  link::OnDisk report = local_.Report();
+  report.released = {};
+  return std::exchange(told_, report) == report ? std::nullopt : told_;
+}
+
+Position FollowerDisk::settled() const {
+  if (!saved_ || !saved_->given_up || !local_.wal()) return applied_;
+  return {applied_.value - std::min(applied_.value, local_.log().latest() - local_.wal()->Holds())};
+}
+
+bool FollowerDisk::awaits_disk() const {
+  const bool has_whole_wal = local_.wal() && local_.wal()->whole_through() > LogIndex{};
+  return primary_always_ && !has_whole_wal && !local_.mates_disk().is_sound;
+}
+
+bool FollowerDisk::PollWalNeedless() {
+  return !writes() && applied_ != Position{} && local_.log().replica().whole && !std::exchange(wal_erased_, true);
+}
+
+}  // namespace hitless::node

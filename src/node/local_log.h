@@ -1,0 +1,56 @@
+#pragma once
+
+#include "node/wal.h"
+
+namespace hitless::node {
+
+// What a node has last heard of the other machine's disk.
+struct MatesDisk {
+  replication::LogIndex holds;  // Output may rely on it for the log up to there.
+  bool is_sound = false;        // Its WAL is whole, and keeps up.
+};
+
+// One copy's log, and the WAL that takes it to this machine's disk. Both run on through every change of role, so a
+// successor has nothing to write before it serves. A primary records facts in it, and a follower applies its primary's.
+class LocalLog {
+ public:
+  // `recovered` is where the WAL ends that `replica` was read from, if it was.
+  LocalLog(Context& context, Replica& replica, const std::optional<WalEnd>& recovered = std::nullopt);
+  LocalLog(const LocalLog&) = delete;
+
+  // Applies a batch of the primary's log, as Replica::Apply does. The WAL ends before a batch that does not fit.
+  [[nodiscard]] bool Follow(const link::Facts& batch, EarlierCopies earlier);
+  // The node becomes the primary of `term`.
+  void Lead(const pair::Record& term);
+  // Nobody has served this copy for a while, and it may lack its last moments.
+  void Resume(const pair::Record& term);
+
+  // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
+  void SetComparable(bool comparable) { comparable_ = comparable; }
+  void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
+  void EraseWal();
+  // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
+  size_t EndTurn(const Wal::Relief& relief, uint64_t sole = 0);
+
+  Log& log() { return log_; }
+  const Log& log() const { return log_; }
+  Wal* wal() { return wal_ ? &*wal_ : nullptr; }
+  const Wal* wal() const { return wal_ ? &*wal_ : nullptr; }
+  MatesDisk& mates_disk() { return mates_disk_; }
+  const MatesDisk& mates_disk() const { return mates_disk_; }
+  bool is_as_recovered() const { return recovered_.has_value(); }
+  // For the mate.
+  link::OnDisk Report() const;
+  // Of the copy in memory, which has at least what the disk has.
+  std::optional<pair::Vote> vote() const;
+
+ private:
+  Context& context_;
+  Log log_;
+  std::optional<WalEnd> recovered_;  // until the copy is resumed
+  std::optional<Wal> wal_;
+  MatesDisk mates_disk_;
+  bool comparable_ = false;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,497 @@
+// The commit rule: output waits for both memories, and for one disk that counts.
+#include "wal_fixture.h"
+
+namespace hitless::node {
+namespace {
+
+class TwoDisks : public WalOnDisk {
+ protected:
+  explicit TwoDisks(bool optional = false) {
+    pair.wal_always = true;
+    pair.configure = [=](pair::Config& config) { config.wal_optional = optional; };
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    EXPECT_TRUE(IsSackedWithin(100ms));
+    EXPECT_TRUE(is_shared());
+  }
+  bool is_shared() { return pair.node(Side::kA).status().shares_log; }
+  WalState state(Side side) { return pair.node(side).status().wal; }
+  pair::Reason reason() { return pair.arbiter().record->reason; }
+  void Receive(int messages, size_t size = 1000) {
+    for (int i = 0; i < messages; ++i)
+      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, size));
+  }
+  void KillBoth() {
+    for (const Side side : kSides) pair.Kill(side);
+    pair.arbiter_away = pair.disk_full = pair.disk_hangs = false;
+    pair.disk_stalls.reset();
+    pair.sync_takes = pair.sound_sync_takes = pair.sound_kib_takes = 0s;
+    pair.disk_size = SIZE_MAX;
+  }
+  void StartBoth(Duration duration = 3s) {
+    for (const Side side : kSides) pair.Start(side);
+    pair.RunFor(duration);
+  }
+  size_t SpooledBy(Side side) {
+    pair.spooled_messages = 0;
+    pair.Start(side);
+    pair.RunFor(20s);
+    EXPECT_EQ(reason(), pair::Reason::kColdStart);
+    EXPECT_EQ(pair.exact_spools, 0u);
+    return pair.spooled_messages;
+  }
+  // Of the primary, after a resumption. Nobody has read any.
+  size_t MessagesResumed() {
+    EXPECT_EQ(reason(), pair::Reason::kResumed);
+    EXPECT_EQ(pair.spooled_messages, 0u);
+    const Replica& replica = *pair.node(pair.arbiter().record->primary.side).copies().front();
+    return replica.mailboxes.PositionOf("echo").last.value - 1;  // The first delivery is the Up.
+  }
+};
+
+// The parameters are whose disk is bad, and whether the arbiter is away.
+class OneBadDisk : public TwoDisks, public testing::WithParamInterface<std::tuple<Side, bool>> {
+ protected:
+  OneBadDisk() {
+    pair.arbiter_away = std::get<bool>(GetParam());
+    pair.RunFor(3s);
+    pair.sound_disk = Other(bad);
+    pair.on_event = [](std::string_view event) {
+      EXPECT_TRUE(event != "log_moved" && event != "unprotected") << event;
+    };
+  }
+  void ExpectPromptSacks(int rounds) {
+    for (int round = 0; round < rounds; ++round) ASSERT_TRUE(IsSackedWithin(48ms)) << round;
+  }
+  const Side bad = std::get<Side>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Either, OneBadDisk, testing::Combine(testing::ValuesIn(kSides), testing::Bool()));
+
+TEST_P(OneBadDisk, ThatHangsHoldsUpNothingAndIsBackWhenItAnswers) {
+  pair.disk_hangs = true;
+  ExpectPromptSacks(100);
+  pair.disk_hangs = false;
+  pair.RunFor(100ms);
+  EXPECT_EQ(state(bad), WalState::kComplete);
+  EXPECT_EQ(pair.node(bad).counters().wal_failures, 0u);
+}
+
+TEST_P(OneBadDisk, ThatIsFullHoldsUpNothingAndIsBackWhenItHasRoom) {
+  pair.disk_full = true;
+  ExpectPromptSacks(100);
+  EXPECT_LE(pair.wal(bad).size(), 2u) << "failed tries pile up";
+  pair.disk_full = false;
+  pair.RunFor(2s);
+  EXPECT_EQ(state(bad), WalState::kComplete);
+  EXPECT_EQ(pair.wal(bad).size(), 1u);
+  KillBoth();
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+TEST_P(OneBadDisk, ThatIsSlowHoldsUpNothing) {
+  pair.sync_takes = 1s;
+  ExpectPromptSacks(100);
+}
+
+TEST_P(OneBadDisk, LeavesEverySackOnTheOtherDisk) {
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(5);
+  KillBoth();
+  pair.wal(bad).clear();
+  EXPECT_EQ(SpooledBy(Other(bad)), tsn);
+}
+
+TEST_P(OneBadDisk, LosesTheComparisonAfterBothHaveDied) {
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(5);
+  KillBoth();
+  StartBoth(200ms);
+  EXPECT_EQ(MessagesResumed(), tsn);
+  EXPECT_EQ(pair.node(Other(bad)).role(), Role::kPrimary);
+}
+
+TEST_P(OneBadDisk, IsNotResumedAlone) {
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(5);
+  KillBoth();
+  EXPECT_EQ(SpooledBy(bad), 2u);
+}
+
+// Only the disk that was wiped had the last messages.
+TEST_P(OneBadDisk, IsNotResumedBesideAnEmptyOne) {
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(5);
+  KillBoth();
+  pair.wal(Other(bad)).clear();
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
+TEST_P(OneBadDisk, IsNotResumedBesideOneThatWasPutBack) {
+  const fuzz::SmallPair::Wal earlier = pair.wal(Other(bad));
+  ExpectPromptSacks(3);
+  pair.disk_stalls = bad;
+  ExpectPromptSacks(3);
+  KillBoth();
+  pair.wal(Other(bad)) = earlier;
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+}
+
+TEST_P(OneBadDisk, ThatFallsFarBehindBeginsAnew) {
+  pair.Bid(Side::kA, {1}, 64 * kMiB);
+  pair.disk_hangs = true;
+  for (int turn = 0; turn < 300; ++turn) {
+    Receive(40);
+    const mailbox::Position position = pair.node(Side::kA).copies().front()->mailboxes.PositionOf("echo");
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{position.offered});
+  }
+  EXPECT_EQ(state(bad), WalState::kFailed);
+  EXPECT_EQ(pair.node(Side::kA).counters().back_pressure, 0s);
+  ExpectPromptSacks(1);
+  pair.disk_hangs = false;
+  pair.RunFor(1s);
+  EXPECT_EQ(state(bad), WalState::kComplete);
+}
+
+TEST_P(OneBadDisk, MakesRoomForItsNextWalOnceTheOtherIsAhead) {
+  Receive(200);
+  pair.RunFor(1s);
+  pair.disk_size = 0;
+  for (const auto& [segment, bytes] : pair.wal(bad)) pair.disk_size += bytes.size();
+  ExpectPromptSacks(1);
+  ASSERT_EQ(state(bad), WalState::kFailed);
+  pair.disk_size += 100 * kKiB;
+  pair.RunFor(10s);
+  EXPECT_EQ(state(bad), WalState::kComplete);
+}
+
+TEST_F(TwoDisks, AreBothAwaitedUnlessOneIsLate) {
+  pair.sound_disk = Side::kA;
+  pair.sound_sync_takes = 16ms;  // So both reports come in the same turn, or the mate's a turn later.
+  for (int round = 0; round < 10; ++round) {
+    const size_t before = pair.sacks;
+    for (IsSackedWithin(1ms); pair.sacks == before;) pair.RunFor(1ms);
+  }
+  KillBoth();
+  pair.wal(Side::kA).clear();
+  EXPECT_EQ(SpooledBy(Side::kB), tsn);
+}
+
+TEST_F(TwoDisks, ThatAreBothFullConfirmNothingAndLoseNothing) {
+  pair.disk_full = true;
+  EXPECT_FALSE(IsSackedWithin(10s));
+  KillBoth();
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), 2u);
+}
+
+TEST_F(TwoDisks, ThatBothHangConfirmNothingUntilEitherAnswers) {
+  for (const Side first : kSides) {
+    pair.sound_disk.reset();
+    pair.disk_hangs = true;
+    ASSERT_FALSE(IsSackedWithin(2s));
+    pair.sound_disk = first;
+    EXPECT_TRUE(IsSackedWithin(100ms));
+    pair.disk_hangs = false;
+    pair.RunFor(1s);
+  }
+}
+
+TEST_F(TwoDisks, ThatAreBothSlowConfirmWhatTheFasterHasAndKeepTheStandby) {
+  pair.sound_disk = Side::kB;
+  pair.sound_sync_takes = 64ms;
+  pair.sync_takes = 1s;
+  pair.on_event = [](std::string_view event) { EXPECT_TRUE(event != "log_moved" && event != "unprotected") << event; };
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_FALSE(IsSackedWithin(64ms)) << round;
+    const size_t before = pair.sacks;
+    pair.RunFor(64ms);
+    ASSERT_GT(pair.sacks, before) << round;
+  }
+}
+
+TEST_F(TwoDisks, OfALonePrimaryOnlyItsOwnCountsAndIsResumedAlone) {
+  pair.Kill(Side::kB);
+  ASSERT_TRUE(IsSackedWithin(1s));
+  KillBoth();
+  pair.Start(Side::kA);
+  pair.RunFor(200ms);
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+// The record says that the primary was alone. Its disk never did.
+TEST_F(TwoDisks, OfAPrimaryThatWasLateAsItLostItsStandbyIsNotResumedAlone) {
+  pair.disk_stalls = Side::kA;
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  pair.Kill(Side::kB);
+  ASSERT_FALSE(IsSackedWithin(300ms));
+  ASSERT_FALSE(pair.arbiter().record->standby);
+  KillBoth();
+  pair.arbiter().record->wal.position = 0;  // The mark is up to a second behind.
+  EXPECT_EQ(SpooledBy(Side::kA), 2u);
+}
+
+// A's log is the longer, but its tail never reached B.
+TEST_F(TwoDisks, OfTwoEpochsTheLaterIsResumed) {
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  for (int turn = 0; turn < 10; ++turn) IsSackedWithin(1ms);
+  pair.Kill(Side::kA);
+  pair.on_link = [](Bytes&) {};
+  pair.RunFor(200ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  KillBoth();
+  pair.arbiter().record->wal = {.id = 7};  // So its own WAL is no proof by itself.
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), 2u);
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+}
+
+TEST_F(TwoDisks, AreComparedThoughASuccessorDiesBeforeItsFirstSync) {
+  pair.disk_stalls = Side::kB;
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  pair.Kill(Side::kA);
+  pair.RunFor(200ms);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  KillBoth();
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+// It may not take over, for the primary may have gone on alone. The primary's WAL shows that it has not.
+TEST_F(TwoDisks, OfAStandbyInFailsafeModeIsComparedWithThatOfARestartedPrimary) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  ASSERT_TRUE(pair.node(Side::kB).status().failsafe);
+  pair.disk_stalls = Side::kA;
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  pair.Kill(Side::kA);
+  pair.disk_stalls.reset();
+  pair.arbiter_away = false;
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_EQ(MessagesResumed(), tsn);
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+}
+
+TEST_F(TwoDisks, AreBothKeptByAStopOfBothMachinesWithoutTheArbiter) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.Kill(Side::kA);
+  pair.Stop(Side::kB);
+  pair.RunFor(5s);
+  ASSERT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  KillBoth();
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+// The primary's disk hangs while its WAL ends in `Sole`, and the standby's disk is back.
+class SoleWalThatHangs : public TwoDisks {
+ protected:
+  void Hang() {
+    pair.disk_stalls = Side::kA;
+    pair.disk_full = false;
+    pair.RunFor(2s);
+    ASSERT_EQ(state(Side::kB), WalState::kComplete);
+  }
+};
+
+TEST_F(SoleWalThatHangs, IsPassedOverAndThenNotResumedAlone) {
+  MakeSoleBesideStandby();
+  Hang();
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  KillBoth();
+  pair.arbiter().record->wal.position = 0;
+  EXPECT_EQ(SpooledBy(Side::kA), tsn - 2);
+}
+
+TEST_F(SoleWalThatHangs, HoldsUpOutputUntilTheArbiterCanVoidIt) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  MakeSoleBesideStandby();
+  Hang();
+  EXPECT_FALSE(IsSackedWithin(1s));
+  pair.arbiter_away = false;
+  EXPECT_TRUE(IsSackedWithin(3s));
+}
+
+// A lone primary holds a backlog, which the standby that joins it must write.
+class StandbyThatJoinsABacklog : public TwoDisks {
+ protected:
+  StandbyThatJoinsABacklog() {
+    pair.sound_disk = Side::kB;
+    pair.Kill(Side::kB);
+    Receive(200);
+    pair.RunFor(1s);
+  }
+  void FillDisk() {
+    pair.disk_full = true;
+    Receive(10);
+    pair.RunFor(1s);
+  }
+  bool JoinEndsStallWithin(Duration limit) {
+    const size_t before = pair.sacks;
+    pair.Start(Side::kB);
+    for (; limit > 0s && pair.sacks == before; limit -= 8ms) pair.RunFor(8ms);
+    return pair.sacks > before;
+  }
+  size_t SpooledByStandbyOnceBothDie() {
+    KillBoth();
+    return SpooledBy(Side::kB);
+  }
+  // The standby's WAL has begun, and takes over a second to fill.
+  void JoinAndTakeOver() {
+    pair.snapshot_steps_per_turn = 1;
+    pair.sound_kib_takes = 1ms;
+    pair.Start(Side::kB);
+    while (pair.node(Side::kB).role() != Role::kStandby) pair.RunFor(1ms);
+    pair.RunFor(24ms);
+    pair.Kill(Side::kA);
+    while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+  }
+};
+
+TEST_F(StandbyThatJoinsABacklog, HasItOnItsDiskBeforeAnythingIsSacked) {
+  FillDisk();
+  pair.sound_kib_takes = 1ms;
+  ASSERT_TRUE(JoinEndsStallWithin(600ms));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, ThatTakesSecondsToWriteLosesNothing) {
+  FillDisk();
+  pair.sound_kib_takes = 20ms;
+  ASSERT_TRUE(JoinEndsStallWithin(6s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, BesideALateDiskLosesNothing) {
+  pair.disk_stalls = Side::kA;
+  ASSERT_FALSE(IsSackedWithin(50ms));
+  pair.sound_kib_takes = 1ms;
+  ASSERT_TRUE(JoinEndsStallWithin(2s));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, EndsNoStallWhileItsOwnDiskIsBad) {
+  FillDisk();
+  pair.disk_stalls = Side::kB;
+  EXPECT_FALSE(JoinEndsStallWithin(5s));
+  pair.disk_stalls.reset();
+  EXPECT_TRUE(IsSackedWithin(200ms));
+}
+
+TEST_F(StandbyThatJoinsABacklog, EndsTheStallThoughItIsConfiguredForMemoryAlone) {
+  FillDisk();
+  pair.wal_always = false;
+  ASSERT_TRUE(JoinEndsStallWithin(300ms));
+  EXPECT_EQ(SpooledByStandbyOnceBothDie(), tsn);
+}
+
+TEST_F(StandbyThatJoinsABacklog, AndLeavesMeanwhileHoldsUpNothingOnceThePrimaryHasRoom) {
+  FillDisk();
+  pair.sound_kib_takes = 20ms;
+  ASSERT_FALSE(JoinEndsStallWithin(600ms));
+  const size_t before = pair.sacks;
+  pair.Kill(Side::kB);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.sacks, before);
+  pair.disk_full = false;
+  EXPECT_TRUE(IsSackedWithin(3s));
+}
+
+// A's whole WAL is the only one, and lacks what B has revealed since.
+TEST_F(StandbyThatJoinsABacklog, AndTakesOverServesFromAFillingWalThatVetoesThePrimarys) {
+  Receive(1500);
+  pair.RunFor(1s);
+  JoinAndTakeOver();
+  const size_t before = pair.sacks;
+  for (int i = 0; i < 2; ++i)
+    pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  pair.RunFor(700ms);
+  ASSERT_GT(pair.sacks, before);
+  ASSERT_EQ(state(Side::kB), WalState::kFilling);
+  KillBoth();
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+  EXPECT_GE(pair.spooled_messages, tsn);
+}
+
+// Neither disk has what came just before the standby's WAL began.
+TEST_F(StandbyThatJoinsABacklog, AndTakesOverFromALateDiskServesOnlyOnceItsWalIsWhole) {
+  Receive(1500);
+  pair.RunFor(1s);
+  pair.disk_stalls = Side::kA;
+  Receive(10);
+  JoinAndTakeOver();
+  ASSERT_EQ(state(Side::kB), WalState::kFilling);
+  const size_t before = pair.sacks;
+  for (int turn = 0; turn < 1000 && pair.sacks == before; ++turn) pair.RunFor(1ms);
+  ASSERT_GT(pair.sacks, before);
+  EXPECT_EQ(state(Side::kB), WalState::kComplete);
+}
+
+// The primary's disk is full, and the standby's writes a second's burst in four.
+TEST_F(TwoDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
+  pair.sound_disk = Side::kB;
+  pair.sound_kib_takes = 4ms;
+  pair.disk_full = true;
+  uint32_t sacked = 0;
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    for (const sim::Chunk& chunk : packet.chunks) {
+      if (chunk.type == sim::ChunkType::kSack) sacked = sim::Reader{chunk.value}.U32();
+    }
+  };
+  for (int turn = 0; turn < 25; ++turn, pair.RunFor(8ms)) Receive(40);
+  for (int turn = 0; turn < 2000 && sacked != tsn; ++turn) pair.RunFor(8ms);
+  ASSERT_EQ(sacked, tsn);
+  pair.Kill(Side::kA);
+  for (int i = 0; i < 2; ++i)
+    pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  pair.RunFor(1s);
+  ASSERT_EQ(sacked, tsn);
+  KillBoth();
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+class OptionalDisks : public TwoDisks {
+ protected:
+  OptionalDisks() : TwoDisks(/*optional=*/true) {
+    pair.disk_hangs = true;
+    EXPECT_TRUE(IsSackedWithin(600ms));
+    EXPECT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  }
+};
+
+TEST_F(OptionalDisks, ThatAreWaivedAreNeverResumed) {
+  KillBoth();
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+}
+
+TEST_F(OptionalDisks, ThatAreWaivedAreNotResumedAfterATakeoverEither) {
+  pair.Kill(Side::kA);
+  pair.RunFor(300ms);
+  ASSERT_EQ(reason(), pair::Reason::kTakeover);
+  KillBoth();
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+}
+
+TEST_F(OptionalDisks, ThatAreBackAreResumedAgain) {
+  pair.disk_hangs = false;
+  pair.RunFor(3s);
+  EXPECT_FALSE(pair.node(Side::kA).status().wal_given_up);
+  KillBoth();
+  StartBoth();
+  EXPECT_EQ(MessagesResumed(), tsn);
+}
+
+}  // namespace
+}  // namespace hitless::node

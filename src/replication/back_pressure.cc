@@ -39,12 +39,14 @@ Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.pressed |= IsHalfFull(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.full |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
+  longest_commit_ = std::max(longest_commit_, reading.delay);
   if (awake - judged_at_ < period_length_) return 0s;
 
   const AwakeTime began_at = std::exchange(judged_at_, awake);
   const Period period = std::exchange(period_, {});
   const Duration relief = kPeriodsUntilRelieved * period_length_;
   full_since_ = period.full ? std::min(full_since_, began_at) : kNeverAwake;
+  if (!period.full) longest_commit_ = 0s;
   if (!period.pressed) {
     if (awake - pressed_until_ >= relief) pressed_since_ = kNeverAwake;
     return 0s;
@@ -53,6 +55,11 @@ Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   pressed_until_ = awake;
   if (pressed_for() > 2 * relief) lasted_until_ = awake;
   return awake - began_at;
+}
+
+Duration BackPressure::full_for() const {
+  const Duration excused = std::max<Duration>(longest_commit_ - period_length_, 0s);
+  return std::max<Duration>(judged_at_ - std::min(full_since_, judged_at_) - excused, 0s);
 }
 
 bool BackPressure::HoldsRequests(size_t backlog) const {

@@ -37,9 +37,10 @@ class BackPressure {
   // For one more that the mate is to send, if `queued` bytes of those wait for the link already.
   bool HasRoomForPacket(size_t queued) const;
 
-  // For how long the link has been the limit, and for how long of that it has held back the peers' packets.
+  // For how long the link has been the limit.
   Duration pressed_for() const { return judged_at_ - std::min(pressed_since_, judged_at_); }
-  Duration full_for() const { return judged_at_ - std::min(full_since_, judged_at_); }
+  // For how long it has held back the peers' packets, but for one large commit, which has a limit of its own.
+  Duration full_for() const;
   // When the link was last the limit for more than a hiccup.
   AwakeTime lasted_until() const { return lasted_until_; }
 
@@ -65,6 +66,7 @@ class BackPressure {
   AwakeTime pressed_since_ = kNeverAwake;
   AwakeTime pressed_until_ = kLongAgoAwake;
   AwakeTime full_since_ = kNeverAwake;
+  Duration longest_commit_{};  // since then
   AwakeTime lasted_until_ = kLongAgoAwake;
 };
 

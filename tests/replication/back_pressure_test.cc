@@ -109,6 +109,12 @@ TEST_F(Pressure, PeersAnswerForTheBacklogWhileTheyAloneAreTooMuchAndNoLonger) {
   EXPECT_EQ(pressure_.pressed_for(), 0s);
 }
 
+TEST_F(Pressure, OneLargeCommitDoesNotPassForALinkThatCannotCarryThePeers) {
+  link_rate_ = 1000;
+  Take(requests_ += 500'000, 500'000);
+  for (int step = 0; step < 600; ++step, Run(1ms)) ASSERT_LT(pressure_.full_for(), 150ms);
+}
+
 TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
   round_trip_ = 20ms;
   link_rate_ = 125'000;

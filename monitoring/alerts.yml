@@ -219,6 +219,13 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} causes {{ $labels.pair }} more than its share of work."
 
+      - alert: HitlessCertificateExpires
+        expr: hitless_certificate_expiry_time_seconds - time() < 14 * 86400
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.file }} on node {{ $labels.node }} of {{ $labels.pair }} expires within two weeks."
+
       - alert: HitlessFlooded
         expr: max by (pair) (hitless_strangers_throttled > 0)
         for: 2m

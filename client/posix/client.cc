@@ -4,8 +4,6 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
-#include <filesystem>
-#include <fstream>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -37,14 +35,7 @@ SteadyClock::time_point After(Duration timeout) {
 
 // A key file that `hitless init` has written begins with a line that names its pair.
 Options WithPairOfKey(Options options) {
-  constexpr std::string_view kPrefix = "pair ";
-  std::string first;
-  std::error_code ignored;
-  // A pipe can be read only once.
-  if (options.pair.empty() && std::filesystem::is_regular_file(options.key_file, ignored)) {
-    std::getline(std::ifstream(options.key_file), first);
-  }
-  if (first.starts_with(kPrefix)) options.pair = first.substr(kPrefix.size());
+  if (options.pair.empty()) options.pair = PairOfKeyFile(options.key_file);
   return options;
 }
 

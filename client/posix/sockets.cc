@@ -29,7 +29,8 @@ std::unique_ptr<Sockets> Sockets::Open(const Options& options, std::string& erro
 }
 
 void Sockets::Dial(size_t endpoint) {
-  streams_[endpoint] = std::make_shared<Stream>(endpoints_[endpoint], credential_.get(), epoll_.get(), endpoint);
+  if (auto renewed = credential_ ? credential_->Renewed() : nullptr) credential_ = std::move(renewed);
+  streams_[endpoint] = std::make_shared<Stream>(endpoints_[endpoint], credential_, epoll_.get(), endpoint);
   Wake();
 }
 

@@ -36,7 +36,7 @@ class Sockets : public Transport {
 
  private:
   std::vector<Endpoint> endpoints_;
-  std::unique_ptr<Credential> credential_;
+  std::shared_ptr<const Credential> credential_;
   Descriptor epoll_;
   Descriptor alarm_;
   std::atomic<bool> woken_ = false;

@@ -2,13 +2,16 @@
 
 #include <openssl/err.h>
 #include <openssl/sha.h>
+#include <sys/stat.h>
 
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <utility>
 
 #include "base/assert.h"
+#include "base/secret_text.h"
 
 namespace hitless::client {
 namespace {
@@ -22,37 +25,81 @@ std::string TakeError() {
   return reason ? reason : "unknown error";
 }
 
+std::optional<std::string> ReadSecret(const std::string& file, std::string& error) {
+  std::ifstream in(file, std::ios::binary);
+  if (!in) {
+    error = "cannot read the key file " + file + ": " + std::strerror(errno);
+    return std::nullopt;
+  }
+  std::ostringstream content;
+  content << in.rdbuf();
+  std::optional<std::string> secret = SecretIn(content.str());
+  if (secret && !secret->empty()) return secret;
+  error = "cannot use the key file " + file + ": " + (secret ? "it is empty" : kWhyNoSecret);
+  return std::nullopt;
+}
+
+std::array<std::string*, 4> FilesOf(Options& options) {
+  return {&options.key_file, &options.certificate_file, &options.private_key_file, &options.authority_file};
+}
+
+// It changes when any of the files does. It is empty if one is missing, or is a pipe, which can be read only once.
+std::string EditionOf(Options options) {
+  std::ostringstream edition;
+  for (const std::string* file : FilesOf(options)) {
+    struct stat status;
+    if (file->empty()) continue;
+    if (stat(file->c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return "";
+    edition << status.st_ino << ' ' << status.st_size << ' ' << status.st_ctim.tv_sec << ' ' << status.st_ctim.tv_nsec
+            << ' ';
+  }
+  return edition.str();
+}
+
 }  // namespace
 
-std::unique_ptr<Credential> Credential::Load(const Options& options, std::string& error) {
+std::string PairOfKeyFile(const std::string& file) {
+  std::string ignored;
+  std::error_code absent;
+  return std::filesystem::is_regular_file(file, absent) ? PairNamedIn(ReadSecret(file, ignored).value_or("")) : "";
+}
+
+std::shared_ptr<const Credential> Credential::Load(const Options& options, std::string& error) {
   if (options.key_file.empty() == options.certificate_file.empty()) {
     error = "a TCP endpoint needs either a key file or a certificate";
     return nullptr;
   }
-  auto credential = std::make_unique<Credential>();
+  auto credential = std::make_shared<Credential>();
   SSL_CTX* context = credential->context();
   HITLESS_ASSERT(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   // With a key no authority is trusted, so an impostor cannot get round it by showing a certificate.
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
-  credential->identity_ = options.application;
+  credential->options_ = options;
+  for (std::string* file : FilesOf(credential->options_)) {
+    std::error_code ignored;
+    if (!file->empty()) *file = std::filesystem::absolute(*file, ignored);  // The program may change its folder.
+  }
+  credential->edition_ = EditionOf(options);
   const bool loaded = options.key_file.empty() ? credential->LoadCertificates(options, error)
                                                : credential->LoadKey(options.key_file, error);
   return loaded ? std::move(credential) : nullptr;
 }
 
+std::shared_ptr<const Credential> Credential::Renewed() const {
+  std::string ignored;
+  const std::string edition = EditionOf(options_);
+  return edition.empty() || edition == edition_ ? nullptr : Load(options_, ignored);
+}
+
 bool Credential::LoadKey(const std::string& file, std::string& error) {
-  std::ifstream in(file, std::ios::binary);
-  if (!in) {
-    error = "cannot read the key file " + file + ": " + std::strerror(errno);
-    return false;
-  }
-  std::ostringstream content;
-  content << in.rdbuf();
-  std::string secret = content.str();
-  secret.erase(secret.find_last_not_of(" \t\n\v\f\r") + 1);
-  SHA256(AsBytes(secret).data(), secret.size(), key_.data());
+  const std::optional<std::string> secret = ReadSecret(file, error);
+  if (!secret) return false;
+  SHA256(AsBytes(*secret).data(), secret->size(), key_.data());
+  decltype(key_) digest;
+  SHA256(key_.data(), key_.size(), digest.data());
+  key_name_ = KeyName(digest);
   SSL_CTX_set_app_data(context(), this);
   SSL_CTX_set_psk_use_session_callback(context(), OfferKey);
   return true;
@@ -73,16 +120,18 @@ bool Credential::LoadCertificates(const Options& options, std::string& error) {
 
 int Credential::OfferKey(SSL* ssl, const EVP_MD*, const unsigned char** identity, size_t* size, SSL_SESSION** session) {
   const auto& self = *static_cast<const Credential*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
-  *identity = AsBytes(self.identity_).data();
-  *size = self.identity_.size();
+  *identity = AsBytes(self.options_.application).data();
+  *size = self.options_.application.size();
   *session = SSL_SESSION_new();
   return *session && SSL_SESSION_set1_master_key(*session, self.key_.data(), self.key_.size()) &&
          SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kAes128GcmSha256)) &&
          SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION);
 }
 
-Tls::Tls(const Credential& credential, const std::string& host) : ssl_(SSL_new(credential.context()), SSL_free) {
+Tls::Tls(std::shared_ptr<const Credential> credential, const std::string& host)
+    : credential_(std::move(credential)), ssl_(SSL_new(credential_->context()), SSL_free) {
   HITLESS_ASSERT(ssl_ && SSL_set1_host(ssl_.get(), host.c_str()));
+  if (!credential_->key_name().empty()) SSL_set_tlsext_host_name(ssl_.get(), credential_->key_name().c_str());
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_connect_state(ssl_.get());
 }

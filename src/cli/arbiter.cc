@@ -6,6 +6,7 @@
 #include "host/config/parts.h"
 #include "host/log.h"
 #include "host/system/process.h"
+#include "host/system/service_manager.h"
 
 namespace hitless::cli {
 namespace {
@@ -55,6 +56,7 @@ Outcome Arbiter(const ArbiterOptions& options) {
   }
   host::Log log(host::LogFormat::kText, "arbiter");
   const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
+  if (server.ok()) host::TellReady();
   const absl::Status status = server.ok() ? (*server)->Run(stop_signals.get()) : server.status();
   return status.ok() ? Outcome(Exit::kDone) : status;
 }

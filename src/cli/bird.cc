@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "base/codec.h"
 #include "cli/command.h"
 #include "host/config/parts.h"
 #include "host/kernel/bgp_messages.h"
@@ -16,6 +17,7 @@
 #include "host/spare/repertoire.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::cli {
 namespace {
@@ -60,8 +62,8 @@ constexpr char kBirdRouter[] = R"(
 protocol bgp {name} {{
   local as {as};
   neighbor {router} as {router_as};
-  bfd;
-  hold time 3;  # BFD tells nothing of an uplink that fails before BFD itself is up
+{password}  bfd;
+  hold time {hold};  # BFD tells nothing of an uplink that fails before BFD itself is up
   connect delay time 1;
   connect retry time 1;
   error wait time 0, 0;
@@ -82,6 +84,36 @@ std::string ProtocolName(const IpAddress& router) {
   std::replace_if(
       name.begin(), name.end(), [](char each) { return each == '.' || each == ':'; }, '_');
   return name;
+}
+
+// It must be unique in the AS, and not zero (RFC 6286). IPv6 addresses often differ only in their first bytes.
+IpAddress RouterId(const IpAddress& own) {
+  if (own.family() == Family::kIpv4) return own;
+  Bytes id;
+  Encoder{id}(std::max(Crc32c(own.bytes()), 1u));
+  return *IpAddress::FromBytes(id);
+}
+
+std::string WithScope(std::span<const host::Config> configs, const IpAddress& router) {
+  for (const host::Config& config : configs) {
+    const host::Machine& self = config.self();
+    const auto index = static_cast<size_t>(std::ranges::find(self.routers, router) - self.routers.begin());
+    if (index == self.routers.size() || !sctp::IsIpv6LinkLocal(router)) continue;
+    return fmt::format("{} % '{}'", router.ToString(), self.interfaces[index]);
+  }
+  return router.ToString();
+}
+
+absl::StatusOr<std::string> PasswordLine(const host::BgpConfig& bgp) {
+  constexpr size_t kLongest = 80;  // Linux's limit
+  if (bgp.password_file.empty()) return "";
+  const absl::StatusOr<std::string> password = host::ReadPassword(bgp.password_file);
+  if (!password.ok()) return password.status();
+  if (password->size() > kLongest || password->find('"') != std::string::npos) {
+    return absl::InvalidArgumentError(fmt::format("the password in {} must have at most {} bytes, and no '\"'",
+                                                  bgp.password_file.string(), kLongest));
+  }
+  return fmt::format("  password \"{}\";\n", *password);
 }
 
 // Both machines' addresses that peers reach through each of this machine's routers.
@@ -145,21 +177,23 @@ class ControlSocket {
 
 }  // namespace
 
-std::string BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address) {
+absl::StatusOr<std::string> BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address) {
   using namespace fmt::literals;
   const host::BgpConfig& own = *configs.front().bgp;
-  const IpAddress id = *IpAddress::FromBytes(own_address.bytes().last(4));
+  const absl::StatusOr<std::string> password = PasswordLine(own);
+  if (!password.ok()) return password.status();
   std::string text =
-      fmt::format(kBirdHead, "id"_a = id.ToString(), "interval"_a = own.bfd_interval / 1ms,
+      fmt::format(kBirdHead, "id"_a = RouterId(own_address).ToString(), "interval"_a = own.bfd_interval / 1ms,
                   "multiplier"_a = own.bfd_multiplier, "daemon"_a = bgp::kDaemonAddress, "port"_a = own.port,
                   "as"_a = bgp::kLoopbackAs, "gateway"_a = bgp::kGatewayAddress, "hold"_a = bgp::kHoldTime.count());
   std::string up, down;
   for (const auto& [router, routes] : RoutesByRouter(configs)) {
     const std::string sign = bgp::SignOf(router).ToString();
-    up += fmt::format("  route {} via {} bfd;\n", sign, router.ToString());
+    up += fmt::format("  route {} via {} bfd;\n", sign, WithScope(configs, router));
     down += fmt::format("  route {} unreachable;\n", sign);
     text +=
-        fmt::format(kBirdRouter, "name"_a = ProtocolName(router), "as"_a = own.local_as, "router"_a = router.ToString(),
+        fmt::format(kBirdRouter, "name"_a = ProtocolName(router), "as"_a = own.local_as,
+                    "router"_a = WithScope(configs, router), "password"_a = *password, "hold"_a = own.hold_time / 1s,
                     "router_as"_a = own.router_as, "family"_a = router.family() == Family::kIpv4 ? "ipv4" : "ipv6",
                     "routes"_a = fmt::format("{}", fmt::join(routes, ", ")));
   }
@@ -183,6 +217,13 @@ absl::StatusOr<BirdView> AskBird(const host::Config& config, const std::vector<I
   return view;
 }
 
+Outcome PrintBirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address) {
+  const absl::StatusOr<std::string> text = BirdConfiguration(configs, own_address);
+  if (!text.ok()) return text.status();
+  fmt::print("{}", *text);
+  return Exit::kDone;
+}
+
 Outcome GuardBird(const host::Config& config) {
   const absl::Status status = config.bgp ? host::kernel::GuardRoutingDaemon(config.bgp->port) : absl::OkStatus();
   return status.ok() ? Outcome(Exit::kDone) : status;
@@ -197,8 +238,7 @@ Outcome Bird(const host::Config& config) {
     served = repertoire->pairs();
     std::erase_if(served, [](const host::Config& each) { return !each.bgp; });
   }
-  fmt::print("{}", BirdConfiguration(served, config.self().management));
-  return Exit::kDone;
+  return PrintBirdConfiguration(served, config.self().management);
 }
 
 }  // namespace hitless::cli

@@ -2,13 +2,15 @@
 
 #include <absl/status/statusor.h>
 
+#include "cli/command.h"
 #include "host/config/config.h"
 
 // The routing daemon of a routed site: its configuration, and what it says when asked.
 namespace hitless::cli {
 
 // A machine's bird.conf. A spare has a configuration for each side that it may take, and a pair's machine just one.
-std::string BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address);
+absl::StatusOr<std::string> BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address);
+Outcome PrintBirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address);
 
 struct RouterView {
   IpAddress router;

@@ -5,6 +5,7 @@
 #include "cli/bird.h"
 #include "cli/settings.h"
 #include "host/arbiter/arbiter.h"
+#include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/daemon/report.h"
 #include "host/kernel/inspection.h"
@@ -16,6 +17,7 @@ namespace hitless::cli {
 namespace {
 
 constexpr Duration kSlowArbiter = 100ms;
+constexpr Duration kRenewWithin = 14 * 24h;  // as in the alert HitlessCertificateExpires
 
 enum class Verdict { kOk, kWarning, kFailed };
 constexpr std::array kVerdictNames = {"ok", "warning", "failed"};
@@ -28,6 +30,7 @@ class Examination {
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     if (config.bgp) CheckRouting();
     CheckDisk();
+    CheckFiles();
     CheckLocalUsers();
     if (paired()) CheckArbiter();
     CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
@@ -149,6 +152,16 @@ class Examination {
     Expect("disk", room >= needed, SizeText(room) + " free for the WAL", Verdict::kFailed,
            fmt::format("{} has {} free, and the WAL may need {}", config_.state_dir.string(), SizeText(room),
                        SizeText(needed)));
+  }
+
+  void CheckFiles() {
+    const host::WallTime now = std::chrono::system_clock::now();
+    for (const std::string& objection : host::ObjectionsTo(config_, now)) Note("file", Verdict::kFailed, objection);
+    for (const host::Validity& each : config_.validities()) {
+      if (!each.At(now).ok()) continue;
+      const std::string text = fmt::format("{} expires at {}", each.file.string(), host::DateText(each.until));
+      Expect("certificate", each.until - now > kRenewWithin, text, Verdict::kWarning, text + "; renew it, and reload");
+    }
   }
 
   // Version 1.0.0 admitted the socket's whole group. This can be run before the restart that ends that.

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "host/arbiter/etcd_store.h"
+#include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/system/errors.h"
 #include "host/system/secure_random.h"
@@ -86,7 +87,9 @@ std::string EtcdUserScript(const std::string& pair) {
   const std::string user = "hitless-" + pair;
   std::string script = fmt::format(
       "#!/bin/sh\n# Adds a user who can touch this pair's keys and no others. Set ETCDCTL_* to reach etcd as root.\n"
-      "set -e\netcdctl user add {0} --interactive=false <\"$(dirname \"$0\")/etcd.password\"\n"
+      "set -e\n# An editor may have added a byte order mark, which is no part of the password.\n"
+      "password=$(sed '1s/^\\xef\\xbb\\xbf//' \"$(dirname \"$0\")/etcd.password\")\n"
+      "printf '%s\\n' \"$password\" | etcdctl user add {0} --interactive=false\n"
       "etcdctl role add {0}\netcdctl user grant-role {0} {0}\n",
       user);
   for (const std::string& prefix : host::arbiter::EtcdPrefixes(pair)) {
@@ -136,8 +139,13 @@ absl::Status WriteAndCheck(const InitOptions& options, const fs::path& folder, F
       return absl::InvalidArgumentError("Those options do not make a valid pair:\n" +
                                         std::string(config.status().message()));
     }
+    const std::vector<std::string> objections = host::ObjectionsTo(*config, std::chrono::system_clock::now());
+    if (!objections.empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("Those options do not make a valid pair:\n{}", fmt::join(objections, "\n")));
+    }
     if (options.etcd.empty()) files["arbiter/" + options.pair + ".key"] = host::ArbiterKeyText(config->key);
-    if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management);
+    if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management).value();
   }
   return WriteFiles(folder, files);
 }

@@ -330,7 +330,8 @@ class CommandLine {
     Option(command, "--certificate-file", "PEM", etcd.certificates.certificate_file, "Our certificate");
     Option(command, "--private-key-file", "PEM", etcd.certificates.private_key_file, "Its key");
     Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/ and /hitless/spares/");
-    Option(command, "--password-file", "FILE", etcd.password_file, "Their password")->check(CLI::ExistingFile);
+    Option(command, "--password-file", "FILE", etcd.password_file, "Their password")
+        ->check([](const std::string& file) { return std::string(host::ReadPassword(file).status().message()); });
     command->add_flag("--etcd-in-clear", etcd.password_may_be_clear, "Let it cross the network without TLS");
     Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
     return WithJson(command);

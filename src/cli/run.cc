@@ -10,6 +10,7 @@
 #include "host/spare/service_note.h"
 #include "host/system/allocator.h"
 #include "host/system/process.h"
+#include "host/system/service_manager.h"
 
 namespace hitless::cli {
 namespace {
@@ -60,6 +61,7 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
 
   for (std::optional<pair::Spare::Place> place = host::ReadServiceNote(repertoire);; place.reset()) {
     if (!place) {
+      host::TellReady();
       const auto found = lookout.AwaitSide(signals);
       if (!found.ok() || !*found) return found.status();
       place = *found;
@@ -100,8 +102,7 @@ Outcome Spare(const SpareOptions& options) {
   std::vector<host::Config> routed = repertoire->pairs();
   std::erase_if(routed, [](const host::Config& each) { return !each.bgp; });
   if (routed.empty()) return absl::InvalidArgumentError("none of those pairs has a [bgp] table");
-  fmt::print("{}", BirdConfiguration(routed, repertoire->AdminConfig().self().management));
-  return Exit::kDone;
+  return PrintBirdConfiguration(routed, repertoire->AdminConfig().self().management);
 }
 
 }  // namespace hitless::cli

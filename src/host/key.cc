@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/assert.h"
+#include "base/secret_text.h"
 
 namespace hitless::host {
 namespace {
@@ -17,21 +18,47 @@ constexpr size_t kMinSecretSize = 16;
 
 }  // namespace
 
-absl::StatusOr<Key> Key::Read(const std::filesystem::path& file) {
-  const auto failure = [&](std::string_view why) {
-    return absl::InvalidArgumentError(
-        fmt::format("cannot use {} as a key: {}; make one with `openssl rand -hex 32`", file.string(), why));
-  };
+absl::StatusOr<std::string> ReadSecret(const std::filesystem::path& file) {
   std::ifstream in(file, std::ios::binary);
-  if (!in) return failure(std::strerror(errno));
+  if (!in) return absl::InvalidArgumentError(std::strerror(errno));
   std::ostringstream content;
   content << in.rdbuf();
-  std::string secret = content.str();
-  secret.erase(secret.find_last_not_of(" \t\n\v\f\r") + 1);
-  if (secret.size() < kMinSecretSize) return failure(fmt::format("it is shorter than {} bytes", kMinSecretSize));
+  std::optional<std::string> secret = SecretIn(content.str());
+  if (!secret) return absl::InvalidArgumentError(kWhyNoSecret);
+  return *std::move(secret);
+}
+
+absl::StatusOr<std::string> ReadPassword(const std::filesystem::path& file) {
+  const absl::StatusOr<std::string> secret = ReadSecret(file);
+  if (secret.ok() && !secret->empty()) return secret->substr(0, secret->find_first_of("\r\n"));
+  const std::string why(secret.ok() ? "it is empty" : secret.status().message());
+  return absl::InvalidArgumentError(fmt::format("cannot use {} as a password: {}", file.string(), why));
+}
+
+absl::StatusOr<Key> Key::Read(const std::filesystem::path& file, std::string* secret) {
+  const auto failure = [&](std::string_view why) {
+    return absl::InvalidArgumentError(fmt::format("cannot use {} as a key: {}", file.string(), why));
+  };
+  constexpr char kAdvice[] = "make one with `openssl rand -hex 32`";
+  const absl::StatusOr<std::string> read = ReadSecret(file);
+  if (!read.ok()) {
+    std::error_code ignored;
+    const std::string why(read.status().message());
+    return failure(std::filesystem::exists(file, ignored) ? why : why + "; " + kAdvice);
+  }
+  if (read->size() < kMinSecretSize) {
+    return failure(fmt::format("it is shorter than {} bytes; {}", kMinSecretSize, kAdvice));
+  }
+  if (secret) *secret = *read;
   Key key;
-  SHA256(AsBytes(secret).data(), secret.size(), key.bytes.data());
+  SHA256(AsBytes(*read).data(), read->size(), key.bytes.data());
   return key;
+}
+
+std::string Key::Name() const {
+  decltype(bytes) digest;
+  SHA256(bytes.data(), bytes.size(), digest.data());
+  return KeyName(digest);
 }
 
 Key Key::Derive(std::string_view purpose) const {

@@ -42,6 +42,25 @@ TEST(EmbeddedArbiter, ReportsEachSwapThatLandsOnce) {
   EXPECT_EQ(line["record"]["reason"], "gave-way");
 }
 
+TEST(EmbeddedArbiter, ReportsChangesAndNoMereRenewal) {
+  size_t lines = 0;
+  Embedded server;
+  ServerConfig settings = server.Settings();
+  settings.on_swap = [&](const std::string&) { ++lines; };
+  server.Start(settings);
+  const auto arbiter = Must(Connect(server.ConfigFor("pair")));
+  pair::Reading reading = Must(arbiter->Read());
+  pair::Record record = RecordOfEpoch(3);
+  for (int swap = 0; swap < 6; ++swap) {
+    ++record.sequence;
+    ++record.wal.position;
+    record.knocked = swap >= 3;
+    reading = Must(TrySwap(*arbiter, reading, record));
+  }
+  server.Kill();
+  EXPECT_EQ(lines, 2);
+}
+
 TEST(EmbeddedArbiter, RequestThatWasLostIsSentAgain) {
   Embedded server;
   const auto arbiter = Must(Connect(server.ConfigFor("pair")));

@@ -164,6 +164,21 @@ TEST(Etcd, OnePairsUserDoesNotChangeAnothersRecord) {
   EXPECT_EQ(Must(TrySwap(*owner, reading, RecordOfEpoch(3))).record, RecordOfEpoch(3));
 }
 
+TEST(Etcd, ClientCarriesOnWhileAuthenticationIsSwitchedOffAndOn) {
+  Etcd etcd;
+  etcd.Start();
+  etcd.Run(etcd.Etcdctl() + "user add root:root");
+  Config config = etcd.ConfigFor("pair");
+  config.user = config.password = "root";
+  const auto arbiter = Must(Connect(config));
+  pair::Reading reading = Must(arbiter->Read());
+  for (uint32_t epoch = 1; const char* command : {"auth enable", "--user root:root auth disable", "auth enable"}) {
+    etcd.Run(etcd.Etcdctl() + command);
+    reading = Must(TrySwap(*arbiter, reading, RecordOfEpoch(epoch)));
+    EXPECT_EQ(reading.record, RecordOfEpoch(epoch++));
+  }
+}
+
 TEST(Etcd, TokenFromBeforeARestoreIsReplaced) {
   Etcd etcd;
   etcd.Start();

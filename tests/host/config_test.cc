@@ -1,8 +1,11 @@
 #include "host/config/config.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "host/config/objections.h"
+#include "host/config/parts.h"
+#include "host/config/settings.h"
 #include "scratch_folder.h"
 
 namespace hitless::host {
@@ -30,6 +33,50 @@ class ConfigTest : public testing::Test {
 
   ScratchFolder folder_;
 };
+
+TEST_F(ConfigTest, EmptyListOfThoseWhoMayIsNotTakenForEveryone) {
+  for (const char* table : {"[[listener]]\nport = 7\n", "[[permit]]\n"}) {
+    EXPECT_TRUE(ProblemWith(std::string(table) + "application = 'echo'\nallow = []").ends_with("to allow everyone"));
+  }
+  EXPECT_FALSE(Load("monitors = []\n" + std::string(kPair)).ok());
+}
+
+TEST_F(ConfigTest, KeysAndPasswordsAreTheSameAfterAVisitToWindows) {
+  const std::string text = "arbiter.user = 'u'\narbiter.password_file = 'password'\n" + std::string(kPair);
+  folder_.Write("password", "secret\n");
+  const Config clean = Load(text).value();
+  folder_.Write("arbiter.key", "\xef\xbb\xbf" + ArbiterKeyText(clean.key) + "\r\n");
+  folder_.Write("pair.key", std::string("\xef\xbb\xbf") + "0123456789abcdef\r\n");
+  folder_.Write("password", "\xef\xbb\xbfsecret\r\n");
+  const Config saved = Load(text).value();
+  EXPECT_EQ(SettingsOf(saved), SettingsOf(clean));
+  EXPECT_EQ(ArbiterPart(saved).password, "secret");
+  EXPECT_EQ(ReadArbiterKey(folder_.path() / "arbiter.key").value(), ArbiterKey(clean.key));
+  folder_.Write("password", "another");
+  EXPECT_EQ(Differences(SettingsOf(Load(text).value()), SettingsOf(clean)), std::vector<std::string>{"arbiter.files"});
+  folder_.Write("password", "\r\n");
+  EXPECT_THAT(std::string(Load(text).status().message()), testing::EndsWith("it is empty"));
+}
+
+TEST_F(ConfigTest, WhatLoadsAndCouldNotWorkMeetsAnObjection) {
+  const auto objections = [&](const std::string& before, const std::string& after = "") {
+    const Config config = Load(before + "\n" + std::string(kPair) + after).value();
+    return fmt::to_string(fmt::join(ObjectionsTo(config, std::chrono::system_clock::now()), "\n"));
+  };
+  using testing::HasSubstr;
+  EXPECT_EQ(objections("on_role_change = ['sh', '-c', 'true']\nfailover.suspect_after_ms = 2800"), "");
+  EXPECT_THAT(objections("failover.suspect_after_ms = 5000"), HasSubstr("5020 ms when the primary hangs"));
+  EXPECT_THAT(objections("failover.max_timeout_ms = 2990"), HasSubstr("3010 ms when the primary hangs"));
+  EXPECT_THAT(objections("failover.slow_standby_ms = 1400"), HasSubstr("3050 ms when the standby is slow"));
+  EXPECT_EQ(objections("failover = {suspect_after_ms = 5000, max_stall_ms = 6000}"), "");
+  EXPECT_THAT(objections("on_role_change = 'sh -c true'"), HasSubstr("as a list"));
+  EXPECT_THAT(objections("steering.hook = ['/etc/passwd']"), HasSubstr("no program"));
+  EXPECT_THAT(objections("state_dir = 'pair.key/state'"), HasSubstr("is no folder"));
+  EXPECT_THAT(objections("dial = [{addresses = '224.0.0.1', port = 7, application = 'echo'}]"), HasSubstr("one host"));
+  EXPECT_THAT(objections("arbiter.user = 'u'\narbiter.password_file = 'pair.key'"), HasSubstr("embedded arbiter"));
+  folder_.Write("echo.key", "pair site-2\n0123456789abcdef");
+  EXPECT_THAT(objections("", "key_file = 'echo.key'"), HasSubstr("`pair site-2`"));
+}
 
 TEST_F(ConfigTest, SidesFollowTheOrderOfNames) {
   const Config config = LoadPairWith("").value();

@@ -21,7 +21,7 @@ arbiter = {endpoints = "203.0.113.9:7413", user = "u", password_file = "one.key"
 application_tls = {ca_file = "one.key", certificate_file = "one.key", private_key_file = "one.key"}
 bgp = {local_as = 65010, router_as = 65000}
 spares = {link_interface = "link0", management_interface = "eth0"}
-application = [{name = "idle"}, {name = "echo"}, {name = "b"}]
+application = [{name = "idle", key_file = "one.key"}, {name = "echo"}, {name = "b"}]
 listener = [{port = 2905, application = "echo"}]
 dial = [{port = 2905, application = "echo", addresses = "192.0.2.100"}]
 permit = [{application = "echo"}]
@@ -37,7 +37,7 @@ limits = {}
 )";
 
 constexpr std::string_view kValues =
-    R"(values = [true, false, 2, 3, 8, 40, 400, 2000, 30000, 2000000, "b", "c", "two.key",
+    R"(values = [true, false, 2, 3, 8, 40, 400, 2000, 4000, 30000, 2000000, "b", "c", "two.key",
   "json", "warning", "etcd", "ip", "192.0.2.77", "203.0.113.9:7414", ["192.0.2.1", "192.0.2.2"]])";
 
 // It asks the parser which keys there are, so that a new one cannot be forgotten.

@@ -22,6 +22,7 @@ nodes.a = {{ service = "127.0.1.1/8", link = "127.0.2.1", management = "127.0.3.
 nodes.b = {{ service = "127.0.1.2/8", link = "127.0.2.2", management = "127.0.3.2" }}
 arbiter.endpoints = ["127.0.3.3:7413"]
 application = [{{ name = "echo" }}]
+application_tls = {{ ca_file = "tls.pem", certificate_file = "tls.pem", private_key_file = "tls.key" }}
 peer.east.addresses = ["127.0.4.1"]
 listener = [{{ port = 2905, application = "echo" }}]
 """
@@ -34,6 +35,8 @@ def scrapes(tmp_path_factory):
     programs = Path(os.environ["HITLESS_BIN"])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     (folder / "pair.key").write_text("pair site\n" + os.urandom(16).hex())
+    certify = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=site -keyout tls.key -out tls.pem"
+    subprocess.run(certify.split(), cwd=folder, check=True, capture_output=True)
     for node in _MANAGEMENT:
         (folder / f"{node}.toml").write_text(_CONFIGURATION.format(node=node))
     (folder / "a").mkdir()

@@ -273,3 +273,41 @@ def test_ipv6_goes_on_when_a_router_changes_its_mac_unannounced(make_site):
     eventually(is_answered)
     site.office.shell("ip link set switch address 02:00:00:00:00:02")
     assert is_answered()
+
+
+_LINK_LOCAL_ROUTER = """
+router id 10.0.0.1; protocol device {} protocol kernel { ipv6 { export all; }; }
+protocol bfd { interface "*" { interval 300 ms; }; }
+template bgp gateways { local as 65000; bfd; password "it's a secret"; ipv6 { import all; export none; }; }
+protocol bgp from gateways { neighbor fe80::a % switch as 65010; }
+protocol bgp from gateways { neighbor fe80::b % switch as 65010; }
+"""
+
+
+def test_router_may_be_link_local_and_ask_for_a_password(make_site):
+    peers = "--service 2001:db8::1,2001:db8::2 --router fe80::1,fe80::1 --local-as 65010 --router-as 65000"
+    site = make_site(steering="adoption", peers=peers)
+    site.office.shell("ip address flush dev switch scope link; ip address add fe80::1/64 dev switch nodad")
+    for name, gateway in ("a", site.a), ("b", site.b):
+        gateway.host.shell(f"ip address flush dev eth0 scope link; ip address add fe80::{name}/64 dev eth0 nodad")
+        settings = '[bgp]\npassword_file = "bgp.password"\nhold_time_ms = 9000'
+        gateway.config.write_text(gateway.config.read_text().replace("[bgp]", settings))
+        (gateway.config.parent / "bgp.password").write_bytes(b"it's a secret\r\n")
+        (gateway.config.parent / "bird.conf").write_text(gateway.text("bird"))
+        assert "hold time 9;" in gateway.text("bird")
+        start_bird(gateway.host, gateway.config.parent)
+    (site.folder / "bird.conf").write_text(_LINK_LOCAL_ROUTER)
+    start_bird(site.office, site.folder)
+    site.start_arbiter()
+    site.a.start()
+    site.b.start()
+    eventually(lambda: site.a.status().get("protected") and site.b.status().get("protected"), 30)
+    site.a.kill()
+    eventually(lambda: site.office.shell("ip -6 route show proto bird").count("via fe80::b") == 2)
+
+
+def test_machines_whose_ipv6_addresses_end_alike_get_different_router_ids(make_site):
+    office = make_site().office
+    options = "--interface eth0 --link 198.51.100.1,198.51.100.2 --management 2001:db8:1::5,2001:db8:2::5"
+    office.ask(*f"init other {ROUTED} {options} --arbiter {OFFICE}:7413".split())
+    assert len(set(office.shell("grep -h '^router id' other/?/bird.conf").splitlines())) == 2

@@ -41,6 +41,9 @@ struct Config {
   Duration timeout = 0s;
 };
 
+// As the library that will connect to it reads the URL. Empty if that cannot.
+std::string HostOf(const std::string& url);
+
 // Whether etcd's password would leave this machine without TLS.
 bool ExposesPassword(const Config& config);
 

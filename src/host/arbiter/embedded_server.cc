@@ -5,6 +5,7 @@
 
 #include "host/arbiter/embedded_database.h"
 #include "host/arbiter/embedded_protocol.h"
+#include "host/arbiter/record_json.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
 
@@ -74,12 +75,13 @@ class Server : public EmbeddedServer {
   }
 
   Reply Serve(const Question& question, const UdpAddress& from) {
+    const std::string before = question.swap ? database_.Read(question.pair).record : "";
     const bool swapped = question.swap && database_.CompareAndSwap(question.pair, *question.swap);
     Stored stored = database_.Read(question.pair);
     if (question.history_slot) stored.record = database_.ReadHistory(question.pair, *question.history_slot);
 
     Reply reply{from, Seal(Answer{question.nonce, stored}, KeyOf(question.pair))};
-    if (swapped) {
+    if (swapped && !OnlyRenews(before, question.swap->record)) {
       const Duration time = std::chrono::system_clock::now().time_since_epoch();
       reply.swap_line = fmt::format(R"({{"pair":"{}","time_ns":{},"revision":{},"record":{}}})", question.pair,
                                     time.count(), stored.revision, question.swap->record);

@@ -50,8 +50,8 @@ std::vector<std::string> InOrderOfAsking(const Config& config) {
 absl::Status EtcdCluster::Check(const Config& config) {
   if (config.endpoints.empty()) return absl::InvalidArgumentError("name at least one of etcd's endpoints");
   for (const std::string& url : config.endpoints) {
-    if (url.starts_with("https://")) continue;
-    if (!url.starts_with("http://") || !config.ca_file.empty() || !config.certificate_file.empty()) {
+    const bool may_be_plain = config.ca_file.empty() && config.certificate_file.empty();
+    if (HostOf(url).empty() || !(url.starts_with("https://") || (url.starts_with("http://") && may_be_plain))) {
       return absl::InvalidArgumentError(fmt::format("write etcd's endpoint \"{}\" as https://host:port", url));
     }
   }

@@ -24,8 +24,11 @@ absl::StatusOr<Json> Interpret(const absl::StatusOr<HttpResponse>& response) {
 
   std::string why = TextAt(json, "/message");
   if (why.empty()) why = fmt::format("HTTP {}: {:.200}", response->code, response->body);
-  // A signed token goes stale when any user or role changes, which etcd reports as a bad argument.
-  if (response->code == 401 || why.find(" is old") != std::string::npos) return absl::UnauthenticatedError(why);
+  if (response->code == 404) why += "; it takes etcd 3.4 or later, with `enable-grpc-gateway: true`";
+  // A signed token goes stale when any user or role changes. etcd reports that, and a missing one, as a bad argument.
+  if (response->code == 401 || absl::StrContains(why, " is old") || absl::EndsWith(why, "user name is empty")) {
+    return absl::UnauthenticatedError(why);
+  }
   return response->code == 403 ? absl::PermissionDeniedError(why) : absl::UnavailableError(why);
 }
 
@@ -89,12 +92,12 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done) {
   if (login_.user.empty()) return Post(std::move(request), std::move(done));
   const auto log_in_then_post = [this, request, done] {
     LogIn([this, request = request, done](absl::Status status) mutable {
-      request.authorization = login_.token;
+      request.authorization = login_.token.value_or("");
       status.ok() ? Post(request, done) : done(status);
     });
   };
-  if (login_.token.empty()) return log_in_then_post();
-  request.authorization = login_.token;
+  if (!login_.token) return log_in_then_post();
+  request.authorization = *login_.token;
   Post(std::move(request), [this, log_in_then_post, done](absl::StatusOr<Json> result) {
     if (absl::IsUnauthenticated(result.status())) return log_in_then_post();
     if (!result.ok()) DoubtToken();
@@ -116,6 +119,8 @@ void EtcdMember::LogIn(std::function<void(absl::Status)> done) {
   const Json credentials = {{"name", login_.user}, {"password", login_.password}};
   Post({url_ + "/v3/auth/authenticate", credentials.dump(-1, ' ', false, Json::error_handler_t::replace)},
        [this](absl::StatusOr<Json> result) {
+         // etcd's own client also carries on without a token then.
+         if (absl::EndsWith(result.status().message(), "authentication is not enabled")) result = Json::object();
          if (result.ok()) login_.token = TextAt(*result, "/token");
          for (const auto& waiter : std::exchange(awaiting_login_, {})) waiter(result.status());
        });

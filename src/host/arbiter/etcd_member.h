@@ -11,8 +11,8 @@ namespace hitless::host::arbiter {
 struct EtcdLogin {
   std::string user;  // empty for none
   std::string password;
-  std::string token;
-  Instant answered_at = kLongAgo;  // by any member
+  std::optional<std::string> token;  // empty while the cluster has its authentication off
+  Instant answered_at = kLongAgo;    // by any member
 };
 
 // Transactions with one member of etcd, through its JSON gateway. It lives on the HttpLoop's thread.

@@ -97,6 +97,18 @@ std::string ToJson(const NamedRecord& named) {
   return json.dump();
 }
 
+// It compares the keys that it does not know too, since the arbiter may be older than the pair.
+bool OnlyRenews(std::string_view earlier, std::string_view later) {
+  const auto lasting_part = [](std::string_view text) {
+    const auto is_kept = [](int, Json::parse_event_t event, const Json& parsed) {
+      return event != Json::parse_event_t::key ||
+             (parsed != "sequence" && parsed != "written_ms" && parsed != "position");
+    };
+    return Json::parse(text, is_kept, /*allow_exceptions=*/false);
+  };
+  return lasting_part(earlier) == lasting_part(later);
+}
+
 absl::StatusOr<NamedRecord> RecordFromJson(std::string_view text) {
   try {
     return Decode(Json::parse(text));

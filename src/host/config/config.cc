@@ -6,14 +6,17 @@
 
 #include <cstring>
 #include <fstream>
+#include <map>
 #include <set>
 
+#include "base/secret_text.h"
 #include "host/arbiter/arbiter.h"
 #include "host/config/peers.h"
 #include "host/config/section.h"
 #include "host/config/settings.h"
 #include "host/kernel/config.h"
 #include "pair/timers.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::host {
 namespace {
@@ -45,7 +48,7 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
   file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});
   file.Read("on_role_change", config.on_role_change);
-  file.Read("monitors", config.monitors);
+  file.ReadRestriction("monitors", config.monitors, "let any host use the admin port");
   file.Read("ignore_peer_addresses", config.node.sctp.ignored_addresses);
 }
 
@@ -165,6 +168,15 @@ void ReadCertificates(Section& section, Certificates& files) {
   ReadReadable(section, "private_key_file", files.private_key_file);
   if (section.Has("certificate_file")) section.Require("private_key_file", R"("key.pem")");
   if (section.Has("private_key_file")) section.Require("certificate_file", R"("certificate.pem")");
+  files.Inspect();
+}
+
+void ReadArbiterPassword(Section& section, ArbiterConfig& arbiter) {
+  if (!section.Read("password_file", arbiter.password_file)) return;
+  const absl::StatusOr<std::string> password = ReadPassword(arbiter.password_file);
+  if (!password.ok())
+    return section.Reject("password_file", "is of no use: " + std::string(password.status().message()));
+  arbiter.password_digest = Crc32c(Key{}.Derive(*password).bytes);
 }
 
 // One that is not given grows from its default to what the others need.
@@ -191,7 +203,7 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   }
   ReadCertificates(section, arbiter.certificates);
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
-  ReadReadable(section, "password_file", arbiter.password_file);
+  ReadArbiterPassword(section, arbiter);
   section.Read("password_in_clear", arbiter.password_may_be_clear);
   const bool exposed = arbiter::ExposesPassword({.endpoints = arbiter.endpoints, .user = arbiter.user});
   if (exposed && !arbiter.password_may_be_clear) {
@@ -204,7 +216,10 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
 void ReadPair(Section& file, Config& config) {
   pair::Config& pair = config.node.pair;
   file.Table("arbiter", [&](Section& section) { ReadArbiter(section, config.arbiter, pair); });
-  file.Table("failover", [&](Section& section) { ReadTimers(section, "failover", pair); });
+  file.Table("failover", [&](Section& section) {
+    ReadTimers(section, "failover", pair);
+    section.Read("max_stall_ms", config.max_stall, 1ms, 24h);
+  });
   file.Table("link", [&](Section& section) {
     section.Read("fallback", pair.link_fallback);
     if (uint8_t dscp = 0; section.Read("dscp", dscp, 0, 63)) config.link_dscp = dscp;
@@ -239,6 +254,10 @@ void ReadBgp(Section& section, BgpConfig& bgp) {
   section.ReadPort("port", bgp.port);
   section.Read("trial_interval_ms", bgp.trial_interval, 1s, 24h);
   section.Read("bird_socket", bgp.bird_socket);
+  if (section.Read("hold_time_ms", bgp.hold_time, 3s, 65535s) && bgp.hold_time % 1s != 0s) {  // RFC 4271, 4.2
+    section.Reject("hold_time_ms", "must be whole seconds");
+  }
+  section.Read("password_file", bgp.password_file);  // Only `hitless bird` needs to be able to read it.
 }
 
 void CheckRoutedMachine(Section& file, const Machine& machine) {
@@ -247,6 +266,14 @@ void CheckRoutedMachine(Section& file, const Machine& machine) {
   };
   if (machine.interfaces.empty()) reject("an `interface`");
   if (machine.routers.empty()) reject("a `router`");
+  std::map<IpAddress, std::string> interface_of_router;
+  for (size_t index = 0; index < std::min(machine.routers.size(), machine.interfaces.size()); ++index) {
+    const IpAddress& router = machine.routers[index];
+    const std::string& interface = machine.interfaces[index];
+    if (sctp::IsIpv6LinkLocal(router) && interface_of_router.emplace(router, interface).first->second != interface) {
+      reject("different link-local addresses for the routers on different interfaces");
+    }
+  }
   for (const IpNetwork& service : machine.service) {
     if (service.prefix_length != service.address.bytes().size() * 8) {
       reject(
@@ -298,6 +325,13 @@ void ReadSparesIfAny(Section& file, Config& config) {
   }
 }
 
+void ReadApplicationKey(Section& section, std::string_view name, ApplicationConfig& application,
+                        std::optional<Key>& key) {
+  std::string secret;
+  if (Key read; section.ReadKey(name, read, secret)) key = read;
+  if (std::string pair = PairNamedIn(secret); !pair.empty()) application.pairs_of_keys.push_back(std::move(pair));
+}
+
 void ReadApplications(Section& file, Config& config) {
   file.Each("application", [&](Section& section) {
     ApplicationConfig application;
@@ -307,7 +341,9 @@ void ReadApplications(Section& file, Config& config) {
                     [&](const ApplicationConfig& earlier) { return earlier.name == application.name; })) {
       section.Reject("name", "belongs to an earlier [[application]]; choose another");
     }
-    if (Key key; section.Read("key_file", key)) application.key = key;
+    ReadApplicationKey(section, "key_file", application, application.key);
+    ReadApplicationKey(section, "spare_key_file", application, application.spare_key);
+    if (section.Has("spare_key_file")) section.Require("key_file", R"("echo.key")");
     if (section.Read("user", application.user) &&
         std::ranges::count(config.applications, application.user, &ApplicationConfig::user) > 0) {
       section.Reject("user", "belongs to an earlier [[application]]; give each its own");
@@ -341,6 +377,14 @@ void RenameFormerKeys(toml::table& file) {
 }
 
 }  // namespace
+
+std::vector<Validity> Config::validities() const {
+  std::vector<Validity> all = application_tls.validities;
+  for (const Validity& each : arbiter.certificates.validities) {
+    if (std::ranges::count(all, each.file, &Validity::file) == 0) all.push_back(each);
+  }
+  return all;
+}
 
 Config Seated(Config config, const Seat& seat) {
   const Machine described = config.self();

@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "host/arbiter/config.h"
+#include "host/config/certificates.h"
 #include "host/key.h"
 #include "node/config.h"
 
@@ -33,21 +34,13 @@ struct Ports {
   friend bool operator==(const Ports&, const Ports&) = default;
 };
 
-// One end's credentials, in PEM files. Each may be empty.
-struct Certificates {
-  std::filesystem::path ca_file;  // vouches for the other end
-  std::filesystem::path certificate_file;
-  std::filesystem::path private_key_file;
-
-  friend bool operator==(const Certificates&, const Certificates&) = default;
-};
-
 struct ArbiterConfig {
   arbiter::Kind kind = arbiter::Kind::kEmbedded;
   std::vector<std::string> endpoints;
   Certificates certificates;
   std::string user;
   std::filesystem::path password_file;
+  uint32_t password_digest = 0;
   // `password_in_clear`: lets a pair use an etcd that has a password but no TLS. No gain in speed was measured. Off
   // because whoever reads the password can rewrite the record. Turn it on only if nobody else can listen on that
   // network. See journal/bug-secrets-travel-too-far.md.
@@ -75,6 +68,8 @@ struct BgpConfig {
   uint16_t port = 7414;
   Duration trial_interval = 1min;
   std::filesystem::path bird_socket = "/run/bird/bird.ctl";
+  Duration hold_time = 3s;
+  std::filesystem::path password_file;  // for TCP's MD5 signatures (RFC 2385)
 };
 
 // The time after which a side is vacant is in pair::Config.
@@ -94,8 +89,10 @@ struct Seat {
 
 struct ApplicationConfig {
   std::string name;
-  std::optional<Key> key;  // without one it attaches with a certificate, or over the Unix socket
-  std::string user;        // who is this application on the Unix socket: a name or a number
+  std::optional<Key> key;                  // without one it attaches with a certificate, or over the Unix socket
+  std::string user;                        // who is this application on the Unix socket: a name or a number
+  std::optional<Key> spare_key;            // accepted too, while the key is being changed
+  std::vector<std::string> pairs_of_keys;  // what the first lines of those files name
 };
 
 enum class LogFormat { kText, kJson };
@@ -137,11 +134,13 @@ struct Config {
   std::optional<SparesConfig> spares;
   std::vector<ApplicationConfig> applications;
   Certificates application_tls;
+  Duration max_stall = 3s;  // only for `hitless check`, which holds the timers to it
   node::Config node;
   std::optional<Seat> seat;  // if it is not just as the file says: see Seated
   bool away = false;         // for commands: this machine holds neither side now
 
   std::vector<Key> accepted_keys() const { return spare_key ? std::vector{key, *spare_key} : std::vector{key}; }
+  std::vector<Validity> validities() const;  // of every file of certificates
   const Machine& self() const { return machines.at(Index(node.pair.side)); }
   const Machine& mate() const { return machines.at(Index(Other(node.pair.side))); }
   // The socket asks for no key, so on a machine that may serve several pairs its path must say which.

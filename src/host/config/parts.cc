@@ -4,7 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "host/system/socket.h"
 
@@ -34,7 +34,7 @@ arbiter::Config ArbiterPart(const Config& config) {
     part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};
   }
   for (const Key& key : config.accepted_keys()) part.keys.push_back(ArbiterKey(key));
-  std::getline(std::ifstream(arbiter.password_file), part.password);
+  if (!arbiter.password_file.empty()) part.password = ReadPassword(arbiter.password_file).value_or("");
   return part;
 }
 
@@ -63,7 +63,7 @@ std::string ArbiterKeyText(const Key& pair_key) {
 
 absl::StatusOr<Bytes> ReadArbiterKey(const std::filesystem::path& file) {
   std::string mark, digits;
-  std::ifstream(file) >> mark >> digits;
+  std::istringstream(ReadSecret(file).value_or("")) >> mark >> digits;
   if (mark != kArbiterKeyMark) {
     const absl::StatusOr<Key> pair_key = Key::Read(file);
     return pair_key.ok() ? absl::StatusOr<Bytes>(ArbiterKey(*pair_key)) : pair_key.status();

@@ -73,7 +73,7 @@ void ReadNamedPeer(Section& section, std::string_view name, sctp::Config& config
 // Networks, and the names of peers, which stand for theirs.
 void ReadAllowed(Section& section, const std::vector<sctp::NamedPeer>& peers, std::vector<IpNetwork>& allowed) {
   std::vector<std::string> words;
-  section.Read("allow", words);
+  section.ReadRestriction("allow", words, "allow everyone");
   for (const std::string& word : words) {
     const auto named = std::find_if(peers.begin(), peers.end(), [&](const auto& peer) { return peer.name == word; });
     if (const std::optional<IpNetwork> network = IpNetwork::Parse(word)) {

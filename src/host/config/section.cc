@@ -90,6 +90,11 @@ bool Section::ReadName(std::string_view key, std::string& name) {
   return Read(key, name) && Check(IsName(name), key, *table_.get(key), kNameRule);
 }
 
+bool Section::ReadKey(std::string_view key, Key& value, std::string& secret) {
+  const toml::node* node = Find(key);
+  return node && Convert(key, *node, value, &secret);
+}
+
 void Section::Table(std::string_view key, const std::function<void(Section&)>& read) {
   const toml::node* node = Find(key);
   const std::string title = fmt::format("[{}]", key);
@@ -166,12 +171,12 @@ bool Section::Convert(std::string_view key, const toml::node& node, std::filesys
   return true;
 }
 
-bool Section::Convert(std::string_view key, const toml::node& node, Key& secret) {
+bool Section::Convert(std::string_view key, const toml::node& node, Key& value, std::string* secret) {
   std::filesystem::path file;
   if (!Convert(key, node, file)) return false;
-  const absl::StatusOr<Key> read = Key::Read(file);
+  const absl::StatusOr<Key> read = Key::Read(file, secret);
   if (read.ok()) {
-    secret = *read;
+    value = *read;
   } else {
     problems_.Add(LineOf(node), std::string(read.status().message()));
   }

@@ -66,6 +66,14 @@ class Section {
   }
   bool Read(std::string_view key, Duration& value, Duration min, Duration max);  // given in milliseconds
   bool ReadPort(std::string_view key, uint16_t& port) { return Read(key, port, 1, 65535); }
+  bool ReadKey(std::string_view key, Key& value, std::string& secret);
+  // A list of those who alone may do something. Without the key anyone may, so an empty list would be a trap.
+  template <typename T>
+  void ReadRestriction(std::string_view key, std::vector<T>& values, std::string_view without) {
+    if (Read(key, values) && values.empty()) {
+      Reject(key, fmt::format("is empty; list someone, or leave the line out to {}", without));
+    }
+  }
   bool ReadName(std::string_view key, std::string& name);
   // `words` are in the order of the enumerators.
   template <typename Enum>
@@ -87,7 +95,7 @@ class Section {
   bool Convert(std::string_view key, const toml::node& node, bool& flag);
   bool Convert(std::string_view key, const toml::node& node, std::string& text);
   bool Convert(std::string_view key, const toml::node& node, std::filesystem::path& path);
-  bool Convert(std::string_view key, const toml::node& node, Key& secret);
+  bool Convert(std::string_view key, const toml::node& node, Key& value, std::string* secret = nullptr);
   bool Convert(std::string_view key, const toml::node& node, IpAddress& address);
   bool Convert(std::string_view key, const toml::node& node, IpNetwork& network);
 

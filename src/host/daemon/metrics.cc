@@ -188,6 +188,10 @@ void AddStrangers(const node::Status& status, Scrape& scrape) {
 void AddProcess(const Report& report, Scrape& scrape) {
   scrape.Gauge("build_info", "The version that is running", 1, {{"version", Version()}});
   scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
+  for (const Validity& each : report.validities) {
+    scrape.Gauge("certificate_expiry_time_seconds", "When the certificates that were read from a file expire",
+                 Seconds(each.until.time_since_epoch()), {{"file", each.file.string()}});
+  }
   scrape.Gauge("loop_realtime", "Whether the loop may take real-time priority", report.realtime);
   scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));
   scrape.Counter("loop_stalls", "Times that the loop was held up for half a lease", report.loop.stalls);

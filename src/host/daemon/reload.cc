@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/admin/client.h"
+#include "host/config/objections.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
 
@@ -65,6 +66,14 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
 
   if (arbiter::ExposesPassword(ArbiterPart(*loaded)) && !arbiter::ExposesPassword(ArbiterPart(*running))) {
     return absl::FailedPreconditionError("nothing was changed, because etcd's password would then travel in clear");
+  }
+
+  // What works is not replaced by what does not.
+  const WallTime now = std::chrono::system_clock::now();
+  const std::vector<std::string> known = ObjectionsTo(*running, now);
+  for (const std::string& objection : ObjectionsTo(*loaded, now)) {
+    if (std::ranges::count(known, objection) == 0)
+      return absl::FailedPreconditionError("nothing was changed: " + objection);
   }
 
   if (!KeysKeepThePairTogether(*loaded, changed)) {

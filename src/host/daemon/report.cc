@@ -120,7 +120,8 @@ Report Report::Of(Daemon& daemon) {
                 .mate_refused = std::any_of(gateway.heartbeats().begin(), gateway.heartbeats().end(), refuses_mate),
                 .packets_received = gateway.peers().packets_received(),
                 .packets_sent = gateway.peers().sender().packets_queued(),
-                .packets_not_sent = gateway.peers().sender().packets_lost()};
+                .packets_not_sent = gateway.peers().sender().packets_lost(),
+                .validities = daemon.config().validities()};
   if (report.mate_refused && !report.status.is_protected) report.status.why_unprotected = kWhyMateIsRefused;
   return report;
 }

@@ -52,7 +52,8 @@ Instant Announcer::StepTrials(Instant now) {
   const std::vector<IpNetwork>& mates = config_.service[Index(Other(config_.side))];
   for (size_t index = trials_.size(); index < mates.size(); ++index) {
     const size_t own = CounterpartOf(config_, index);
-    trials_.emplace_back(config_.routers[own], config_.service[Index(config_.side)][own].address, mates[index].address);
+    trials_.emplace_back(config_.interfaces[own], config_.routers[own],
+                         config_.service[Index(config_.side)][own].address, mates[index].address);
   }
   Instant next = kNever;
   for (RouteTrial& trial : trials_) next = std::min(next, trial.Step(now));

@@ -1,6 +1,7 @@
 #include "host/kernel/route_trial.h"
 
 #include "host/system/socket.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::host::kernel {
 namespace {
@@ -23,7 +24,7 @@ bool RouteTrial::draws(Instant now) const { return stage_ == Stage::kTrying && n
 
 void RouteTrial::Repeat(Instant now) {
   if (stage_ != Stage::kProven) return;
-  *this = RouteTrial(router_, own_, mates_);
+  *this = RouteTrial(interface_, router_, own_, mates_);
   proven_until_ = now + kTrial + kSlowestRouter;
 }
 
@@ -67,6 +68,9 @@ void RouteTrial::Ping(const IpAddress& from) {
     auto socket = BindSocket({from, 0}, SOCK_RAW, ipv4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6});
     if (!socket.ok()) return;
     socket_ = *std::move(socket);
+    if (sctp::IsIpv6LinkLocal(router_)) {
+      setsockopt(socket_.get(), SOL_SOCKET, SO_BINDTODEVICE, interface_.data(), interface_.size());
+    }
   }
   const SocketAddress to(router_, 0);
   sendto(socket_.get(), (ipv4 ? kEcho4 : kEcho6).data(), kEcho4.size(), 0, to.raw(), to.size());

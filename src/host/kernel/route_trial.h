@@ -12,8 +12,8 @@ namespace hitless::host::kernel {
 // the router answers a ping from that address. It must first answer one from our own, or the trial could not end.
 class RouteTrial {
  public:
-  RouteTrial(const IpAddress& router, const IpAddress& own, const IpAddress& mates)
-      : router_(router), own_(own), mates_(mates) {}
+  RouteTrial(std::string interface, const IpAddress& router, const IpAddress& own, const IpAddress& mates)
+      : interface_(std::move(interface)), router_(router), own_(own), mates_(mates) {}
 
   // While the machine has both addresses. Returns when the next is due.
   Instant Step(Instant now);
@@ -33,6 +33,7 @@ class RouteTrial {
   void Ping(const IpAddress& from);
   bool IsAnswered();
 
+  std::string interface_;
   IpAddress router_, own_, mates_;
   Stage stage_ = Stage::kGreeting;
   FileDescriptor socket_;  // bound to the address of this stage

@@ -34,7 +34,10 @@ Bytes Reassemble(const RawRecord& record) {
 TlsContext::Identities CourierIdentities(const Config& config) {
   TlsContext::Identities identities;
   if (config.node.pair.single) return identities;
-  for (const Key& key : config.accepted_keys()) identities.insert(CourierIdentity(config, key));
+  for (const Key& key : config.accepted_keys()) {
+    const auto [name, derived] = CourierIdentity(config, key);
+    identities[name] = {derived};
+  }
   return identities;
 }
 

@@ -29,8 +29,8 @@ auto LinkContexts(const Config& config) {
     return fmt::format("{}, key {:08x}", identity, Crc32c(key.Derive("name").bytes));
   };
   const std::string own = LinkIdentity(config, config.self()), mate = LinkIdentity(config, config.mate());
-  TlsContext::Identities accepted = {{mate, config.key.Derive(mate)}};
-  for (const Key& key : config.accepted_keys()) accepted[naming(mate, key)] = key.Derive(mate);
+  TlsContext::Identities accepted = {{mate, {config.key.Derive(mate)}}};
+  for (const Key& key : config.accepted_keys()) accepted[naming(mate, key)] = {key.Derive(mate)};
   return std::pair(TlsContext::ForClient(config.spare_key ? naming(own, config.key) : own, config.key.Derive(own)),
                    TlsContext::ForServer(std::move(accepted)).value());
 }

@@ -25,7 +25,10 @@ std::optional<uid_t> FindUser(const std::string& name) {
 absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config& config) {
   auto credentials = std::make_shared<Credentials>();
   for (const ApplicationConfig& application : config.applications) {
-    credentials->keys_[application.name] = application.key;
+    std::vector<Key>& keys = credentials->keys_[application.name];
+    for (const std::optional<Key>& key : {application.key, application.spare_key}) {
+      if (key) keys.push_back(*key);
+    }
     if (application.user.empty()) continue;
     const std::optional<uid_t> user = FindUser(application.user);
     if (!user || !credentials->users_.emplace(*user, application.name).second) {
@@ -42,7 +45,7 @@ absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config&
 }
 
 Credentials::Proof Credentials::ProofOf(const TlsSession& session) const {
-  return session.by_certificate() ? Proof(authorities_) : Proof(keys_.at(session.identity()).value());
+  return session.by_certificate() ? Proof(authorities_) : Proof(session.key());
 }
 
 // Root and our own user can read every key anyway.
@@ -55,7 +58,7 @@ bool Credentials::Admits(const std::string& identity, const Proof& proof) const 
   if (const uid_t* user = std::get_if<uid_t>(&proof)) return IdentityOf(*user) == identity;
   const auto found = keys_.find(identity);
   if (found == keys_.end()) return false;
-  if (const Key* key = std::get_if<Key>(&proof)) return found->second == *key;
+  if (const Key* key = std::get_if<Key>(&proof)) return std::ranges::count(found->second, *key) > 0;
   if (IsCourier(identity)) return false;  // No authority speaks for the pair's machines.
   return authorities_.find(std::get<std::string>(proof)) != std::string::npos;  // An authority may have been added.
 }

@@ -18,6 +18,14 @@ SSL_SESSION* AsSession(SSL* ssl, const Key& key) {
   return session;
 }
 
+// OpenSSL asks for the key before it has parsed the server name, so this looks at the raw extension (RFC 6066, 3).
+bool AsksFor(SSL* ssl, std::string_view name) {
+  const uint8_t* extension = nullptr;
+  size_t size = 0;
+  return SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_server_name, &extension, &size) == 1 &&
+         std::string_view(reinterpret_cast<const char*>(extension), size).ends_with(name);
+}
+
 const TlsContext& ContextOf(SSL* ssl) { return *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl))); }
 TlsSession& SessionOf(SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
 
@@ -48,6 +56,7 @@ absl::StatusOr<std::shared_ptr<const TlsContext>> TlsContext::ForServer(Identiti
   const auto failure = [](const std::filesystem::path& file) {
     return absl::InvalidArgumentError(fmt::format("cannot use {}: {}", file.string(), TlsError()));
   };
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });  // There is nobody to ask.
   if (!SSL_CTX_use_certificate_chain_file(context, certificates.certificate_file.c_str())) {
     return failure(certificates.certificate_file);
   }
@@ -60,7 +69,7 @@ absl::StatusOr<std::shared_ptr<const TlsContext>> TlsContext::ForServer(Identiti
 }
 
 std::shared_ptr<const TlsContext> TlsContext::ForClient(std::string identity, const Key& key) {
-  std::shared_ptr<const TlsContext> client(new TlsContext(TLS_client_method(), {{std::move(identity), key}}));
+  std::shared_ptr<const TlsContext> client(new TlsContext(TLS_client_method(), {{std::move(identity), {key}}}));
   SSL_CTX_set_psk_use_session_callback(client->context_, OfferKey);
   return client;
 }
@@ -69,9 +78,12 @@ int TlsContext::FindKey(SSL* ssl, const uint8_t* identity, size_t size, SSL_SESS
   constexpr size_t kMaxQuoted = 200;
   const std::string_view name(reinterpret_cast<const char*>(identity), size);
   const Identities& identities = ContextOf(ssl).identities_;
-  if (const auto found = identities.find(name); found != identities.end() && found->second) {
+  if (const auto found = identities.find(name); found != identities.end() && !found->second.empty()) {
+    const std::vector<Key>& keys = found->second;
+    const auto named = std::ranges::find_if(keys, [&](const Key& each) { return AsksFor(ssl, each.Name()); });
     SessionOf(ssl).identity_ = name;
-    *key = AsSession(ssl, *found->second);
+    SessionOf(ssl).key_ = named != keys.end() ? *named : keys.front();
+    *key = AsSession(ssl, SessionOf(ssl).key_);
   } else {
     SessionOf(ssl).failure_ =
         fmt::format("it calls itself \"{}\", for which this gateway has no key", name.substr(0, kMaxQuoted));
@@ -85,7 +97,7 @@ int TlsContext::OfferKey(SSL* ssl, const EVP_MD*, const uint8_t** identity, size
   SessionOf(ssl).identity_ = name;
   *identity = AsBytes(name).data();
   *size = name.size();
-  *key = AsSession(ssl, *secret);
+  *key = AsSession(ssl, secret.front());
   return 1;
 }
 

@@ -13,8 +13,9 @@ namespace hitless::host {
 // certificates. Keys are combined with a key exchange, so that a stolen key opens no recording.
 class TlsContext {
  public:
-  // By identity. One without a key can only come with a certificate.
-  using Identities = std::map<std::string, std::optional<Key>, std::less<>>;
+  // By identity. One without a key can only come with a certificate. A client that does not name its key (see KeyName)
+  // is held to the first.
+  using Identities = std::map<std::string, std::vector<Key>, std::less<>>;
 
   static absl::StatusOr<std::shared_ptr<const TlsContext>> ForServer(Identities identities,
                                                                      const Certificates& certificates = {});

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "host/key.h"
 #include "host/streams/byte_queue.h"
 
 namespace hitless::host {
@@ -23,6 +24,7 @@ class TlsSession {
   // Who the other end has proved to be, once the handshake is done.
   const std::string& identity() const { return identity_; }
   bool by_certificate() const;
+  const Key& key() const { return key_; }  // at the server, unless by certificate
   const std::string& failure() const { return failure_; }
 
   // A number that the two ends of this session share, and nobody else (RFC 8446, 7.5).
@@ -45,6 +47,7 @@ class TlsSession {
 
   SSL* ssl_;
   std::string identity_;
+  Key key_;
   std::string failure_;
   ByteView received_;
   ByteQueue encrypted_;

@@ -14,7 +14,6 @@ bool IsLoopback(const IpAddress& address) {
 }
 
 // Such an address means nothing without the name of an interface.
-bool IsIpv6LinkLocal(const IpAddress& address) { return address.octets[0] == 0xfe && address.octets[1] >> 6 == 2; }
 
 }  // namespace
 
@@ -72,6 +71,8 @@ bool IsWildcard(const IpAddress& address) {
   const ByteView bytes = address.bytes();
   return std::all_of(bytes.begin(), bytes.end(), [](uint8_t octet) { return octet == 0; });
 }
+
+bool IsIpv6LinkLocal(const IpAddress& address) { return address.octets[0] == 0xfe && address.octets[1] >> 6 == 2; }
 
 bool IsUnicast(const IpAddress& address) {
   const bool ipv4 = address.family() == Family::kIpv4;

@@ -26,6 +26,7 @@ int CommonPrefixLength(const IpAddress& one, const IpAddress& other);
 std::optional<Side> SideOf(const Config& config, const IpAddress& address);
 
 // Not the wildcard, a multicast group or the broadcast address.
+bool IsIpv6LinkLocal(const IpAddress& address);
 bool IsUnicast(const IpAddress& address);
 bool IsWildcard(const IpAddress& address);
 

@@ -1,0 +1,98 @@
+#include "host/config/certificates.h"
+
+#include <fmt/chrono.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+#include "host/key.h"
+
+namespace hitless::host {
+namespace {
+
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+using PemFile = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+// A daemon has nobody to ask.
+int GiveNoPassphrase(char*, int, int, void*) { return -1; }
+
+std::vector<Certificate> CertificatesIn(const std::filesystem::path& path) {
+  std::vector<Certificate> certificates;
+  const PemFile file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  while (X509* const next = file ? PEM_read_bio_X509_AUX(file.get(), nullptr, GiveNoPassphrase, nullptr) : nullptr) {
+    certificates.emplace_back(next, X509_free);
+  }
+  ERR_clear_error();
+  return certificates;
+}
+
+// A certificate that never expires says 9999, which the clock cannot count to.
+WallTime TimeOf(const ASN1_TIME* time) {
+  constexpr time_t kLatest = std::chrono::duration_cast<std::chrono::seconds>(WallTime::duration::max()).count();
+  tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return std::chrono::system_clock::from_time_t(std::clamp<time_t>(timegm(&parts), 0, kLatest));
+}
+
+absl::Status Unusable(const std::filesystem::path& file, std::string_view why) {
+  return absl::InvalidArgumentError(fmt::format("cannot use {}: {}", file.string(), why));
+}
+
+absl::Status TryOwn(const Certificates& files, X509* certificate, Certificates::Use use) {
+  const bool serves = use == Certificates::Use::kServer;
+  if (X509_check_purpose(certificate, serves ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT, 0) != 1) {
+    return Unusable(files.certificate_file, serves ? "its key usage rules out a TLS server; it needs serverAuth"
+                                                   : "its key usage rules out a TLS client; it needs clientAuth");
+  }
+  const PemFile file(BIO_new_file(files.private_key_file.c_str(), "r"), BIO_free);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      file ? PEM_read_bio_PrivateKey(file.get(), nullptr, GiveNoPassphrase, nullptr) : nullptr, EVP_PKEY_free);
+  const bool matches = key && X509_check_private_key(certificate, key.get()) == 1;
+  ERR_clear_error();
+  if (!key) return Unusable(files.private_key_file, "it must hold a private key in PEM, with no passphrase");
+  if (!matches) return Unusable(files.private_key_file, "it is not the key of " + files.certificate_file.string());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string DateText(WallTime time) {
+  return fmt::format("{:%F %R} UTC", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+absl::Status Validity::At(WallTime now) const {
+  if (now < from) return Unusable(file, "it is not valid before " + DateText(from) + "; is the clock right?");
+  return now < until ? absl::OkStatus() : Unusable(file, "it expired at " + DateText(until));
+}
+
+void Certificates::Inspect() {
+  for (const std::filesystem::path* file : {&ca_file, &certificate_file, &private_key_file}) {
+    if (file->empty()) continue;
+    digest = Crc32c(Key::Read(*file).value_or(Key{}).Derive("digest").bytes, digest);
+    if (file == &private_key_file) continue;
+    std::vector<WallTime> from, until;
+    for (const Certificate& each : CertificatesIn(*file)) {
+      from.push_back(TimeOf(X509_get0_notBefore(each.get())));
+      until.push_back(TimeOf(X509_get0_notAfter(each.get())));
+    }
+    if (from.empty()) continue;
+    validities.push_back(file == &ca_file ? Validity{*file, std::ranges::min(from), std::ranges::max(until)}
+                                          : Validity{*file, std::ranges::max(from), std::ranges::min(until)});
+  }
+}
+
+absl::Status Certificates::Try(Use use, WallTime now) const {
+  absl::Status status;
+  for (const std::filesystem::path* file : {&ca_file, &certificate_file}) {
+    if (file->empty()) continue;
+    const std::vector<Certificate> certificates = CertificatesIn(*file);
+    if (certificates.empty()) return Unusable(*file, "it holds no certificate in PEM, as plain text");
+    if (file == &certificate_file) status.Update(TryOwn(*this, certificates.front().get(), use));
+  }
+  for (const Validity& validity : validities) status.Update(validity.At(now));
+  return status;
+}
+
+}  // namespace hitless::host

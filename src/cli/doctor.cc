@@ -211,9 +211,6 @@ class Examination {
   void CheckSettings(const Node& node, const char* check, const char* remedy) {
     auto differences = DifferencesFrom(node, config_);
     if (!differences.ok()) return Note(check, Verdict::kFailed, std::string(differences.status().message()));
-    if (host::TakeOutNewDefault(*differences, config_, node.status->contains("wal_always"))) {
-      Note(check, Verdict::kWarning, node.name + " runs an earlier version; `wal.always` takes effect at its restart");
-    }
     Expect(check, differences->empty(),
            fmt::format("{} is {}, and agrees with this file", node.name, Text(node.status->at("role"))),
            Verdict::kFailed,

@@ -77,8 +77,7 @@ bool Node::has_spool(std::string_view state) const {
 
 absl::Status Node::CheckSpoolsAreSaved() const {
   if (has_spool("in-memory")) return absl::DataLossError("its disk has failed a spool, which is only in its memory");
-  // An earlier version does not say whether a WAL has what it is writing.
-  if (!status.ok() || !status->value("spool_only_in_memory", has_spool("writing"))) return absl::OkStatus();
+  if (!status.ok() || !status->value("spool_only_in_memory", false)) return absl::OkStatus();
   return absl::DataLossError("it has yet to write a spool, which is only in its memory");
 }
 

@@ -70,6 +70,8 @@ void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
   const bool understood = context_.mate.OnHeartbeat(network, heartbeat, &context_.arbiter);
   context_.counters.malformed_from_mate += !understood;
+  if (!std::exchange(mate_was_too_old_, context_.mate.is_too_old()) && mate_was_too_old_)
+    context_.environment.Write(Severity::kAlarm, "link_version", std::string("No pair: ") + pair::Mate::kTooOld + ".");
   if (std::exchange(mate_understood_, understood) && !understood) {
     context_.environment.Write(
         Severity::kAlarm, "mate_misunderstood",
@@ -291,7 +293,7 @@ void Node::SpeakToMateAndArbiter() {
   node_status.keeps_up = primary() && primary()->ingress().keeps_up();
   TellOfHealth(node_status);
   node_status.spools = spooler_.held();
-  // Or a mate of an earlier version that is in maintenance would hand the role straight back.
+  // Or a mate that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
   node_status.has_whole_wal = HasWholeWal();

@@ -107,6 +107,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     context_.environment.Write(Severity::kAlarm, "link_version", reason);
     return Dismiss(id, reason);
   }
+  if (context_.mate.is_too_old()) return Dismiss(id, pair::Mate::kTooOld);
   if (hello.lineage != term_.lineage || hello.epoch != term_.epoch || hello.network > pair::Network::kManagement) {
     return Dismiss(id, "The primary is in another epoch.");
   }

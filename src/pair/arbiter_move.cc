@@ -62,11 +62,9 @@ uint64_t ArbiterMove::other_store() const {
   return offered_.value_or(after_reset ? after_reset->arbiter : moved_to_.value_or(0));
 }
 
-// An earlier version does not say which store it has found.
 bool ArbiterMove::MateHasComeTo(uint64_t store) const {
   const NodeStatus& mate = context_.mate.node_status();
-  return mate.reading.arbiter == store ||
-         (mate.arbiter_was_reset && (mate.other_store == store || mate.other_store == 0));
+  return mate.reading.arbiter == store || (mate.arbiter_was_reset && mate.other_store == store);
 }
 
 // A mate that asks the same store finds its reset, or fails to reach it, within the time that a knock is given. Its

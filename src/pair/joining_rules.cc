@@ -95,7 +95,7 @@ std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
-  if (!arbiter.known()) return Prospect::kWait;
+  if (!arbiter.known() || mate.is_too_old()) return Prospect::kWait;
   if (const std::optional<Record>& record = arbiter.record()) {
     // The record must be the arbiter's own word of late before it costs us a WAL, or ends a lineage. After a
     // pause, the mate's heartbeats are as old as the record.

@@ -175,11 +175,7 @@ Instant Mate::deadline() const {
   return until_silent > 0s ? std::min(next_heartbeat, watch_.now() + until_silent) : next_heartbeat;
 }
 
-// An earlier version shows what lease it needs only by the one that it grants.
-Duration Mate::lease_to_grant() const {
-  const bool guesses = !node_status().settings.known() && node_status().role == Role::kPrimary;
-  return std::max(shared().suspect_after + distance_.lease_margin(), guesses ? node_status().lease : 0s);
-}
+Duration Mate::lease_to_grant() const { return shared().suspect_after + distance_.lease_margin(); }
 
 // The lease that a mate grants is its own limit. During an upgrade or a change of settings, the longer one holds.
 Duration Mate::suspected_after() const {

@@ -43,6 +43,11 @@ class Mate {
   // For how long it has been saying that it hears us on no network.
   Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
+  // It is heard, and is older than d15bcc54. Neither node follows the other, and neither gives the other up.
+  bool is_too_old() const { return alive() && !node_status().settings.known(); }
+  static constexpr char kTooOld[] =
+      "one machine runs a version that is too old to pair with this one: upgrade both to 1.0.0 at commit d15bcc54 "
+      "first, and then to this version";
   // Its host has said so. Otherwise a mate that is not alive is only suspected.
   bool has_died() const { return has_died_; }
   // And it revealed nothing that this standby lacks.

@@ -9,7 +9,7 @@ enum class SteeringMethod : uint8_t { kPlain, kAdoption, kShadowing };
 // What a node must know of its mate's file. Settings are changed one machine at a time, so the two may differ.
 struct Settings {
   Duration heartbeat_interval{};
-  Duration suspect_after{};  // zero from a version that does not tell
+  Duration suspect_after{};  // zero until the mate is heard, and from one that is too old
   Duration knock_timeout{};
   SteeringMethod steering = SteeringMethod::kPlain;
 

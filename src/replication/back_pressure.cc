@@ -33,9 +33,7 @@ void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
 }
 
 Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
-  // Requests get half of the period, and that half must cover the disk.
-  const Duration with_disk = kShortestPeriod + 2 * reading.disk_wait;
-  period_length_ = std::max(with_disk, std::min(with_disk + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod));
+  period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.pressed |= IsHalfFull(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.full |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;

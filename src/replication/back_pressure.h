@@ -17,7 +17,6 @@ class BackPressure {
     size_t backlog = 0;
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
-    Duration disk_wait{};  // the most that the mate may wait for its disk before it acknowledges
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}

@@ -63,13 +63,6 @@ def test_promises_are_kept(scenario, seed, tmp_path):
     subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-earlier-standby-says-protected.md; HITLESS_OLD is a built c223497")
-@pytest.mark.parametrize("scenario, seed", [("upgrade-resume", 1)])
-def test_promises_are_kept_beside_the_version_before(scenario, seed, tmp_path):
-    run = [ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)]
-    subprocess.run([*run, "--old", os.environ["HITLESS_OLD"]], check=True)
-
-
 @pytest.mark.parametrize(
     "workload, disk, runs",
     [

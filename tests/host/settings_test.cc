@@ -100,16 +100,5 @@ TEST(Differences, InTheRouterNeedARestartButNotTheMatesAgreement) {
   EXPECT_FALSE(MustMatchMate("nodes.router"));
 }
 
-TEST(Differences, InWalAlwaysAreExcusedOnlyForTheFirstVersionsDefault) {
-  Config file;
-  std::vector<std::string> differences = {"limits", "wal.always"};
-  file.node.pair.wal_always = false;
-  EXPECT_FALSE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/false));
-  file.node.pair.wal_always = true;
-  EXPECT_FALSE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/true));
-  EXPECT_TRUE(TakeOutNewDefault(differences, file, /*reports_wal_always=*/false));
-  EXPECT_EQ(differences, std::vector<std::string>{"limits"});
-}
-
 }  // namespace
 }  // namespace hitless::host

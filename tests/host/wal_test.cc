@@ -140,77 +140,36 @@ TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
 }
 
-TEST_F(WalTest, RevokedSegmentOfEitherFormIsRecoveredAsSuch) {
-  WritePlain(1, "a");
-  Live([](Wal& wal) {
-    wal.Append(2, AsBytes("b"), 1);
-    for (int times = 0; times < 2; ++times) wal.Revoke(0, 3);
-    wal.Append(3, AsBytes("c"), 2);
-  });
-  EXPECT_TRUE(std::filesystem::is_empty(PlainSegmentPath(folder_.path(), 1)));
-  EXPECT_EQ(Live([](Wal& next) { next.Remove(0, 4); }), (Contents{{1, "revoked a"}, {2, "revoked b"}, {3, "c"}}));
-  EXPECT_TRUE(HoldsNothing());
-}
-
-TEST_F(WalTest, SegmentIsRemovedByTheProcessThatRevokedIt) {
-  Live([](Wal& wal) {
-    wal.Append(1, AsBytes("a"), 1);
-    wal.Revoke(0, 2);
-    wal.Remove(0, 2);
-  });
-  EXPECT_TRUE(HoldsNothing());
-}
-
-// An earlier version removed only the empty file, and its number was then used again.
-TEST_F(WalTest, RevokedFileThatAnEarlierVersionLeftIsNotTakenForALaterSegment) {
-  WritePlain(1, "stale");
-  Live([](Wal& wal) { wal.Revoke(0, 2); });
-  std::filesystem::remove(PlainSegmentPath(folder_.path(), 1));
-  WritePlain(1, "");
-  EXPECT_EQ(Live(), (Contents{{1, ""}}));
-}
-
-TEST_F(WalTest, RevokedSegmentIsRecoveredThoughTheFilesHaveLostTheirModes) {
-  WritePlain(1, "a");
-  Live([](Wal& wal) {
-    wal.Append(2, AsBytes("b"), 1);
-    wal.Revoke(0, 3);
-  });
-  for (const auto& file : std::filesystem::directory_iterator(folder_.path())) chmod(file.path().c_str(), 0600);
-  EXPECT_EQ(Live(), (Contents{{1, "revoked a"}, {2, "revoked b"}}));
-}
-
-class CrashInARevocation : public WalTest, public testing::WithParamInterface<int> {
+// As version 1.0.0 marks a segment that it has given up.
+class RevokedSegment : public WalTest {
  protected:
-  CrashInARevocation() {
+  RevokedSegment() {
     WritePlain(1, "a");
-    const pid_t child = fork();
-    if (child == 0) {
-      steps_until_crash = GetParam();
-      _exit(!RevokePlainSegment(segment_));
-    }
-    waitpid(child, nullptr, 0);
+    std::filesystem::rename(segment_, RevokedPath(segment_));
+    WritePlain(1, "");
+    for (const auto& file : {segment_, RevokedPath(segment_)}) chmod(file.c_str(), S_IRUSR);
   }
 
   const std::filesystem::path segment_ = PlainSegmentPath(folder_.path(), 1);
 };
 
-TEST_P(CrashInARevocation, LosesNothingAndTheNextProcessCompletesIt) {
-  const bool was_complete = IsRevokedPlainSegment(segment_);
-  EXPECT_EQ(Live([](Wal& wal) { wal.Revoke(0, 2); }), (Contents{{1, was_complete ? "revoked a" : "a"}}));
-  EXPECT_TRUE(IsRevokedPlainSegment(segment_));
-  EXPECT_EQ(Live([](Wal& wal) { wal.Remove(0, 2); }), (Contents{{1, "revoked a"}}));
+TEST_F(RevokedSegment, IsRecoveredAsSuchAndRemovedWhole) {
+  Live([](Wal& wal) { wal.Append(2, AsBytes("b"), 1); });
+  EXPECT_EQ(Live([](Wal& next) { next.Remove(0, 3); }), (Contents{{1, "revoked a"}, {2, "b"}}));
   EXPECT_TRUE(HoldsNothing());
 }
 
-TEST_P(CrashInARevocation, LeavesNothingThatPassesForALaterSegment) {
-  std::filesystem::remove(segment_);  // as an earlier version does
-  Live([](Wal& wal) { wal.Append(1, {}, 2); });
+// An earlier version removed only the empty file, and its number was then used again.
+TEST_F(RevokedSegment, ThatAnEarlierVersionLeftIsNotTakenForALaterOne) {
+  std::filesystem::remove(segment_);
+  WritePlain(1, "");
   EXPECT_EQ(Live(), (Contents{{1, ""}}));
-  EXPECT_FALSE(IsRevokedPlainSegment(segment_));
 }
 
-INSTANTIATE_TEST_SUITE_P(BeforeStep, CrashInARevocation, testing::Range(0, 4));
+TEST_F(RevokedSegment, IsRecoveredThoughTheFilesHaveLostTheirModes) {
+  for (const auto& file : std::filesystem::directory_iterator(folder_.path())) chmod(file.path().c_str(), 0600);
+  EXPECT_EQ(Live(), (Contents{{1, "revoked a"}}));
+}
 
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");

@@ -460,6 +460,32 @@ TEST_F(TwoDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
   EXPECT_EQ(MessagesResumed(), tsn);
 }
 
+// Its heartbeats tell no settings.
+class MateThatIsTooOld : public WalOnDisk, public testing::WithParamInterface<Side> {};
+
+INSTANTIATE_TEST_SUITE_P(On, MateThatIsTooOld, testing::ValuesIn(kSides));
+
+TEST_P(MateThatIsTooOld, IsRefusedWithTheWayToUpgradeAndTheTrafficGoesOn) {
+  pair.wal_always = true;
+  pair.Start(Side::kA);
+  pair.RunFor(3s);
+  tag = pair.Open(Side::kA).value();
+  pair.on_heartbeat = [](Bytes& bytes) {
+    ByteView rest = bytes;
+    pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
+    if (heartbeat.node_status.member.side == GetParam()) heartbeat.node_status.settings = {};
+    bytes.clear();
+    AppendRecord(bytes, heartbeat);
+  };
+  pair.Start(Side::kB);
+  pair.RunFor(10s);
+  EXPECT_FALSE(pair.arbiter().record->standby);
+  EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kFirstStart);
+  EXPECT_EQ(pair.node(Side::kB).status().associations, 0u);
+  EXPECT_TRUE(IsSackedWithin(100ms));
+  EXPECT_NE(pair.node(Other(GetParam())).status().why_unprotected.find("d15bcc54"), std::string::npos);
+}
+
 class OptionalDisks : public TwoDisks {
  protected:
   OptionalDisks() : TwoDisks(/*optional=*/true) {

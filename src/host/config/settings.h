@@ -21,8 +21,4 @@ bool IsCredential(const std::string& part);  // towards the mate or the arbiter
 bool IsReloadable(const std::string& part);
 bool MustMatchMate(const std::string& part);
 
-// Version 1.0.0 has `wal.always` off by default, and does not report it. That difference is not the file's fault.
-// Returns whether `differences` had it.
-bool TakeOutNewDefault(std::vector<std::string>& differences, const Config& file, bool reports_wal_always);
-
 }  // namespace hitless::host

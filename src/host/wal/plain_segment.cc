@@ -37,16 +37,6 @@ bool IsRevokedPlainSegment(const std::filesystem::path& segment) {
   return left.st_size == 0 && !is_a_later_segment;
 }
 
-// It takes no block, so it works on a full disk.
-bool RevokePlainSegment(const std::filesystem::path& segment) {
-  if (IsRevokedPlainSegment(segment)) return true;
-  const std::filesystem::path revoked = RevokedPath(segment);
-  unlink(revoked.c_str());
-  chmod(segment.c_str(), S_IRUSR);
-  return FileDescriptor(open(revoked.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)).valid() &&
-         renameat2(AT_FDCWD, segment.c_str(), AT_FDCWD, revoked.c_str(), RENAME_EXCHANGE) == 0;
-}
-
 absl::Status ReadPlainSegment(const std::filesystem::path& path, const TakePiece& take) {
   return ReadFromDisk(IsRevokedPlainSegment(path) ? RevokedPath(path) : path, take);
 }

@@ -18,7 +18,6 @@ absl::StatusOr<std::set<uint64_t>> ListPlainSegments(const std::filesystem::path
 // from an empty segment that was made later under the same number. If both are writable, their modes have been lost,
 // and to repeat messages is better than to drop them.
 bool IsRevokedPlainSegment(const std::filesystem::path& segment);
-bool RevokePlainSegment(const std::filesystem::path& segment);
 
 // The errors are those of ReadFromDisk().
 absl::Status ReadPlainSegment(const std::filesystem::path& path, const TakePiece& take);

@@ -123,14 +123,6 @@ void Wal::Perform(const Removing& removing) {
   }
 }
 
-void Wal::Perform(const Revoking& revoking) {
-  Sync();
-  for (auto one = segments_.lower_bound(revoking.first); one != segments_.end() && one->first < revoking.end; ++one) {
-    if (current_ == one->first) file_.reset();
-    keeper_.Push(Revocation{one->second});
-  }
-}
-
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
@@ -155,14 +147,6 @@ void Wal::AsKeeper(const Removal& removal) {
     if (offset == 0 && files.chain.size() > 1 && !Check(stock_.Settle())) return;
   }
   stock_.Settle().IgnoreError();
-}
-
-void Wal::AsKeeper(const Revocation& revocation) {
-  if (!revocation.files.chain.contains(0)) return;
-  const std::filesystem::path& path = revocation.files.chain.at(0);
-  const bool revoked = revocation.files.plain ? RevokePlainSegment(path)
-                                              : rename(path.c_str(), RevokedPath(path).c_str()) == 0 || errno == ENOENT;
-  if (!revoked) AsKeeper(Removal{revocation.files});
 }
 
 void Wal::AsKeeper(SyncingRemovals syncing) {

@@ -35,7 +35,6 @@ class Wal {
   // Fits the stock of files to the free room. Call it now and then.
   void Restock() { keeper_.Push(Restocking{}); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
-  void Revoke(uint64_t first_segment, uint64_t end_segment) { writer_.Push(Revoking{first_segment, end_segment}); }
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
  private:
@@ -48,28 +47,20 @@ class Wal {
     uint64_t first;
     uint64_t end;
   };
-  struct Revoking {
-    uint64_t first;
-    uint64_t end;
-  };
   struct SyncingRemovals {
     uint64_t ticket;
   };
-  using Operation = std::variant<Appending, Removing, Revoking, SyncingRemovals>;
+  using Operation = std::variant<Appending, Removing, SyncingRemovals>;
 
   struct Removal {
     SegmentFiles files;
   };
-  struct Revocation {
-    SegmentFiles files;
-  };
   struct Restocking {};
   struct Growing {};
-  using Chore = std::variant<Removal, Revocation, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
-  void Perform(const Revoking& revoking);
   void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
   absl::Status Write(ByteView bytes);
   absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
@@ -77,7 +68,6 @@ class Wal {
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
-  void AsKeeper(const Revocation& revocation);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking);
   void AsKeeper(Growing);

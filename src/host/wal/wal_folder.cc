@@ -8,7 +8,7 @@ namespace hitless::host {
 
 bool SegmentFiles::IsRevoked() const {
   if (!chain.contains(0)) return false;
-  return plain ? IsRevokedPlainSegment(chain.at(0)) : chain.at(0) == RevokedPath(chain.at(0));
+  return plain && IsRevokedPlainSegment(chain.at(0));
 }
 
 absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take) const {

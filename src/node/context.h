@@ -4,6 +4,7 @@
 #include "node/counters.h"
 #include "node/link.h"
 #include "node/load_controller.h"
+#include "node/revealed.h"
 #include "pair/membership.h"
 #include "pair/reachability_probe.h"
 #include "pair/steering.h"
@@ -22,6 +23,12 @@ struct Context {
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
   // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
+  // Before the output leaves.
+  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
+    revealed.lineage = lineage;
+    revealed.stamp = stamp;
+    environment.NoteRevealed(lineage, stamp);
+  }
 
   Config config;
   Environment& environment;
@@ -43,6 +50,7 @@ struct Context {
   size_t disk_room = SIZE_MAX;       // at the latest trial of the disk
   WalReach mates_wal;                // as we last heard; it outlasts the process, in our own WAL
   std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
+  Revealed revealed{.known_since = watch.now()};
   LoadController load;
 };
 

@@ -1,5 +1,7 @@
 #include "node/local_log.h"
 
+#include "sctp/types/startup.h"
+
 namespace hitless::node {
 
 LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEnd>& recovered)
@@ -26,7 +28,8 @@ void LocalLog::Lead(const pair::Record& term) {
 
 // Probation is set outside the log, so a WAL that was running cannot go on. Recovery sets it again wherever a segment
 // of a later epoch continues a chain.
-void LocalLog::Resume(const pair::Record& term) {
+Duration LocalLog::Resume(const pair::Record& term) {
+  const Duration quiet_time = QuietTime(term);
   Replica& replica = log_.replica();
   replica.epoch = term.epoch;
   replica.resumptions.Add({term.epoch, term.wal.id, log_.latest().value});
@@ -34,6 +37,21 @@ void LocalLog::Resume(const pair::Record& term) {
   replica.associations.SkipForgottenIds(context_.environment);
   mates_disk_ = {};
   wal_.emplace(context_, log_, std::exchange(recovered_, std::nullopt));
+  return quiet_time;
+}
+
+// A copy is resumed only if it has all that either machine knows it has revealed. So it has forgotten nothing if the
+// primary of the last epoch knows. Otherwise it may have forgotten what was sent before the machines' knowledge begins.
+Duration LocalLog::QuietTime(const pair::Record& term) const {
+  constexpr Duration kLongPast = -1h;
+  const Revealed& ours = context_.revealed;
+  const bool was_sole = recovered_ && recovered_->sole == term.wal.id;
+  const pair::Vote mates =
+      was_sole ? pair::Vote{.is_quiet = true} : context_.mate.node_status().vote.value_or(pair::Vote{});
+  const Epoch last_known = std::max(ours.In(term.lineage), mates.revealed).epoch;
+  if (last_known.next() == term.epoch) return kLongPast;
+  const Duration known_for = mates.is_quiet ? context_.watch.now() - ours.known_since : 0s;
+  return std::max<Duration>(sctp::kLongestPacketLife - known_for, 0s);
 }
 
 void LocalLog::EraseWal() {
@@ -59,7 +77,8 @@ link::OnDisk LocalLog::Report() const {
 std::optional<pair::Vote> LocalLog::vote() const {
   if (!log_.replica().whole || !comparable_) return std::nullopt;
   return pair::Vote{.reach = {log_.replica().epoch, log_.latest().value},
-                    .mate_reached = {context_.mates_wal.epoch, context_.mates_wal.position}};
+                    .mate_reached = {context_.mates_wal.epoch, context_.mates_wal.position},
+                    .revealed = context_.revealed.In(log_.replica().lineage)};
 }
 
 }  // namespace hitless::node

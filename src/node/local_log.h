@@ -22,8 +22,9 @@ class LocalLog {
   [[nodiscard]] bool Follow(const link::Facts& batch, EarlierCopies earlier);
   // The node becomes the primary of `term`.
   void Lead(const pair::Record& term);
-  // Nobody has served this copy for a while, and it may lack its last moments.
-  void Resume(const pair::Record& term);
+  // Nobody has served this copy for a while, and it may lack its last moments. Returns the quiet time: for how long a
+  // send that it has forgotten may still be in the network. That is far in the past if it has forgotten nothing.
+  Duration Resume(const pair::Record& term);
 
   // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
   void SetComparable(bool comparable) { comparable_ = comparable; }
@@ -45,6 +46,8 @@ class LocalLog {
   std::optional<pair::Vote> vote() const;
 
  private:
+  Duration QuietTime(const pair::Record& term) const;
+
   Context& context_;
   Log log_;
   std::optional<WalEnd> recovered_;  // until the copy is resumed

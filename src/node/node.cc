@@ -34,6 +34,7 @@ void Node::FinishRecovery(Joining& joining) {
   // A WAL that tells no home may be a pair's, and only the arbiter knows whether the mate went further.
   if (context_.config.pair.single && remains.home == 0)
     remains.sound = remains.sound && !once_had_mate_ && ShowsSingleGateway(*found.back().replica, context_.config.sctp);
+  HoldAgainstRevealed(remains);
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
@@ -44,6 +45,19 @@ void Node::FinishRecovery(Joining& joining) {
   local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
   context_.mates_wal = found.back().mates_wal;
   context_.membership.Inherit(remains);
+}
+
+// In a pair the mate's disk may have what this one lacks, so such a WAL still has its vote.
+void Node::HoldAgainstRevealed(pair::Remains& remains) {
+  const Revealed& revealed = context_.revealed;
+  const bool is_behind = revealed.In(remains.lineage) > pair::LogStamp{remains.epoch, remains.mark.position};
+  if (remains.vote) remains.vote->revealed = revealed.In(remains.lineage);
+  if (is_behind) remains.mark.id = pair::kSharedWal;
+  const bool has_served_another = revealed.lineage != remains.lineage && revealed.lineage != Lineage{};
+  if (!context_.config.pair.single || !(is_behind || has_served_another) || !std::exchange(remains.sound, false))
+    return;
+  context_.environment.Write(Severity::kAlarm, "wal_rolled_back",
+                             "This machine has revealed more than the WAL holds, so that is not resumed.");
 }
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
@@ -297,6 +311,8 @@ void Node::SpeakToMateAndArbiter() {
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
   node_status.has_whole_wal = HasWholeWal();
+  if (node_status.vote)
+    node_status.vote->is_quiet = context_.watch.now() >= context_.revealed.known_since + sctp::kLongestPacketLife;
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

@@ -22,8 +22,10 @@ constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
-sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Standby::Legacy& legacy, bool from_wal) {
+sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Standby::Legacy& legacy,
+                         Duration quiet_time) {
   using enum pair::Reason;
+  const bool from_wal = reason == kResumed;
   const pair::Config& config = context.config.pair;
   const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
@@ -31,7 +33,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .expects_leftovers = reason == kColdStart,
           .has_predecessor = !inherits_nothing,
           .from_wal = from_wal,
-          .quiet_time = sctp::kLongestPacketLife - (from_wal ? 0s : legacy.followed_for),
+          .quiet_time = quiet_time,
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
@@ -43,9 +45,10 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
 Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
     : context_(context), term_(context.membership.term()), local_(local) {
   Replica& replica = log_.replica();
-  const bool resumes = term_.reason == pair::Reason::kResumed;
   local_.Lead(term_);
-  if (resumes) local_.Resume(term_);
+  const Duration quiet_time =
+      term_.reason == pair::Reason::kResumed ? local_.Resume(term_) : sctp::kLongestPacketLife - legacy.followed_for;
+  if (context_.revealed.lineage != term_.lineage) context_.NoteRevealed(term_.lineage, {});
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
@@ -57,7 +60,7 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
   }
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_, legacy, resumes));
+                  StartupFor(term_.reason, context_, legacy, quiet_time));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   engine_->SetHasWal(local_.wal() != nullptr);
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
@@ -203,7 +206,7 @@ bool Primary::Release() {
   if (!leased) return false;
 
   const LogIndex committed = durability_.Committed();
-  if (gate_.CanRelease(committed)) context_.environment.NoteRevealed(term_.lineage, {term_.epoch, committed.value});
+  if (gate_.CanRelease(committed)) context_.NoteRevealed(term_.lineage, {term_.epoch, committed.value});
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { egress_.Transmit(out.datagram); },
                                                [&](const replication::PerishableToPeer& out) {

@@ -47,6 +47,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   if (misfit_) return;
 
   found.end.position = batch.position;
+  found.end.sole = batch.sole;
   found.end.index = batch.has_stamp() ? batch.index : replication::LogIndex{batch.position.value};
   const uint64_t sole = batch.has_stamp() ? batch.sole : found.end.id;
   found.remains.mark = {sole != 0 ? sole : pair::kSharedWal, found.end.index.value};

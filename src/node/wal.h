@@ -14,6 +14,7 @@ struct WalEnd {
   uint64_t id = 0;  // of its segments
   replication::Position position;
   replication::LogIndex index;
+  uint64_t sole = 0;  // as in its last batch
 };
 
 // The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.

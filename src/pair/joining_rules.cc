@@ -25,7 +25,7 @@ bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
 bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
   const bool both_are_honest = other.reach >= winner.mate_reached && winner.reach >= other.mate_reached;
   return winner.can_resume && both_are_honest && winner.reach >= other.reach &&
-         winner.reach.index >= record.wal.position;
+         winner.reach >= std::max(winner.revealed, other.revealed) && winner.reach.index >= record.wal.position;
 }
 
 // After both have stopped serving. Nothing if the logs will not be compared, or neither can be resumed.

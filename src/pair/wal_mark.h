@@ -43,9 +43,13 @@ struct Vote {
   LogStamp reach;         // Nothing later was revealed on the strength of this machine's disk.
   LogStamp mate_reached;  // The mate's disk was known to have this much. If it has less now, it was put back.
   bool can_resume = true;
+  LogStamp revealed;      // by this machine, as far as it knows: see node::Revealed
+  bool is_quiet = false;  // Nothing that it sent beyond that can still be in the network.
 
   friend bool operator==(const Vote&, const Vote&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.reach, self.mate_reached, self.can_resume); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.reach, self.mate_reached, self.can_resume, self.revealed, self.is_quiet);
+  }
 };
 
 }  // namespace hitless::pair

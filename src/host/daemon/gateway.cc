@@ -72,6 +72,7 @@ absl::Status Gateway::Start() {
     if (!watch.ok()) return watch.status();
     death_watch_ = *std::move(watch);
   }
+  node_.RecallRevealed(revealed_.Open(config_.run_dir, config_.state_dir, Now()));
   absl::Status status = wal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
                                      [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();

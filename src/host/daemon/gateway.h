@@ -10,6 +10,7 @@
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
 #include "host/system/secure_random.h"
+#include "host/wal/revealed_note.h"
 #include "host/wal/wal.h"
 #include "node/node.h"
 
@@ -72,6 +73,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void SwitchArbiter() override { Dispose(std::exchange(arbiter_, std::exchange(next_arbiter_, nullptr))); }
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
+  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) override { revealed_.Write(lineage, stamp); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
     wal_.Restock();
@@ -92,6 +94,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   const std::filesystem::path state_dir_ = config_.state_dir;  // for other threads: a reload writes `config_`
   Worker<std::shared_ptr<void>> disposal_;
   Wal wal_;
+  RevealedNote revealed_;
   Worker<size_t> disk_trials_{"wal-trial", [this](std::span<size_t> rooms) { RunDiskTrial(rooms.back()); }};
   SpoolThread spools_;
   CourierConnections couriers_;

@@ -29,6 +29,7 @@ Gateway::Gateway(Machine& machine)
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
   node_->SetVoucherKeys({sctp::Secret{1}});
   death_notice_ = node_->DeathNotice();
+  node_->RecallRevealed(machine.revealed);
   Recover();
   WakeSoon();
 }
@@ -450,7 +451,8 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
 }
 
 void Gateway::NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
-  machine_.around.copies.OnRevealed(*this, lineage, stamp);
+  machine_.revealed = {lineage, stamp, machine_.revealed.known_since};
+  if (stamp != pair::LogStamp{}) machine_.around.copies.OnRevealed(*this, lineage, stamp);
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -4,6 +4,7 @@
 
 #include "check/circumstances.h"
 #include "node/config.h"
+#include "node/revealed.h"
 #include "site/defects.h"
 #include "world/arbiter.h"
 #include "world/disk.h"
@@ -65,6 +66,7 @@ class Machine {
   node::Config config;
   const LocalClock clock;
   Disk disk;
+  node::Revealed revealed;  // since its boot
   Instant fence = kLongAgo;
   Instant tenure = kLongAgo;
   bool has_unread_wal = false;            // one was put back, and no gateway has started since

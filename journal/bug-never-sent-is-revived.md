@@ -21,3 +21,8 @@ So as the notice leaves, nothing that lasts shows the WAL of a moment before to 
 Attacked: by reading every way in which an association ends. ICMP Protocol Unreachable counted as the peer's abort, though a firewall may send it, so those sends were still called *never sent* (mended, with a test).
 The changed test of the library demands one exact outcome for each setting, and the simulator's check only lost an excuse.
 Attacked on the real programs: after a firewall's Protocol Unreachable all 500 sends were *unknown* with a WAL, and most were *never sent* without one, or after the peer's own ABORT.
+
+**How it ended.** With [two disks](two-disks.md), a pair says *never sent* again. The notice waits until both disks have the end of the association, which the grace sees to anyway. If one is late, it waits for a swap that moves the record's mark past that end.
+After either, no single WAL that lacks the end can be resumed. A successor inherits the wait, and a resumption moves the mark to the end of its log (`*SendThatWasCalledNeverSent.*`).
+All output waits with the notice, because the fact cannot be taken back. So it is promised only while there are two witnesses to choose from: the standby's disk and the arbiter. A lone primary would stop with the arbiter, and still says *unknown*.
+An end in two steps, which decides the outcome after the swap, would serve that one too. It needs a new state of an association, and was not built. A single gateway has no witness but its disk, so there it is a limit.

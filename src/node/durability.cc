@@ -94,9 +94,34 @@ Wal::Relief Durability::relief() const {
           .is_awaited = !rules().wal_waived()};
 }
 
+void Durability::TellMateOfDisk() {
+  if (mate_) mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
+}
+
+// Output is made to wait for a witness only while there are two to choose from.
+sctp::Revival Durability::revival() const {
+  if (!wal()) return sctp::Revival::kImpossible;
+  return MatesDiskWorksAndCounts() && !context_.arbiter.lost() ? sctp::Revival::kPreventable : sctp::Revival::kPossible;
+}
+
+// A WAL that is put back to before `Shared` is resumed without the mate's, unless the record's mark forbids that.
+void Durability::SeekWitness() {
+  const LogIndex needed = local_.needs_witness();
+  const uint64_t mark = context_.arbiter.record()->wal.position;
+  const bool on_both = wal() && std::min(wal()->whole_through(), local_.mates_disk().holds) >= needed;
+  const bool is_past_sole = mark >= claimed_at_.value || needed <= inherited_;
+  if (!wal() || mark >= needed.value || (on_both && is_past_sole)) {
+    local_.OnWitnessed();
+    unwitnessed_from_ = {};
+  } else if (unwitnessed_from_ == LogIndex{}) {
+    unwitnessed_from_ = needed;
+  }
+}
+
 Instant Durability::EndTurn() {
+  SeekWitness();
+  TellMateOfDisk();
   if (mate_) {
-    mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
     if (wal() && wal()->whole_through() > inherited_) {
       // A WAL that is put back to `Sole` looks honest, but to a mate that has heard of a later sync.
       const LogIndex proof_needed_through = claim_ == Claim::kSole ? log().latest().next() : claimed_at_;
@@ -146,6 +171,7 @@ LogIndex Durability::Committed() const {
   if (rules().gating_mate()) committed = mate_gates() ? mate_->Holds() : LogIndex{};
   if (!wal() || rules().wal_waived()) return committed;
   committed = std::min(committed, on_disks_);
+  if (unwitnessed_from_ != LogIndex{}) committed = std::min(committed, LogIndex{unwitnessed_from_.value - 1});
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
                !wal()->follower().lacks_unreplicated() || committed == LogIndex{});
   HITLESS_RULE(OnlyItsOwnDiskCountsWhileSole, !is_sole() || committed <= wal()->Holds());
@@ -170,7 +196,8 @@ void Durability::Describe(pair::Progress& progress) const {
       .is_sound = (wal()->is_whole() && wal()->keeps_up()) || MatesDiskWorksAndCounts(),
       .may_be_sole = is_sole(),
       .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
-      .moves_home = wal()->moves_home()};
+      .moves_home = wal()->moves_home(),
+      .awaits_mark = unwitnessed_from_ != LogIndex{} && on_disks_ >= local_.needs_witness()};
 }
 
 Unreplicated Durability::unreplicated() const {

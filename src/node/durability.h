@@ -40,10 +40,12 @@ class Durability {
   void MatchWalToRules();
   // Hands the turn's facts to the mate and the WAL. Returns when the grace runs out.
   Instant EndTurn();
+  void TellMateOfDisk();
   // In place of EndTurn, after the mate has had the last facts. Returns what it has not confirmed.
   Unreplicated HandOver();
 
   replication::LogIndex Committed() const;
+  sctp::Revival revival() const;
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   bool is_sole() const { return claim_ != Claim::kShared; }
   // This machine's disk has all that was revealed, and will have all that is.
@@ -74,6 +76,7 @@ class Durability {
   void VoidWalIfItCannotMove();
   void TrackUnsynced(size_t turn_bytes);
   Instant WeighDisks();
+  void SeekWitness();
   bool HasAllRevealed() const;
   bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
   bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
@@ -101,6 +104,7 @@ class Durability {
   replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
 
   replication::LogIndex on_disks_;  // with the grace
+  replication::LogIndex unwitnessed_from_;  // zero if nothing waits for a witness
   std::deque<Lead> leads_;
   std::deque<Unsynced> unsynced_;
   size_t unsynced_bytes_ = 0;

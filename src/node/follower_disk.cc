@@ -11,6 +11,8 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   primary_always_ = report.always;
   local_.mates_disk() = {std::max(local_.mates_disk().holds, report.holds), report.is_sound};
   local_.log().OnReleased(report.released);
+  local_.OnWitnessed();
+  local_.DemandWitness(report.needs_witness);
 }
 
 void FollowerDisk::OnSaved(const link::Saved& saved) {
@@ -46,7 +48,7 @@ bool FollowerDisk::EndTurn() {
 std::optional<link::OnDisk> FollowerDisk::PollReport() {
   if (!has_report_) return std::nullopt;
   link::OnDisk report = local_.Report();
-  report.released = {};
+  report.released = report.needs_witness = {};
   return std::exchange(told_, report) == report ? std::nullopt : told_;
 }
 

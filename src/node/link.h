@@ -114,9 +114,10 @@ struct OnDisk {
   bool is_sound = false;           // Its WAL is whole, and keeps up.
   bool always = false;             // `wal.always`
   replication::LogIndex released;  // from the primary: every possible successor has the log up to here
+  replication::LogIndex needs_witness;  // likewise: see LocalLog::DemandWitness
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.epoch, self.holds, self.is_sound, self.always, self.released);
+    visit(self.epoch, self.holds, self.is_sound, self.always, self.released, self.needs_witness);
   }
 };
 

@@ -22,6 +22,7 @@ void LocalLog::Lead(const pair::Record& term) {
   replica.lineage = term.lineage;
   replica.epoch = term.epoch;
   mates_disk_.holds = std::min(mates_disk_.holds, log_.latest());
+  needs_witness_ = std::min(needs_witness_, log_.latest());
   log_.BeginEpoch();
   comparable_ = context_.config.pair.wal_always;
 }
@@ -71,7 +72,8 @@ link::OnDisk LocalLog::Report() const {
           .holds = wal_ ? wal_->Holds() : replication::LogIndex{},
           .is_sound = wal_ && wal_->is_whole() && wal_->keeps_up(),
           .always = context_.config.pair.wal_always,
-          .released = log_.released()};
+          .released = log_.released(),
+          .needs_witness = needs_witness_};
 }
 
 std::optional<pair::Vote> LocalLog::vote() const {

@@ -28,6 +28,11 @@ class LocalLog {
 
   // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
   void SetComparable(bool comparable) { comparable_ = comparable; }
+  // Nothing from `index` on is to be revealed until no single WAL that lacks it could be resumed. That holds once both
+  // disks have it, or the record's mark has passed it. A successor inherits the demand.
+  void DemandWitness(replication::LogIndex index) { needs_witness_ = std::max(needs_witness_, index); }
+  void OnWitnessed() { needs_witness_ = {}; }
+  replication::LogIndex needs_witness() const { return needs_witness_; }  // zero for nothing
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
   void EraseWal();
   // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
@@ -54,6 +59,7 @@ class LocalLog {
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;
   bool comparable_ = false;
+  replication::LogIndex needs_witness_;
 };
 
 }  // namespace hitless::node

@@ -62,7 +62,7 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
                   StartupFor(term_.reason, context_, legacy, quiet_time));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  engine_->SetHasWal(local_.wal() != nullptr);
+  engine_->SetRevival(durability_.revival());
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
                    [this] { ReportLoad(); });
 }
@@ -161,9 +161,10 @@ Instant Primary::FlushEngine() {
 }
 
 Instant Primary::EndTurn() {
+  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.MatchWalToRules();
   DropDismissedMate();
-  engine_->SetHasWal(local_.wal() != nullptr);
+  engine_->SetRevival(durability_.revival());
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
@@ -226,6 +227,8 @@ bool Primary::Release() {
 }
 
 Primary::HandedOver Primary::HandOver() {
+  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
+  durability_.TellMateOfDisk();
   if (mate_) mate_->HandOver();
   HandedOver handed_over{session(), durability_.HandOver()};
   mate_.reset();

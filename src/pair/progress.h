@@ -37,6 +37,7 @@ struct WalProgress {
   // The mate's disk would count, but for that. And this machine's is too bad to write `Shared`.
   bool hinders_mates_disk = false;
   bool moves_home = false;  // This machine's disk does not yet say that the record has been restored.
+  bool awaits_mark = false;  // Output waits for the record's mark to reach `position`.
 };
 
 // What the node has lately heard of the world beyond its mate.

@@ -74,8 +74,9 @@ class Engine {
   void SetHasStandby(bool has_standby);
   // Whether every follower can read the facts that version 1 lacks.
   void SetFollowersAreCurrent(bool are_current);
-  // Whether an earlier state could be resumed, if somebody put a WAL back.
-  void SetHasWal(bool has_wal);
+  void SetRevival(Revival revival);
+  // Whether sends have been called never sent on the strength of Revival::kPreventable, since the last call.
+  bool PollIrrevocableEnd();
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);
 

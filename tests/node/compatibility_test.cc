@@ -62,7 +62,7 @@ TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(
       kLeastSizes<link::Message>,
-      (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {9, 9}, {10, 16}, {11, 22}}));
+      (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {9, 9}, {10, 16}, {11, 30}}));
 }
 
 TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {

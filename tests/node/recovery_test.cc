@@ -399,6 +399,43 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentIfThereIsNoWal) {
   EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
+TEST_F(SendBehindABacklog, IsCalledNeverSentByDefault) {
+  pair.wal_always = true;
+  Queue();
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
+}
+
+// The parameters are whose disk is late for the end, and whether the primary dies before it could tell of it.
+class SendThatWasCalledNeverSent : public SendBehindABacklog, public testing::WithParamInterface<std::tuple<Side, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Late, SendThatWasCalledNeverSent, testing::Combine(testing::ValuesIn(kSides), testing::Bool()));
+
+TEST_P(SendThatWasCalledNeverSent, IsRevivedByNoWalThatIsPutBack) {
+  const auto [late, takes_over] = GetParam();
+  pair.wal_always = true;
+  Queue();
+  pair.RunFor(1500ms);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Other(late));
+  pair.disk_stalls = late;
+  pair.Give(Side::kA, sctp::Directive::kReset, {.address = pair.peer});
+  if (takes_over) {
+    pair.RunFor(16ms);
+    pair.Kill(Side::kA);
+    if (late == Side::kB) pair.disk_stalls.reset();
+    while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+    pair.Bid(Side::kB, {1}, kMiB);
+  }
+  for (int turns = 0; turns < 30 && pair.never_sent == 0; ++turns) pair.RunFor(1ms);
+  ASSERT_GT(pair.never_sent, 0u);
+
+  for (const Side side : kSides) pair.Kill(side);
+  pair.disk_stalls.reset();
+  pair.wal(Other(late)) = earlier;
+  for (const Side side : kSides) pair.Start(side);
+  pair.RunFor(1s);
+  for (const Side side : kSides) EXPECT_TRUE(pair.node(side).Describe({}, 1).empty());
+}
+
 TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
   pair.wal_always = true;
   Queue();

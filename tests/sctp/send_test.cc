@@ -202,7 +202,7 @@ TEST_P(Sending, NoneIsCalledNeverSentOnTheWordOfIcmpWhileThereIsAWal) {
   Send(5, 1400);
   peer.Take();
   const SentPacket data = peer.LastPacketWith(kData);
-  gateway.engine().SetHasWal(true);
+  gateway.engine().SetRevival(Revival::kPossible);
   gateway.engine().OnProtocolUnreachable(gateway.now(), {data.route, data.bytes});
   gateway.Flush();
   ASSERT_EQ(inbox().failed_sends.size(), 5u);

@@ -12,6 +12,14 @@ inline constexpr Duration kLongestPacketLife = 4s;
 
 using Ways = std::set<std::pair<IpAddress, IpAddress>>;  // each from an address of ours to one of a peer's
 
+// Whether an association that this side ends could come back, if somebody put a WAL back. Its peer may never hear of
+// the end, and would then take the sends that were waiting.
+enum class Revival : uint8_t {
+  kImpossible,   // There is no WAL.
+  kPreventable,  // The node can see to it that no WAL without that end is resumed, before any output tells of it.
+  kPossible,
+};
+
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
 struct Startup {
   Duration dial_after{};   // no configured dial is made sooner

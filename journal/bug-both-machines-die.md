@@ -1,6 +1,6 @@
 # By default, the death of both machines lost what was unread
 
-Review: B9. Found by an outside review. Status: partly mended.
+Review: B9. Found by an outside review. Status: mended.
 
 **How it showed.** Both machines lost power at once, and 1,805 SACKed messages were gone. One bug that kills both processes would do the same. With `wal.always`, a slow disk was
 given up with no alert, while the pair said "protected".
@@ -43,3 +43,5 @@ On free cores, with syncs of 16 ms, one run without a fault and one with a full 
 Between installing this version and restarting, `doctor` warns that `wal.always` takes effect at the restart (`Differences.*`).
 
 Attacked: the rig's `no-arbiter-disk` passed, and `bad-disk-both` showed [the loss while the disk is given up](bug-disk-given-up.md). The drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).
+
+**How it ended.** [Both machines now write the log](two-disks.md). A disk that hangs no longer needs the arbiter (`*OneBadDisk.ThatHangs*`).

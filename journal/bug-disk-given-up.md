@@ -1,6 +1,6 @@
 # While the primary's disk was given up, the death of both machines lost all that was unread
 
-Review: B9. Status: partly mended. Found by an outside review.
+Review: B9. Status: mended. Found by an outside review.
 
 **How it showed.** In the rig's `bad-disk-both`, the primary's disk filled, and 4 s later both machines lost power. With the arbiter present, 3,675 SACKed messages were lost, and now none. One slow sync opened the same window.
 
@@ -29,3 +29,5 @@ To wait for it drops calls, as above, though the pair has both its machines.
 Attacked: the simulator, unit cases and the rig with slow disks found [a stall](bug-stand-in-taken-for-a-full-link.md) and [a loss](bug-second-standby-is-not-told.md), both mended. No resumption or false `exact` was found in a pair.
 
 Attacked: both disks at 38 and 42 ms a sync for a minute, and at 33 ms for 40 s, at 8,000 messages/s, lost no message or association, and none was more than 0.64 s late.
+
+**How it ended.** [Both machines now write the log](two-disks.md), and no disk is given up. Two bad disks stall the traffic (`TwoDisks.ThatAreBothFullConfirmNothingAndLoseNothing`), and the simulator has lost its excuse.

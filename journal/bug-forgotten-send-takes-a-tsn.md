@@ -1,6 +1,6 @@
 # A send that an old WAL forgot took a new send's TSN
 
-Review: B11. Found by an outside review. Status: partly mended.
+Review: B11. Found by an outside review. Status: a limit.
 
 **How it showed.** In 2 of 12,000 `rollback` seeds, with packets delayed by seconds, an accepted send was neither delivered nor reported.
 
@@ -42,3 +42,5 @@ So every rule needs a bound on a packet's life, and within that bound it must ei
 | Keep the WAL's end in `/run` | It would spare the wait after the crash of a process. It proves nothing after a power cut, and so is no mend |
 
 Attacked: the rig found "protected" said in the quiet time, and scripted peers the two losses of one TSN at a time. They also found that a later switchover or takeover began the two minutes again, so that a duplicate showed the peer an ABORT (`*AfterAChangeOfRoles`). All are mended.
+
+**How it ended.** A `Shared` WAL is not resumed [without the mate's](two-disks.md), and after a crash of the process [the machine knows](revealed.md) whether it was put back. So the limit above needs a lone primary's WAL, a boot, and a packet that outlives that boot by 4 s. The quiet time and the two minutes apply only after a boot.

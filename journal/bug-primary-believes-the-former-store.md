@@ -1,6 +1,6 @@
 # A former store came back, and the primary went on in it or resumed its WAL by it
 
-Review: new. Found by a tester, in attacking [the fix for the standby](bug-former-arbiter-returns.md). Status: partly mended. What is left cannot be mended.
+Review: new. Found by a tester, in attacking [the fix for the standby](bug-former-arbiter-returns.md). Status: mended, but for a limit.
 
 **How it showed.** The arbiter ran on an empty folder. The primary restored the record there and was paused, and the standby took over. Then the arbiter ran on its own folder again.
 The primary woke, found the record that it knew, and served beside its successor. Or both processes died, and the first resumed its WAL by that record (3 of 10,000 seeds of `resets`).
@@ -30,3 +30,5 @@ Attacked: by tests, a sweep of disk faults against the moment of a reset, the si
 A variant of `resets`, with a bad disk at every restoration and a power cut after it, had a stale WAL resumed in 2 of 4,000 seeds, because `wal.optional` did not wait for the marks.
 That is mended, by unit cases; the variant was not run again. 1,500 new seeds of `resets` pass, and so do the rig's three `put-back` scenarios. The model fails without each of its five rules.
 Attacked again on the real programs, with a full, frozen or broken disk around a reset, with and without `wal.optional`, and then a power cut and the former store: no WAL was resumed that lacked a SACKed message.
+
+**How it ended.** [Both machines now write the log](two-disks.md), and a `Shared` WAL is not resumed without the mate's, whatever the store says (`WalOfAFormerPrimary.IsNotResumedByAStoreThatWasPutBack*`). Its disk may also hang through a restoration. The limit above remains only for a WAL that ends in `Sole` although a standby took over, which needs a standby whose own WAL was bad or still filling.

@@ -1,6 +1,6 @@
 # A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** In the rig's `joins-a-backlog`, a lone primary with a backlog of 46 MB had a full disk. Its standby returned, and 0.12 s after the WAL was given up both lost power. 3,032 SACKed messages were lost, and the application was told.
 The standby's disk was sound, and wrote 100 MB/s. With the cut after 0.25 s or 1 s, nothing was lost. The host was stopped at times during that run.
@@ -22,3 +22,5 @@ To write only what the WAL lacks, the standby would have to be told which messag
 By reading, a standby that has not just joined has a shorter gap of the same kind, if what the WAL lacks takes it over 37 ms to write.
 
 Attacked: with 150 MB unread on disks of 40 MB/s, no single failure stalled traffic for over 0.5 s, and a standby of c223497 was not waited for. A power cut of one machine or both, a stop of both and a forced switchover during the wait lost no message.
+
+**How it ended.** [Both machines now write the log](two-disks.md). A standby's disk counts only once its WAL is whole, however long that takes (`StandbyThatJoinsABacklog.*`).

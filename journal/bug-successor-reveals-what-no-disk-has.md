@@ -1,6 +1,6 @@
 # With `wal.always`, a successor acknowledged messages that no disk had
 
-Review: B5. Status: partly mended. Found by an outside review.
+Review: B5. Status: mended. Found by an outside review.
 
 **How it showed.** The two machines lost power about 25 ms apart. Both disks survived, and 11 to 20 SACKed messages were in neither spool.
 
@@ -37,3 +37,5 @@ With 600 MB unread and disks of 100 MB/s, a takeover from c223497 stalled sends 
 `Unreplicated` counts deliveries for all mailboxes together, and that many are restated of each. No fact makes more than one that counts, so this can only be too many (`OnSomeDisk.IsWhatASuccessorInheritsForEachOfTwoApplications`).
 
 Attacked again beside the real c223497, in either role and with syncs of 8 to 10 ms: twelve deaths of both machines, at once or just after a takeover, lost no message.
+
+**How it ended.** [Both machines now write the log](two-disks.md), so a successor's WAL has what it inherits. What was left needed a mate of c223497, which is now refused (`*MateThatIsTooOld.*`).

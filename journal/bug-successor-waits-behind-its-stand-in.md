@@ -1,6 +1,6 @@
 # A successor's first output waits behind all that its stand-in has queued
 
-Review: new. Found by a tester. Status: open.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** Both disks wrote 15 MB/s, and 60 MB were unread. The standby was restarted, and the peers sent 60 MB more meanwhile. The primary gave up its WAL at the admission, and was killed 1 to 3 s later.
 Traffic stalled for 3 to 5 s, and peers aborted 285 to 336 of 400 associations. No SACKed message was lost. The same crash 12 s later cost 161 ms. Four scenarios at 50 and 100 MB/s stalled for 1.1 s at most.
@@ -16,3 +16,5 @@ In the rig they were 34 MB and more. The successor's WAL is synced after them. T
 - We let the standby keep back acknowledgements while more than the limit was queued. SACKs then stopped with both machines alive, until the stand-in was given up for its delay, and the whole burst was SACKed all the same.
 
 **Not tried.** The acknowledgement could tell the primary how much the stand-in has queued, and the primary hold back input as it does for its own WAL. That changes the protocol, and lets a bad disk on the standby slow the peers.
+
+**How it ended.** [Both machines now write the log](two-disks.md). While only the standby's disk works, each SACK waits for it, so no confirmed message is in its queue (`TwoDisks.SuccessorHasNoQueue*`).

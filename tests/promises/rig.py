@@ -461,7 +461,7 @@ class Site:
 
     def protected(self):
         def counts(status):
-            return status.get("protected") or tuple(status.get("flaws") or [None]) == self.s.standing_flaws
+            return status.get("protected") or set(status.get("flaws") or [None]) <= set(self.s.standing_flaws)
 
         return sorted(s["role"] for s in list(self.status.values()) if counts(s)) == ["primary", "standby"]
 

@@ -136,7 +136,7 @@ SCENARIOS = {
     "joins-a-backlog": Scenario(
         [
             "backlog 40; double; off standby; until wal primary; disk primary full; logs primary wal_awaited; "
-            f"wait 0.3; mark; on standby; logs primary wal_given_up; wait {length}; off primary standby; "
+            f"wait 0.3; mark; on standby; logs primary protected; wait {length}; off primary standby; "
             "on primary; disk primary emptied; on standby; read"
             for length in (0.12, 0.25, 1)
         ],
@@ -147,7 +147,7 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
-    # Each admission has the WAL given up, and carrier peers bear a stall of 1.3 s at most.
+    # Each standby must write the backlog, and carrier peers bear a stall of 1.3 s at most.
     "slow-disks-rejoin": Scenario(
         [
             "backlog 150; "
@@ -157,7 +157,7 @@ SCENARIOS = {
         ],
         seconds=0,
         slow_disk=(25, 100),
-        standing_flaws=("primary-disk",),
+        standing_flaws=("primary-disk", "standby-disk"),
         profiles=("carrier", "tuned"),
         rate=2000,
         churners=0,
@@ -172,7 +172,7 @@ SCENARIOS = {
         ],
         seconds=0,
         slow_disk=(40, 200),
-        standing_flaws=("primary-disk",),
+        standing_flaws=("primary-disk", "standby-disk"),
         config=COLD,
         profiles=PATIENT,
         churners=0,

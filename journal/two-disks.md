@@ -43,7 +43,7 @@ Those took 2 to 6 minutes each, so `make test` runs one fact and two steps (`BOU
 ## Choices within the design
 
 - **`Sole` and `Shared` are fields of each batch, and the no-op is an empty batch.** They were planned as facts. As fields they need no new type of fact, so a mate of version 1 is never sent one, and a reader needs only the last batch.
-- **A `Sole` WAL that hangs is passed over by changing the record's id.** The plan was for such a primary to give way. But a switchover can be refused for a flaw that has nothing to do with disks, and the swap is five lines. The WAL goes on being written, so nothing is given up.
+- **A `Sole` WAL that hangs is passed over by changing the record's id.** The plan was for such a primary to give way. But a switchover can be refused for a flaw that has nothing to do with disks, and the swap is five lines. The WAL goes on being written, so nothing is given up. So a bad disk moves no role, except beside a standby of version 1, whose disk never counts.
 - **`wal.optional` sets the record's mark above every log.** A new id, as before, voids only `Sole` and would leave two old logs to be compared. A new field of the record was ruled out: a mate of version 1 would drop it, and the two compare their readings.
 - **Memory alone still writes nothing beside a standby.** "Both write and nobody waits" would have saved `node::Unreplicated`, about 80 lines. But that setting is chosen to spare the disks 2 TB a day.
 - **A filling WAL needs no stamp for its veto.** A node whose last relied-on chain is not whole simply has no vote. That was one rule fewer, and the outcome is a spool either way.

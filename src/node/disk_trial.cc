@@ -32,8 +32,6 @@ void DiskTrial::Watch(const Wal* wal) {
   const Duration limit = context_.config.pair.slow_wal;
   const bool lags = lag_.Note(context_.watch.awake(), wal && wal->delay() > limit / kLaggingFraction, limit);
   const bool is_bad = wal && !wal->keeps_up();
-  // The disk of a standby of version 1 never counts. Only a change of roles can end such a stall.
-  holds_up_output_ = is_bad && context_.mate.alive() && !context_.MateIsCurrent();
   if (!lags && !is_bad) return;
   if (!was_late() && !wal->has_failed()) {
     context_.environment.Write(Severity::kAlarm, "disk_late",
@@ -67,7 +65,7 @@ pair::Finding DiskTrial::finding() const {
 bool DiskTrial::fails() const {
   if (context_.config.pair.wal_optional) return false;
   const Duration limit = std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  return !passed_ || holds_up_output_ || (trying_ && context_.watch.AwakeSince(tried_at_) > limit);
+  return !passed_ || (trying_ && context_.watch.AwakeSince(tried_at_) > limit);
 }
 
 }  // namespace hitless::node

@@ -33,7 +33,6 @@ class DiskTrial {
   Context& context_;
   pair::Lag lag_{context_.watch.awake()};
   AwakeTime late_at_ = kLongAgoAwake;  // when the WAL was last seen too slow, or stopped
-  bool holds_up_output_ = false;
   bool trying_ = false;
   bool passed_ = false;
   int slow_trials_ = 0;  // in a row

@@ -197,6 +197,7 @@ void Durability::Describe(pair::Progress& progress) const {
       .may_be_sole = is_sole(),
       .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
       .moves_home = wal()->moves_home(),
+      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always,
       .awaits_mark = unwitnessed_from_ != LogIndex{} && on_disks_ >= local_.needs_witness()};
 }
 

@@ -103,7 +103,7 @@ class Durability {
   uint64_t claimed_id_ = 0;
   replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
 
-  replication::LogIndex on_disks_;  // with the grace
+  replication::LogIndex on_disks_;          // with the grace
   replication::LogIndex unwitnessed_from_;  // zero if nothing waits for a witness
   std::deque<Lead> leads_;
   std::deque<Unsynced> unsynced_;

@@ -36,8 +36,9 @@ struct WalProgress {
   bool may_be_sole = false;      // This machine's WAL may end in `Sole`, under the record's id.
   // The mate's disk would count, but for that. And this machine's is too bad to write `Shared`.
   bool hinders_mates_disk = false;
-  bool moves_home = false;  // This machine's disk does not yet say that the record has been restored.
-  bool awaits_mark = false;  // Output waits for the record's mark to reach `position`.
+  bool moves_home = false;    // This machine's disk does not yet say that the record has been restored.
+  bool needs_relief = false;  // This machine's disk is bad, and that of a standby of version 1 counts only as primary.
+  bool awaits_mark = false;   // Output waits for the record's mark to reach `position`.
 };
 
 // What the node has lately heard of the world beyond its mate.

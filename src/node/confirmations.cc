@@ -1,7 +1,6 @@
 #include "node/confirmations.h"
 
 #include "base/promise.h"
-#include "pair/route_health.h"
 #include "sctp/prober.h"
 #include "sctp/types/addresses.h"
 
@@ -9,15 +8,13 @@ namespace hitless::node {
 
 void Confirmations::Step(const sctp::Store& store, bool all_miss_a_machine) {
   constexpr size_t kAtOnce = 1024;
-  const pair::Coverage &ours = context_.coverage, &mates = context_.mate.node_status().fitness.coverage;
-  if (all_miss_a_machine || ours.misses_peers || mates.misses_peers) {
+  const auto misses_peers = [&](Side side) { return context_.verdict.Fails(side, pair::Check::kSomePeers); };
+  if (all_miss_a_machine || std::ranges::any_of(kSides, misses_peers)) {
     if (std::exchange(done_, false)) {
       all_missed_ = false;
-      missed_ = {};
+      missed_since_ = context_.watch.awake() - 1s;  // The verdict follows the rounds that it rests on.
     }
     all_missed_ |= all_miss_a_machine;
-    missed_.failing.Add(ours.failing);
-    missed_.failing.Add(mates.failing);
     reachable_since_ = context_.watch.awake();
     first_since_ = store.next_id();
     walked_ = {};
@@ -38,7 +35,7 @@ bool Confirmations::IsAwaited(const sctp::Tcb& tcb) const {
     return side && !tcb.steering.HasReached(*side);
   };
   return tcb.is_up() && std::ranges::any_of(tcb.local_addresses, is_unconfirmed) &&
-         (all_missed_ || pair::Comparison(pair::Comparison::Subject::kPeer, sctp::NameOfPeer(tcb)).fails_on(missed_));
+         (all_missed_ || context_.peer_checks.WasMissedSince(sctp::NameOfPeer(tcb), missed_since_));
 }
 
 }  // namespace hitless::node

@@ -20,7 +20,7 @@ class Confirmations {
 
   const Context& context_;
   bool all_missed_ = false;
-  pair::Coverage missed_;  // otherwise, by whom
+  AwakeTime missed_since_ = kLongAgoAwake;
   AwakeTime reachable_since_ = kLongAgoAwake;
   AssociationId first_since_;  // that may have opened since then
   AssociationId walked_;

@@ -39,8 +39,8 @@ struct Context {
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::ReachabilityProbe reachability{watch};
   pair::Verdict verdict;  // as of the last turn
-  pair::Coverage coverage;
-  sctp::Ways broken_ways;  // those that `coverage.misses_peers` stands for, if nothing gets through
+  pair::PeerChecks peer_checks{config.pair.side, watch};
+  sctp::Ways broken_ways;  // those of this machine's that are silent, unlike the mate's
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.

@@ -89,7 +89,7 @@ bool Departure::MateMayHaveForgotten(const pair::Record& record) const {
 // Its disk has failed it, or it is stopping too and may yet find that it has.
 bool Departure::MateMayNotKeepIt() const {
   const pair::NodeStatus& mate = context_.mate.node_status();
-  return mate.stopping || (mate.fitness.equipment.lacks_disk && !mate.has_whole_wal);
+  return mate.stopping || (mate.fitness.lacks_disk && !mate.has_whole_wal);
 }
 
 // As primary it can write a WAL, which keeps the associations too.

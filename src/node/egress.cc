@@ -40,8 +40,9 @@ bool Egress::MateServes() const {
 }
 
 bool Egress::IsMateCutOff() const {
-  const pair::Fitness& mate = context_.mate.node_status().fitness;
-  return mate.reach == pair::Reach::kCutOff || (mate.coverage.half_works && !context_.coverage.has_fault());
+  const Side self = context_.config.pair.side;
+  return context_.verdict.Fails(Other(self), pair::Check::kPeers) ||
+         (context_.verdict.Fails(Other(self), pair::Check::kLoss) && context_.verdict.ReachesAllPeers(self));
 }
 
 bool Egress::IsOwn(const IpAddress& address) const {

@@ -1,6 +1,5 @@
 #include "node/ingress.h"
 
-#include "pair/route_health.h"
 #include "sctp/standby.h"
 
 namespace hitless::node {
@@ -53,7 +52,8 @@ void Ingress::OnRelayed(const link::Relay& relay) {
 
 bool Ingress::HasOtherWay(const sctp::Datagram& relayed) const {
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, relayed);
-  return tcb && tcb->steering.HasReached(context_.config.pair.side) && !context_.coverage.has_fault();
+  return tcb && tcb->steering.HasReached(context_.config.pair.side) &&
+         context_.verdict.ReachesAllPeers(context_.config.pair.side);
 }
 
 void Ingress::ReceiveRelayed() {
@@ -64,8 +64,8 @@ void Ingress::ReceiveRelayed() {
     decoder(relay);
     datagrams.push_back(relay.datagram);
     // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
-    const bool may_have_heard =
-        context_.steering.shadows() && !pair::Comparison::IsSilent(relay.datagram.route.remote, context_.coverage);
+    const bool may_have_heard = context_.steering.shadows() &&
+                                !context_.peer_checks.IsSilent(context_.config.pair.side, relay.datagram.route.remote);
     const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
     arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
                        : relay.late   ? sctp::Arrival::kReplayed

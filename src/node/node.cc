@@ -86,6 +86,7 @@ void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.counters.malformed_from_mate += !understood;
   if (!std::exchange(mate_was_too_old_, context_.mate.is_too_old()) && mate_was_too_old_)
     context_.environment.Write(Severity::kAlarm, "link_version", std::string("No pair: ") + pair::Mate::kTooOld + ".");
+  self_test_.OnHeartbeat();
   if (std::exchange(mate_understood_, understood) && !understood) {
     context_.environment.Write(
         Severity::kAlarm, "mate_misunderstood",
@@ -287,8 +288,7 @@ void Node::Steer() {
   const bool in_limbo =
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
-    steering.Step(GatherProgress().linked && !mate_is_leaving && !context_.mate.stutters(), self_test_.hears_peers(),
-                  context_.reachability.unanswered_for(), self_test_.has_flaw(), self_test_.may_do_better());
+    steering.Step(GatherProgress().linked && !mate_is_leaving && !context_.mate.stutters(), self_test_.probed());
   }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));

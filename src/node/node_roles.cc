@@ -35,8 +35,10 @@ const char* Explain(pair::Reason reason) {
 void Node::ChangeRole(Role former) {
   const Instant now = context_.watch.now();
   if (role() != former) AnnounceRole(former);
-  const pair::Fitness standbys = role() == Role::kPrimary ? context_.mate.node_status().fitness : self_test_.fitness();
-  context_.steering.OnRoleChanged(role(), context_.membership.term().reason, standbys.reaches_all_peers());
+  const Side standbys = role() == Role::kPrimary ? Other(context_.config.pair.side) : context_.config.pair.side;
+  context_.steering.OnRoleChanged(role(), context_.membership.term().reason,
+                                  context_.verdict.ReachesAllPeers(standbys));
+  if (role() == Role::kPrimary) context_.peer_checks.Inherit(context_.verdict.of(standbys));
   // What the host has yet to send is of an epoch that is over, even if we were only to forward it. The fence keeps it
   // in.
   if (primary() || role() == Role::kPrimary || role() == Role::kJoining)

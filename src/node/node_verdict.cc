@@ -68,14 +68,14 @@ void Node::LogVerdict() {
 }
 
 void Node::TellOfHealth(pair::NodeStatus& status) {
-  status.fitness = self_test_.fitness();
-  status.findings = findings_;
-  if (primary()) status.verdict = context_.verdict;
+  self_test_.FillIn(status);
+  if (primary()) {
+    status.verdict = context_.verdict;
+  } else {
+    status.findings = findings_;
+  }
   status.gives_way = self_test_.GivesWay();
-  if (context_.MateIsCurrent()) return;
-  pair::TellEarlierMate(findings_, status);
-  // It would say "protected" despite a flaw that it has no name for.
-  status.doubts_standby |= primary() && context_.verdict.in_sync() && !context_.verdict.is_protected();
+  if (!context_.MateIsCurrent()) pair::TellEarlierMate(context_.verdict, context_.peer_checks, status);
 }
 
 // By the primary alone, so that the two nodes' counts add up to the pair's.

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "pair/route_health.h"
+#include "base/time.h"
 #include "sctp/types/datagram.h"
 #include "wire/packet.h"
 
@@ -22,13 +22,12 @@ class Overhearing {
       unheard_[datagram.route.remote] = now + kLasts;
   }
 
-  bool Relays(const sctp::Datagram& datagram, bool to_own_address, const pair::Coverage& primary) const {
+  bool Relays(const sctp::Datagram& datagram, bool to_own_address, bool is_silent_to_primary) const {
     if (to_own_address && !IsTraffic(datagram)) return true;
     if (BeginsWith(datagram, wire::ChunkType::kCookieAck)) return true;
     const IpAddress& from = datagram.route.remote;
     // The primary learns from these whether its own addresses work, so they must reach it by themselves.
-    return (unheard_.contains(from) || pair::Comparison::IsSilent(from, primary)) &&
-           !Has(datagram, wire::ChunkType::kHeartbeatAck);
+    return (unheard_.contains(from) || is_silent_to_primary) && !Has(datagram, wire::ChunkType::kHeartbeatAck);
   }
 
   void Expire(Instant now) {

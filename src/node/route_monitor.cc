@@ -2,29 +2,33 @@
 
 #include <bit>
 
+#include "pair/earlier_mate.h"
 #include "sctp/multihoming/routes.h"
 
 namespace hitless::node {
 namespace {
 
-using pair::Health;
+using pair::Outcome;
+using pair::Subject;
 
 constexpr Duration kBetweenSteps = 12ms;
-constexpr Duration kBetweenNewAssociations = 50ms;  // that are probed for being new; no quicker than a dispute
-constexpr Duration kBetweenHints = 1s;
-constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
-// By then a broken port has a verdict against it.
-constexpr Duration kLongestWaitForProof = 1s;
-// For the mate's word on a handshake. It is well short of a verdict, since a mate may have none to give.
-constexpr Duration kLongestWaitForWord = 200ms;
+constexpr Duration kLeastPause = 50ms;  // between the rounds of one peer, but for those that measure loss
 constexpr size_t kAssociationsPerStep = 64;
+constexpr size_t kAssociationsPerStepAtFirst = 1024;
 constexpr size_t kPeersPerStep = 16;
-// A step looks at no more. With more peers than that, everything takes so many times as long.
 constexpr size_t kPeersLookedAt = 1024;
 constexpr size_t kMostAddresses = 16;  // of a peer, with those that are only remembered
-// Of large packets, when the association has ended before there could be a verdict.
-constexpr Duration kDoubtIsReportedAfter = 1s;
-constexpr double kRounding = 1e-6;  // of the fractions of a vote
+
+// More rounds, spread over the peers, or the loss of a pair with few peers could miss them all for seconds. A long run
+// of quick ones could exceed a rate limit, and so cause the loss that it finds. So each scattered loss buys only a few:
+// heavy loss keeps them going, and a chance loss does not.
+constexpr Duration kBetweenProbesForLoss = 100ms;
+constexpr Duration kBetweenProbesOnceLossy = 30ms;
+constexpr Duration kBetweenQuickProbes = 4ms;
+constexpr uint32_t kQuickProbesPerLoss = 4;
+constexpr uint32_t kMostQuickProbes = 32;
+constexpr Duration kBetweenHints = 500ms;  // A retransmission counts as a loss for that.
+constexpr Duration kOnlyPeerAfter = 3s;    // in which no other has answered
 
 // An id that a former primary gave and never replicated may since have gone to another peer.
 const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id, const IpAddress& peer) {
@@ -39,142 +43,65 @@ int CountTestedPaths(const sctp::Tcb& tcb) {
   return tested;
 }
 
-pair::Comparison HandshakeOf(const IpAddress& peer) {
-  pair::Comparison handshake(pair::Comparison::Subject::kHandshake, peer);
-  handshake.SetRemembered(true);  // so that only the mate's express word counts
-  return handshake;
+bool LeadsTo(std::span<const sctp::Route> routes, const IpAddress& remote) {
+  return std::ranges::count(routes, remote, &sctp::Route::remote) > 0;
+}
+
+// An address behind a router may be meant for one machine alone, if each has a network of its own. It is not if the
+// mate has as many addresses as we have, and reaches both that one and all that we do.
+absl::InlinedVector<sctp::Route, 2> RoutesExpected(const sctp::Config& config, const sctp::Tcb& tcb) {
+  const auto proven = sctp::RoutesThatShouldWork(config, config.side, tcb);
+  const auto mates = sctp::RoutesThatShouldWork(config, Other(config.side), tcb);
+  absl::InlinedVector<sctp::Route, 2> routes;
+  for (const sctp::Route& route : proven) {
+    if (!LeadsTo(routes, route.remote)) routes.push_back(route);
+  }
+  const auto is_shared = [&](const sctp::Route& route) { return LeadsTo(mates, route.remote); };
+  if (proven.empty() || !std::ranges::all_of(proven, is_shared) ||
+      config.addresses[0].size() != config.addresses[1].size())
+    return routes;
+  for (const sctp::PathEnds& path : sctp::PathsOf(config, tcb)) {
+    const sctp::Route route = sctp::RouteOf(tcb, path);
+    if (path.side == config.side && is_shared(route) && !LeadsTo(proven, route.remote)) routes.push_back(route);
+  }
+  return routes;
 }
 
 }  // namespace
 
-void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
-  if (trial_.Step(mate)) ProbeForTrial(store, mate);
+void RouteMonitor::Step(const sctp::Store& store, bool can_send, bool is_excused) {
+  if (is_excused || !can_send) excused_until_ = context_.watch.now();
+  if (can_send) ProbeForLoss(store);
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
+  absl::erase_if(awaited_, [&](const IpAddress& name) {
+    const auto peer = peers_.find(name);
+    return peer == peers_.end() || !Settle(name, peer->second);
+  });
+  if (!can_send) return;
   Discover(store.table());
-  ProbeDisputed(store, mate);
-  ProbeThoseDue(store, mate);
-  if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
-  WalkOn(mate);
-}
-
-int64_t RouteMonitor::slowdown() const {
-  return std::max<int64_t>((peers_.size() + kPeersLookedAt - 1) / kPeersLookedAt, 1);
-}
-
-void RouteMonitor::Distrust() {
-  proof_due_at_ = context_.watch.awake() + kLongestWaitForProof * slowdown();
-  survey_ = {};
-}
-
-bool RouteMonitor::IsProven(const Peer& peer, const pair::Coverage& mate) const {
-  if (HasLeft(peer)) return true;
-  if (peer.probed_at == kLongAgoAwake) return false;
-  const auto is_proven = [&](const Address& address) {
-    return address.health.At(context_.watch) == Health::kSound && address.health.proven_at() != kLongAgo;
-  };
-  return peer.addresses.empty() || peer.comparison.fails_on_both(HealthOf(peer), mate) ||
-         std::ranges::any_of(peer.addresses, is_proven);
-}
-
-bool RouteMonitor::IsOfInterest(const Peer& peer) const {
-  if (!HasLeft(peer)) return true;
-  const auto is_suspect = [](const Address& address) { return address.comparison.is_losing(); };
-  return context_.watch.AwakeSince(peer.seen_at) < pair::kVerdictOutlastsPeer &&
-         (slowdown() == 1 || peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
-}
-
-// Among many peers, a turn may come only once a second, and a verdict takes ten rounds.
-void RouteMonitor::ProbeDisputed(const sctp::Store& store, const pair::Coverage& mate) {
-  if (disputes_.empty() || peers_.size() <= kPeersPerStep) return;
-  const uint64_t start = context_.environment.Next() % disputes_.size();
-  for (size_t looked = 0; looked < std::min(disputes_.size(), kPeersPerStep); ++looked) {
-    const auto found = peers_.find(disputes_[(start + looked) % disputes_.size()].peer);
-    if (found == peers_.end() || !IsDue(store, found->first, found->second, mate)) continue;
-    ProbeRound(store, found->first, found->second, mate);
-  }
-}
-
-// It goes on from where it stopped, so that peers that are probed briskly cannot starve the others.
-void RouteMonitor::ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate) {
-  auto next = peers_.upper_bound(last_probed_);
-  const size_t most = std::min(peers_.size(), kPeersLookedAt);
-  for (size_t looked = 0, probed = 0; looked < most && probed < kPeersPerStep; ++looked, ++next) {
-    if (next == peers_.end()) next = peers_.begin();
-    last_probed_ = next->first;
-    if (!IsDue(store, next->first, next->second, mate)) continue;
-    ProbeRound(store, next->first, next->second, mate);
-    ++probed;
-  }
-}
-
-// A pair with few peers sends so few probes that loss may miss them all for seconds.
-bool RouteMonitor::TrafficHintsAtLoss() {
-  if (context_.watch.AwakeSince(hinted_at_) < kBetweenHints) return false;
-  const sctp::Counters& counters = context_.counters.sctp;
-  const uint64_t losses = counters.retransmission_timeouts + counters.duplicate_chunks + counters.fast_retransmits +
-                          counters.stubborn_holes;
-  if (std::exchange(losses_, losses) == losses) return false;
-  hinted_at_ = context_.watch.awake();
-  return true;
-}
-
-void RouteMonitor::Suspend(const pair::Coverage& mate) {
-  context_.coverage.testing = false;
-  trial_.Suspend();
-  if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
-  stepped_at_ = context_.watch.awake();
-  for (const IpAddress& name : awaited_) {
-    for (Address& address : peers_.at(name).addresses) address.health.Excuse(context_.watch);
-  }
-  if (context_.coverage.misses_peers) HearOfThoseNext(mate);
-}
-
-// The time without probes wears a verdict off too, unless the peer answers the mate meanwhile.
-void RouteMonitor::HearOfThoseNext(const pair::Coverage& mate) {
-  auto next = peers_.upper_bound(last_heard_of_);
-  for (size_t looked = 0; looked < std::min(peers_.size(), kPeersLookedAt); ++looked, ++next) {
-    if (next == peers_.end()) next = peers_.begin();
-    last_heard_of_ = next->first;
-    next->second.comparison.HearOfReturn(mate);
-    for (Address& address : next->second.addresses) address.comparison.HearOfReturn(mate);
-  }
-}
-
-// A trial of loss rests on the mate's counts, and the next mate may be another.
-void RouteMonitor::OnParted() {
-  parted_at_ = context_.watch.awake();
-  trial_.Forget();
-  context_.coverage = {};
-  in_doubt_ = false;
-  trial_.FillIn(context_.coverage);
-  context_.coverage.loses_some = false;
+  ProbeUrgent(store);
+  ProbeThoseDue(store);
 }
 
 void RouteMonitor::OnPaired() {
-  survey_ = {};
-  if (context_.watch.AwakeSince(parted_at_) >= kEvidenceLasts) {
-    awaited_.clear();
-    peers_.clear();
-  }
-  WalkOn({});
-  context_.coverage.testing = false;  // until the next step
+  first_pass_ = ++pass_;
+  next_place_ = 0;
+  for (auto& [name, peer] : peers_) peer.probed_at = kLongAgoAwake;
 }
 
 // A peer's probes go to one association after another, because one of them may be dead at the peer.
 void RouteMonitor::Discover(const sctp::TcbTable& table) {
   uint64_t coins = context_.environment.Next();
-  for (const size_t end = std::min(table.size(), next_place_ + kAssociationsPerStep); next_place_ < end; coins >>= 1) {
+  const size_t at_once = knows_all_peers() ? kAssociationsPerStep : kAssociationsPerStepAtFirst;
+  for (const size_t end = std::min(table.size(), next_place_ + at_once); next_place_ < end; coins >>= 1) {
     const sctp::Tcb& tcb = table.At(next_place_++);
     if (!sctp::TakesHeartbeats(tcb)) continue;
     const IpAddress& name = sctp::NameOfPeer(tcb);
-    auto found = peers_.find(name);
-    if (found == peers_.end())
-      found = peers_.emplace(name, Peer{{pair::Comparison::Subject::kPeer, name}, tcb.id}).first;
-    Peer& peer = found->second;
+    Peer& peer = peers_[name];
+    if (peer.seen_at == kLongAgoAwake) peer.phase = Duration(context_.environment.Next() % Duration(1s).count());
+    if (!knows_all_peers()) context_.peer_checks.Require(name, /*is_required=*/true, /*is_new=*/false);
     peer.seen_at = context_.watch.awake();
-    peer.name = tcb.peer.name;
-    if (peer.probed_at == kLongAgoAwake) peer.moment = pair::MomentInSecond(context_.environment.Next());
     if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
   }
   if (next_place_ < table.size()) return;
@@ -185,288 +112,235 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
 // A new association lists an address before it has tested it, and never finds a broken way to work.
 void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   const sctp::Config& config = context_.config.sctp;
-  const auto mates = sctp::RoutesThatShouldWork(config, Other(config.side), tcb);
-  const auto ours = sctp::RoutesThatShouldWork(config, config.side, tcb);
-  std::vector<Address> addresses;
-  for (const sctp::Route& route : ours.empty() ? sctp::RoutesToProbe(config, config.side, tcb) : ours) {
-    const auto is_there = [&](const Address& address) { return address.route.remote == route.remote; };
-    if (!ours.empty() && std::ranges::any_of(addresses, is_there)) continue;
-    const bool on_both = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
-    const auto is_same_way = [&](const Address& address) {
-      return is_there(address) && address.route.local == route.local;
-    };
-    // A verdict is on this machine, whichever of its addresses the next association happens to test first.
-    const auto is_replaced = [&](const Address& address) {
-      return is_there(address) && on_both && address.is_compared;
-    };
-    auto known = std::ranges::find_if(peer.addresses, is_replaced);
-    if (known == peer.addresses.end()) known = std::ranges::find_if(peer.addresses, is_same_way);
-    Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
-    address.route = route;
-    address.is_compared |= on_both;
-    address.comparison.SetRemembered(!on_both);
-    address.listed_at = context_.watch.awake();
+  const auto expected = RoutesExpected(config, tcb);
+  const auto routes = expected.empty() ? sctp::RoutesToProbe(config, config.side, tcb) : expected;
+  std::erase_if(peer.addresses, [&](Address& known) {
+    if (LeadsTo(routes, known.remote)) known.routes.clear();
+    if (tcb.addresses.IndexOf(known.remote)) known.listed_at = context_.watch.awake();
+    const Duration lasts = pair::kEvidenceLasts * context_.peer_checks.slowdown();
+    return context_.watch.AwakeSince(known.listed_at) >= lasts || (!known.should_work && !known.routes.empty());
+  });
+  for (const sctp::Route& route : routes) {
+    auto address = std::ranges::find(peer.addresses, route.remote, &Address::remote);
+    if (address == peer.addresses.end() && peer.addresses.size() == kMostAddresses) continue;
+    if (address == peer.addresses.end()) address = peer.addresses.insert(address, {route.remote});
+    address->routes.push_back(route);
+    address->should_work |= !expected.empty();
+    address->listed_at = context_.watch.awake();
   }
-  for (Address& known : peer.addresses) {
-    if (const std::optional<size_t> listed = tcb.addresses.IndexOf(known.route.remote)) {
-      known.listed_at = context_.watch.awake();
-      known.route.remote_udp_port = tcb.addresses.list[*listed].udp_port;
-      known.route.transport = tcb.identity.transport;
-    }
-    const auto is_same = [&](const Address& address) {
-      return address.route.remote == known.route.remote &&
-             (address.is_compared || address.route.local == known.route.local);
-    };
-    const bool is_stale = context_.watch.AwakeSince(known.listed_at) >= pair::kVerdictOutlastsPeer * slowdown();
-    const bool matters = known.is_compared || known.health.has_answered() || peer.comparison.is_losing();
-    if (!matters || is_stale || std::ranges::any_of(addresses, is_same)) continue;
-    if (addresses.size() < kMostAddresses) addresses.emplace_back(known).comparison.SetRemembered(true);
-  }
-  // Our own probes may show that a way works before an association does. Whether the mate's does is for it to say.
-  for (Address& address : addresses) {
-    const auto stands_for_it = [&](const Address& other) {
-      return other.is_compared && other.route.remote == address.route.remote;
-    };
-    address.is_compared |= address.health.has_answered() && std::ranges::none_of(addresses, stands_for_it);
-  }
-  peer.addresses = std::move(addresses);
   peer.port = tcb.identity.peer_port;
   peer.dscp = tcb.group.dscp;
   peer.packet_size = tcb.max_packet_size();
+  peer.voter = Crc32c(tcb.peer.name.empty() ? sctp::NameOfPeer(tcb).bytes() : AsBytes(tcb.peer.name));
 }
 
-// A way that has yet to be tried does not make up for those that have failed.
-Health RouteMonitor::HealthOf(const Peer& peer) const {
-  Health best = peer.addresses.empty() ? Health::kSound : Health::kSilent;
-  for (const Address& address : peer.addresses) {
-    if (!address.health.has_answered() && peer.comparison.is_losing()) continue;
-    best = std::min(best, address.health.At(context_.watch));
+void RouteMonitor::ProbeUrgent(const sctp::Store& store) {
+  context_.broken_ways.clear();
+  const std::vector<pair::PeerChecks::Urgent>& urgent = context_.peer_checks.urgent();
+  for (size_t index = 0, probed = 0; index < std::min(urgent.size(), kPeersLookedAt); ++index) {
+    const auto peer = peers_.find(urgent[index].peer);
+    if (peer == peers_.end()) continue;
+    FollowBlame(peer->first, peer->second);
+    const Duration since = context_.watch.AwakeSince(peer->second.probed_at);
+    if (since + kBetweenSteps / 2 >= urgent[index].pause && probed++ < kPeersPerStep)
+      Probe(store, peer->first, peer->second);
   }
-  return best;
 }
 
-bool RouteMonitor::IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer,
-                         const pair::Coverage& mate) const {
-  const auto slowed = [&](AwakeTime time) { return AwakeTime(time.time_since_epoch() / slowdown()); };
-  const AwakeTime probed_at = slowed(peer.probed_at), now = slowed(context_.watch.awake());
-  // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
-  const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, name);
-  const bool has_news =
-      last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association, name) != nullptr;
-  const bool is_new = has_news && now - probed_at >= kBetweenNewAssociations;
-  return is_new || peer.comparison.IsDue(HealthOf(peer), mate, now - probed_at) ||
-         peer.moment.HasPassed(probed_at, now) || std::ranges::any_of(peer.addresses, [&](const Address& address) {
-           return address.is_compared &&
-                  address.comparison.IsDue(address.health.At(context_.watch), mate, now - probed_at);
-         });
-}
-
-// Where a full-size probe has failed, a small one goes with the next, to tell whether the size is the reason.
-void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
-  const sctp::Tcb* const tcb = FindEstablished(store, peer.association, name);
-  if (!tcb && !HasLeft(peer) && peer.probed_at == kLongAgoAwake) return;  // It has another, to be discovered.
-  if (tcb) FollowRoutes(peer, *tcb);
-  const Duration since = peer.probed_at == kLongAgoAwake ? 0s : context_.watch.AwakeSince(peer.probed_at);
-  peer.probed_at = context_.watch.awake();
-  peer.probed_on = tcb ? tcb->id : AssociationId{};
-  peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
-  peer.comparison.SetRemembered(!tcb);
-  if (!FindEstablished(store, peer.answered_on, name)) peer.answered_on = {};
-  if (!tcb || !sctp::HasCarriedNothing(*tcb) || peer.answered_on != AssociationId{}) {
-    peer.opening.reset();
-  } else if (!peer.opening && HealthOf(peer) == Health::kSilent) {
-    peer.opening = HandshakeOf(name);
-    peer.opening->Hear(mate);
-    peer.opening_since = context_.watch.awake();
-  }
-  // The answers to stateless probes are small, so they can neither confirm nor end a doubt about the way back.
-  if (tcb || std::ranges::none_of(peer.addresses, &Address::doubts_echo))
-    peer.comparison.OnRound(HealthOf(peer), mate, since);
-  for (Address& address : peer.addresses) {
-    const Health health = address.health.At(context_.watch);
-    const bool is_listed = tcb && sctp::RouteLike(*tcb, address.route);
-    if (!is_listed) address.comparison.SetRemembered(true);
-    if (address.is_compared && (is_listed || !address.doubts_echo)) address.comparison.OnRound(health, mate, since);
-    if (!is_listed) {
-      SendStateless(name, peer, address, /*full_size=*/true);
-      if (health != Health::kSound) SendStateless(name, peer, address, /*full_size=*/false);
+// It goes on from where it stopped, so that every peer has its turn.
+void RouteMonitor::ProbeThoseDue(const sctp::Store& store) {
+  auto next = peers_.upper_bound(last_probed_);
+  const size_t most = std::min(peers_.size(), kPeersLookedAt);
+  for (size_t looked = 0, probed = 0; looked < most && probed < kPeersPerStep; ++looked) {
+    if (next == peers_.end()) next = peers_.begin();
+    auto& [name, peer] = *next;
+    last_probed_ = name;
+    // Where there are too many peers to probe each once a second, those that have left make room.
+    const Duration remembered = context_.peer_checks.slowdown() > 1 ? 0s : pair::kEvidenceLasts;
+    if (HasLeft(peer) && context_.watch.AwakeSince(peer.seen_at) >= remembered) {
+      context_.peer_checks.Require(name, /*is_required=*/false, /*is_new=*/false);
+      next = peers_.erase(next);
       continue;
     }
-    const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
-    if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
-    Send(store, *tcb, address, /*full_size=*/true);
-    if (health != Health::kSound || peer.opening) Send(store, *tcb, address, /*full_size=*/false);
-    if (NeedsStatelessProbes(peer)) SendStateless(name, peer, address, /*full_size=*/true);
+    if (IsDue(store, name, peer) && ++probed > 0) Probe(store, name, peer);
+    ++next;
   }
 }
 
-// Their answers would clear a machine behind a filter on the association's ports. So the mate may vouch first.
-bool RouteMonitor::NeedsStatelessProbes(const Peer& peer) const {
-  return peer.may_be_stuck() &&
-         (peer.opening->has_word() || context_.watch.AwakeSince(peer.opening_since) >= kLongestWaitForWord);
+bool RouteMonitor::IsDue(const sctp::Store& store, const IpAddress& name, const Peer& peer) const {
+  const Duration period = 1s * context_.peer_checks.slowdown();
+  const auto period_of = [&](AwakeTime time) { return (time.time_since_epoch() + peer.phase) / period; };
+  if (context_.watch.AwakeSince(peer.probed_at) < kLeastPause) return false;
+  if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
+  if (peer.is_unsettled && excused_until_ < context_.watch.now()) return true;
+  // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
+  const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, name);
+  return last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association, name) != nullptr;
 }
 
-// Each peer in turn, but for those that are known not to answer. Behind a lossy port they may all seem so for a moment.
-void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate) {
-  auto next = peers_.upper_bound(last_in_trial_);
-  const size_t most = std::min(peers_.size(), kPeersLookedAt);
-  for (size_t tries = 0; tries < 2 * most; ++tries, ++next) {
+// Each peer in turn, but for those that are known not to answer.
+void RouteMonitor::ProbeForLoss(const sctp::Store& store) {
+  const sctp::Counters& engine = context_.counters.sctp;
+  const uint64_t losses = engine.retransmission_timeouts + engine.duplicate_chunks + engine.fast_retransmits;
+  const bool hints =
+      context_.watch.AwakeSince(hinted_at_) >= kBetweenHints && std::exchange(engines_losses_, losses) != losses;
+  if (hints) hinted_at_ = context_.watch.awake();
+  const uint32_t bought =
+      kQuickProbesPerLoss * std::min(context_.peer_checks.PollLossesToExplain() + hints, kMostQuickProbes);
+  quick_probes_left_ = std::min(quick_probes_left_ + bought, kMostQuickProbes);
+  const auto is_lossy = [&](Side side) { return context_.peer_checks.loss().of(side) != pair::Loss::kNone; };
+  if (std::ranges::any_of(kSides, is_lossy)) quick_probes_left_ = 0;
+  const Duration pause = std::ranges::any_of(kSides, is_lossy) ? kBetweenProbesOnceLossy
+                         : quick_probes_left_ > 0              ? kBetweenQuickProbes
+                                                               : kBetweenProbesForLoss;
+  if (context_.watch.AwakeSince(probed_for_loss_at_) < pause) return;
+  probed_for_loss_at_ = context_.watch.awake();
+  quick_probes_left_ -= quick_probes_left_ > 0;
+  auto next = peers_.upper_bound(last_probed_for_loss_);
+  for (size_t tries = 0; tries < std::min(peers_.size(), kAssociationsPerStep); ++tries, ++next) {
     if (next == peers_.end()) next = peers_.begin();
-    Peer& peer = next->second;
-    const bool may_yield = peer.namesakes > 1 && tries < most;
-    if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
-    const sctp::Tcb* const tcb = FindEstablished(store, peer.association, next->first);
-    if (!tcb || peer.addresses.empty() || peer.may_be_stuck()) continue;
-    Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
-    if (!sctp::RouteLike(*tcb, address.route)) continue;
-    const Health health = address.health.At(context_.watch);
-    const auto explains_it = [&](const pair::Comparison& comparison) {
-      return (comparison.worse() && !trial_.lossy()) || comparison.fails_on_both(health, mate);
-    };
-    if (health == Health::kSilent && (explains_it(address.comparison) || explains_it(peer.comparison))) continue;
-    last_in_trial_ = next->first;
-    trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.extra_timeout(),
-                  Crc32c(peer.name.empty() ? next->first.bytes() : AsBytes(peer.name)));
-    return Send(store, *tcb, address, /*full_size=*/true);
+    last_probed_for_loss_ = next->first;
+    const bool is_known_to_fail =
+        context_.peer_checks.Find(Subject::OfPeer(next->first)).failures(context_.config.pair.side) > 16;
+    if (!is_known_to_fail && FindEstablished(store, next->second.association, next->first))
+      return Probe(store, next->first, next->second);
   }
-  trial_.OnNobodyToAsk();
 }
 
-void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
-  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
-  const sctp::Route route = sctp::RouteLike(tcb, address.route).value();
-  context_.environment.SendPacket(prober_.AskAt(store, tcb, route, context_.watch.now(), full_size));
-  ++context_.counters.probes_sent;
-  awaited_.insert(sctp::NameOfPeer(tcb));
-}
+void RouteMonitor::Probe(const sctp::Store& store, const IpAddress& name, Peer& peer) {
+  if (peer.sent_at == context_.watch.now()) return;  // An answer names its round by that.
+  const sctp::Config& config = context_.config.sctp;
+  const sctp::Tcb* const tcb = FindEstablished(store, peer.association, name);
+  if (tcb) FollowRoutes(peer, *tcb);
+  const auto has_way = [&](Side side) { return !sctp::RoutesToProbe(config, side, *tcb).empty(); };
+  context_.peer_checks.Require(name, tcb && std::ranges::all_of(kSides, has_way), /*is_new=*/true);
+  peer.probed_at = context_.watch.awake();
+  peer.sent_at = context_.watch.now();
+  peer.is_unsettled = false;
+  peer.probed_on = tcb ? tcb->id : AssociationId{};
+  peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
 
-void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Address& address, bool full_size) {
-  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
-  const size_t size = full_size ? peer.packet_size : 0;
-  context_.environment.SendPacket(prober_.AskAt(name, peer.port, peer.dscp, address.route, context_.watch.now(), size));
-  ++context_.counters.probes_sent;
+  // A peer that lacks our COOKIE ACK ignores heartbeats. That is not the reason if it answers either machine's.
+  const pair::Comparison& heartbeats = context_.peer_checks.Find(Subject::OfPeer(name));
+  const auto is_silent = [&](Side side) { return heartbeats.latest(side) == Outcome::kSilent; };
+  const bool is_stateless = !tcb || (sctp::HasCarriedNothing(*tcb) && std::ranges::all_of(kSides, is_silent));
+  bool has_sent_heartbeat = false;
+  for (Address& address : peer.addresses) {
+    const bool is_listed = tcb && Send(store, tcb, name, peer, address);
+    if (!is_listed || is_stateless) Send(store, nullptr, name, peer, address);
+    has_sent_heartbeat |= is_listed;
+  }
+  if (has_sent_heartbeat) peer.tallies[false].OnSent(context_.watch, context_.mate.extra_timeout());
+  if (is_stateless && !peer.addresses.empty()) peer.tallies[true].OnSent(context_.watch, context_.mate.extra_timeout());
   awaited_.insert(name);
 }
 
+// On the association, or without one statelessly. Returns false if the association has no such way.
+bool RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb* tcb, const IpAddress& name, const Peer& peer,
+                        Address& address) {
+  pair::ProbeTally& tally = address.tallies[!tcb];
+  const Instant now = context_.watch.now();
+  bool has_sent = false;
+  for (const sctp::Route& known : address.routes) {
+    const std::optional<sctp::Route> route = tcb ? sctp::RouteLike(*tcb, known) : known;
+    for (const bool full_size : {true, false}) {
+      if (!route || (!full_size && !tally.is_failing())) continue;
+      context_.environment.SendPacket(
+          tcb ? prober_.AskAt(store, *tcb, *route, now, full_size)
+              : prober_.AskAt(name, peer.port, peer.dscp, *route, now, full_size ? peer.packet_size : 0));
+      ++context_.counters.probes_sent;
+      has_sent = true;
+    }
+  }
+  if (has_sent) tally.OnSent(context_.watch, context_.mate.extra_timeout());
+  return has_sent;
+}
+
 void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
-  const auto peer = peers_.find(answer.peer);
-  if (peer == peers_.end()) return;
-  if (!answer.stateless) {
-    peer->second.opening.reset();
-    peer->second.answered_on = answer.association;
+  const auto found = peers_.find(answer.peer);
+  if (found == peers_.end()) return;
+  auto& [name, peer] = *found;
+  const auto address = std::ranges::find(peer.addresses, answer.remote, &Address::remote);
+  if (address == peer.addresses.end()) return;
+  pair::LossCounts news, uncounted;
+  if (address->tallies[answer.stateless].OnAnswer(context_.watch, answer.asked_at, answer.full_size, news)) {
+    address->should_work = true;
+    if (!answer.stateless) address->narrow_since.reset();
+    Report(Subject::OfAddress(answer.remote, answer.stateless), Outcome::kAnswered, name, peer);
   }
-  for (Address& address : peer->second.addresses) {
-    // Other probes take other ways to the same address.
-    if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
-    trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size && !answer.stateless);
-    const bool proves_all = answer.full_size && !(answer.stateless && address.doubts_echo);
-    address.health.OnAnswer(context_.watch, answer.asked_at, proves_all);
-    if (!answer.stateless) address.doubts_echo = address.health.doubts_size();
-    address.comparison.OnAnswer(address.health.At(context_.watch));
+  if (!answer.stateless) Count(news, peer);
+  if (peer.tallies[answer.stateless].OnAnswer(context_.watch, answer.asked_at, answer.full_size, uncounted))
+    Report(Subject::OfPeer(name, answer.stateless), Outcome::kAnswered, name, peer);
+}
+
+bool RouteMonitor::Settle(const IpAddress& name, Peer& peer) {
+  bool awaits_answer = false;
+  const auto settle = [&](pair::ProbeTally& tally, Subject subject, bool is_reported) {
+    pair::LossCounts news;
+    while (const std::optional<Outcome> outcome = tally.PollFailure(context_.watch, excused_until_, news)) {
+      if (is_reported) Report(subject, *outcome, name, peer);
+    }
+    awaits_answer |= tally.awaits_answer();
+    return news;
+  };
+  const bool was_failing = peer.tallies[false].is_failing();
+  for (const bool stateless : {false, true}) {
+    for (Address& address : peer.addresses) {
+      const pair::LossCounts news =
+          settle(address.tallies[stateless], Subject::OfAddress(address.remote, stateless), address.should_work);
+      if (!stateless && address.should_work) Count(news, peer);
+    }
+    settle(peer.tallies[stateless], Subject::OfPeer(name, stateless), /*is_reported=*/true);
   }
-  peer->second.comparison.OnAnswer(HealthOf(peer->second));
+  // It may be the first sign that this machine has lost them all.
+  if (!was_failing && peer.tallies[false].is_failing()) context_.reachability.ProbeNow();
+  peer.is_unsettled = !awaits_answer && peer.probed_on != AssociationId{} && !peer.addresses.empty() &&
+                      !peer.tallies[false].HasOutcomeFrom(peer.sent_at);
+  return awaits_answer;
+}
+
+void RouteMonitor::Report(Subject subject, Outcome outcome, const IpAddress& name, const Peer& peer) {
+  context_.peer_checks.OnRound(subject, outcome, name, peer.voter);
+  if (context_.MateIsCurrent()) return;
+  if (const auto mates = pair::OutcomeOfEarlierMate(context_.mate.node_status(), subject))
+    context_.peer_checks.OnMatesRound(subject, *mates);
+}
+
+void RouteMonitor::Count(const pair::LossCounts& news, const Peer& peer) {
+  counts_.answered += news.answered;
+  counts_.unanswered += news.unanswered;
+  counts_.scattered += news.scattered;
+  if (news.answered > 0 && std::exchange(last_voter_to_answer_, peer.voter) != peer.voter && counts_.answered > 1)
+    several_answered_at_ = context_.watch.awake();
+  if (news.scattered == 0) return;
+  const bool is_only_peer = context_.watch.AwakeSince(several_answered_at_) >= kOnlyPeerAfter;
+  if (std::exchange(last_voter_to_lose_, peer.voter) != peer.voter || is_only_peer)
+    counts_.widespread += news.scattered;
+}
+
+void RouteMonitor::FollowBlame(const IpAddress& name, Peer& peer) {
+  const Side self = context_.config.pair.side;
+  for (Address& address : peer.addresses) {
+    const pair::Comparison& way =
+        context_.peer_checks.Find(address.should_work ? Subject::OfAddress(address.remote) : Subject::OfPeer(name));
+    const AwakeTime now = context_.watch.awake();
+    if (!way.Blames(self, now) && !context_.peer_checks.Find(Subject::OfPeer(name)).Blames(self, now)) {
+      address.narrow_since.reset();
+    } else if (way.latest(self) == Outcome::kOnlySmall) {
+      address.narrow_since = address.narrow_since.value_or(now);
+    } else if (way.latest(self) == Outcome::kSilent) {
+      for (const sctp::Route& route : address.routes) context_.broken_ways.emplace(route.local, route.remote);
+    }
+  }
 }
 
 std::optional<AwakeTime> RouteMonitor::NarrowSince(const sctp::Tcb& tcb, const sctp::Route& route) const {
   const auto peer = peers_.find(sctp::NameOfPeer(tcb));
   if (peer == peers_.end()) return std::nullopt;
-  for (const Address& address : peer->second.addresses) {
-    if (address.route.remote == route.remote && address.route.local == route.local) return address.narrow_since;
-  }
-  return std::nullopt;
-}
-
-// A long list is cut short, and each round of a dispute needs a new word. So every other list begins with one.
-// The rest go round the keys in order: lists drawn at random leave some of the mate's disputes open for seconds.
-uint32_t RouteMonitor::FirstKeyToList() {
-  const uint64_t random = context_.environment.Next();
-  survey_.goes_round = disputes_.empty() || random >> 63 != 0;
-  return survey_.goes_round ? next_key_to_list_ : disputes_[random % disputes_.size()].key;
-}
-
-void RouteMonitor::WalkOn(const pair::Coverage& mate) {
-  if (!survey_.last) survey_.coverage.listed.emplace(FirstKeyToList());
-  auto next = survey_.last ? peers_.upper_bound(*survey_.last) : peers_.begin();
-  for (size_t looked = 0; looked < kPeersLookedAt && next != peers_.end(); ++looked) {
-    auto& [name, peer] = *next;
-    survey_.last = name;
-    const bool keeps = IsOfInterest(peer);
-    const auto awaits = [&](const Address& address) { return address.health.awaits_answer(context_.watch); };
-    if (!keeps || std::ranges::none_of(peer.addresses, awaits)) awaited_.erase(name);
-    if (keeps) Note(name, peer, mate);
-    next = keeps ? std::next(next) : peers_.erase(next);
-  }
-  if (next == peers_.end()) Publish();
-}
-
-void RouteMonitor::Note(const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
-  bool has_only_small = false;
-  const auto note = [&](pair::Comparison& comparison, Health health) {
-    comparison.Hear(mate);
-    if (comparison.IsInDispute(health, mate)) survey_.disputes.push_back({name, comparison.key()});
-    comparison.FillIn(health, survey_.coverage);
-    if (!peer.addresses.empty()) comparison.Vouch(health, mate, survey_.coverage);
-    survey_.coverage.misses_peers |= comparison.worse() && health != Health::kSound;
-    survey_.does_better |= comparison.does_better(health, mate);
-    has_only_small |= health == Health::kOnlySmall && comparison.is_losing();
-    survey_.worse_by_size |= health == Health::kOnlySmall && comparison.worse();
-  };
-  const Health health = HealthOf(peer);
-  note(peer.comparison, health);
-  for (Address& address : peer.addresses) {
-    if (address.is_compared) note(address.comparison, address.health.At(context_.watch));
-    const bool is_worse = (address.is_compared ? address.comparison : peer.comparison).worse();
-    if (!is_worse || !address.health.has_failed_by_size()) {
-      address.narrow_since.reset();
-    } else if (!address.narrow_since) {
-      address.narrow_since = context_.watch.awake();
-    }
-    if ((address.comparison.worse() || peer.comparison.worse()) &&
-        address.health.At(context_.watch) == Health::kSilent) {
-      survey_.broken_ways.emplace(address.route.local, address.route.remote);
-    }
-    survey_.in_doubt |= address.health.has_failed_by_size() &&
-                        address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
-                        (address.comparison.is_losing_by_size(mate) || peer.comparison.is_losing_by_size(mate));
-  }
-  NoteHandshake(name, peer, mate);
-  survey_.all_proven &= IsProven(peer, mate);
-  if (!peer.name.empty()) ++survey_.namesakes[peer.name];
-  const auto named = namesakes_.find(peer.name);
-  peer.namesakes = named == namesakes_.end() ? 1 : named->second;
-  const double vote = 1.0 / static_cast<double>(peer.namesakes);
-  if (has_only_small || (health != Health::kSilent && !HasLeft(peer))) survey_.answering += vote;
-  if (has_only_small) survey_.only_small += vote;
-  // It may be the first sign that this machine has lost them all.
-  if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
-}
-
-// A filter on the association's ports may pass stateless probes. Only the mate can tell that from a stuck handshake.
-void RouteMonitor::NoteHandshake(const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
-  if (peer.opening) {
-    peer.opening->Hear(mate);
-    peer.opening->FillIn(Health::kSilent, survey_.coverage);
-  } else if (peer.answered_on != AssociationId{} && mate.failing != pair::KeySet()) {
-    HandshakeOf(name).Vouch(Health::kSound, mate, survey_.coverage);
-  }
-}
-
-// It takes most of the peers to show that the port is at fault, so that no one of them can move the primary about.
-void RouteMonitor::Publish() {
-  Survey survey = std::exchange(survey_, {});
-  pair::Coverage& coverage = context_.coverage = std::move(survey.coverage);
-  coverage.testing = true;
-  context_.broken_ways = std::move(survey.broken_ways);
-  coverage.listed->Finish();
-  if (survey.goes_round) next_key_to_list_ = coverage.listed->end();
-  trial_.FillIn(coverage);
-  const bool most_take_only_small = 2 * survey.only_small > survey.answering + kRounding;
-  coverage.half_works = trial_.lossy() || (survey.worse_by_size && most_take_only_small);
-  namesakes_ = std::move(survey.namesakes);
-  disputes_ = std::move(survey.disputes);
-  in_doubt_ = survey.in_doubt;
-  does_better_ = survey.does_better;
-  if (survey.all_proven) proof_due_at_ = kLongAgoAwake;
+  const auto address = std::ranges::find(peer->second.addresses, route.remote, &Address::remote);
+  const bool is_probed = address != peer->second.addresses.end() &&
+                         std::ranges::count(address->routes, route.local, &sctp::Route::local) > 0;
+  return is_probed ? address->narrow_since : std::nullopt;
 }
 
 }  // namespace hitless::node

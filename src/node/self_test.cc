@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "pair/earlier_mate.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
 
@@ -13,8 +14,19 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
   prober_.NoteCaller(datagram);
   const std::optional<sctp::Prober::Answer> answer = prober_.Answered(store, datagram);
   if (!answer) return;
-  if (!answer->full_size || answer->stateless) context_.reachability.OnAnswer(answer->asked_at);
+  if (!answer->full_size || answer->stateless) {
+    context_.reachability.OnAnswer(answer->asked_at);
+    counts_.is_stateless = answer->stateless;
+  }
   routes_.OnAnswer(*answer);
+}
+
+// Each may be the only one that tells of some rounds.
+void SelfTest::OnHeartbeat() {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  if (!paired_as_ || mate.role < pair::Role::kStandby) return;
+  context_.peer_checks.Read(Other(self()), mate.fitness,
+                            context_.MateIsCurrent() ? mate.probes : pair::CountsOfEarlierMate(mate));
 }
 
 // A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a
@@ -22,8 +34,9 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
 // 9260's would take a minute, and may send nothing large at all.
 bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const {
   constexpr Duration kDeadToData = 1300ms;  // three timeouts of 400 ms
-  if (!context_.coverage.misses_peers || !context_.steering.is_plain() || !IsPaired()) return false;
-  if (!context_.mate.alive() || !mate_fitness().reaches_all_peers()) return false;
+  const pair::Verdict& verdict = context_.verdict;
+  if (!context_.steering.is_plain() || verdict.ReachesAllPeers(self()) || !verdict.ReachesAllPeers(Other(self())))
+    return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram);
   if (!tcb || !tcb->steering.HasReached(Other(context_.config.pair.side))) return false;
   const std::optional<AwakeTime> since = routes_.NarrowSince(*tcb, datagram.route);
@@ -40,15 +53,13 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   reads_requests_ = reads_packets && reads_requests;
   const bool has_established = prober_.Survey(store);
   if (!std::exchange(has_established_, has_established) && has_established) context_.reachability.ProbeNow();
-  if (has_established) had_established_at_ = context_.watch.awake();
   FollowRecord();
   CallWitnesses();
   const bool diverted = IsDiverted();
   if (std::exchange(was_diverted_, diverted) && !diverted) context_.reachability.ProbeNow();
   if (tests_peers()) TestPeers(store);
-  const bool judges_peers = tests_peers() && !diverted;
-  if (!judges_peers) context_.reachability.Suspend();
-  judges_peers&& CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend(mate_fitness().coverage);
+  if (!tests_peers() || diverted) context_.reachability.Suspend();
+  if (paired_as_) routes_.Step(store, CanProbe(), /*is_excused=*/!tests_peers() || diverted);
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
@@ -56,6 +67,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
     return context_.verdict.of(side)[Check::kPeers].is_flaw() || context_.verdict.Fails(side, Check::kLoss);
   };
   confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || std::ranges::any_of(kSides, is_missed_by_all));
+  Publish();
 }
 
 void SelfTest::CallWitnesses() {
@@ -78,13 +90,12 @@ void SelfTest::FollowRecord() {
   if (role == former) return;
   paired_at_ = context_.watch.now();
   if (role == pair::Role::kStandby) giving_way_.OnGaveWay();
-  context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
-  if (!role) routes_.OnParted();
-  if (!former) routes_.OnPaired();
-  if (former || role != pair::Role::kStandby) return;
-  context_.reachability.Forget();
-  audience_.Distrust();
-  routes_.Distrust();
+  context_.reachability.Retest();
+  if (former || !role) return;
+  routes_.OnPaired();
+  context_.peer_checks.OnPaired();
+  if (role == pair::Role::kStandby) context_.reachability.Forget();
+  audiences_[Index(role == pair::Role::kStandby ? self() : Other(self()))].Distrust();
 }
 
 bool SelfTest::CanProbe() const {
@@ -113,11 +124,16 @@ void SelfTest::TestPeers(const sctp::Store& store) {
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) reachability.ProbeNow();
   if (context_.steering.shadows()) reachability.CompareShadows(mate.fitness);
 
-  const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout());
+  const bool is_cut_off =
+      context_.verdict.Fails(self(), Check::kPeers) ||
+      (context_.verdict.Fails(self(), Check::kLoss) && ReachOf(self()).reach == pair::Reach::kCutOff);
+  const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout(), is_cut_off);
   if (peers == 0) return;
+  // A filter may pass only stateless probes. The two machines can be compared only if they send the same kind.
+  if (reachability.long_overdue() && mate.probes.is_stateless) prober_.ForgetAnswers();
   const bool insist = context_.membership.witnesses().in_doubt() || reachability.long_overdue();
   const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
-  if (probes.empty()) return reachability.OnNobodyToAsk(context_.watch.AwakeSince(had_established_at_));
+  if (probes.empty()) return reachability.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
   // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
   const size_t packets = std::max(peers, probes.size());
@@ -129,8 +145,10 @@ void SelfTest::TestPeers(const sctp::Store& store) {
 void SelfTest::TestApplications() {
   const pair::ApplicationSet heard =
       server_.HeardSince(context_.watch.now() - context_.config.pair.application_silence());
+  fitness_.applications = tests_applications() ? heard : heard | fitness_.applications;
   const auto mates = context_.mate.alive() ? std::optional(mate_fitness().applications) : std::nullopt;
-  audience_.Step(tests_applications() ? heard : heard | audience_.heard(), mates);
+  audiences_[Index(self())].Step(fitness_.applications, mates);
+  if (mates) audiences_[Index(Other(self()))].Step(*mates, fitness_.applications);
 }
 
 pair::Testimony SelfTest::testimony() const {
@@ -146,20 +164,46 @@ pair::Testimony SelfTest::testimony() const {
           .application_proven_at = server_.proven_at()};
 }
 
-pair::Fitness SelfTest::fitness() const {
-  pair::Fitness fitness{.applications = audience_.heard(),
-                        .misses_application = audience_.misses_application(),
-                        .digests = context_.config.digests,
-                        .coverage = context_.coverage,
-                        .equipment = {.lacks_disk = disk_.fails(),
-                                      .lacks_proof = routes_.lacks_proof(),
-                                      .unknown_addresses = needs_.unknown_addresses()}};
+void SelfTest::Publish() {
+  fitness_.digests = context_.config.digests;
+  fitness_.lacks_disk = disk_.fails();
+  fitness_.unknown_addresses = needs_.unknown_addresses();
   // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
-  fitness.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
-  fitness.awaits_confirmations = confirmations_.are_awaited();
-  fitness.diverts = host_.diverts;
-  context_.reachability.FillIn(fitness);
-  return fitness;
+  fitness_.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
+  fitness_.awaits_confirmations = confirmations_.are_awaited();
+  fitness_.diverts = host_.diverts;
+  context_.reachability.FillIn(fitness_, counts_);
+  if (!paired_as_) return counts_.rounds.clear();
+  context_.peer_checks.Read(self(), fitness_, counts_);
+  // Any change costs a heartbeat, so the counts change only as often as the checks step.
+  if (!context_.peer_checks.Step(routes_.counts(), routes_.knows_all_peers())) return;
+  counts_.rounds = context_.peer_checks.latest_rounds();
+  counts_.loss = routes_.counts();
+}
+
+void SelfTest::FillIn(pair::NodeStatus& status) const {
+  status.fitness = fitness_;
+  status.probes = counts_;
+}
+
+pair::PeerReach SelfTest::ReachOf(Side side) const {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  if (side == self()) return paired_as_ ? context_.peer_checks.of(side) : pair::PeerReach{};
+  if (mate.role < pair::Role::kStandby) return {};  // It has not heard of its admission.
+  return context_.MateIsCurrent() ? context_.peer_checks.of(side) : pair::ReachOfEarlierMate(mate);
+}
+
+pair::Steering::Probed SelfTest::probed() const {
+  const pair::Verdict& verdict = context_.verdict;
+  const pair::PeerReach ours = ReachOf(self());
+  // A primary that does not probe has no reason to doubt itself. Loss can be compared only once the mate has its
+  // address.
+  return {.hears_peers = !tests_peers() || context_.reachability.just_answered(),
+          .unanswered = context_.reachability.unanswered_for(),
+          .has_flaw = ours.misses_peers || ours.half_works || ours.loses_some ||
+                      verdict.Fails(self(), Check::kApplication) || context_.peer_checks.loss().LosesMuch(self()),
+          .does_better = context_.peer_checks.does_better() || !context_.MateIsCurrent(),
+          .mate = ReachOf(Other(self()))};
 }
 
 pair::Fitness SelfTest::mate_fitness() const {
@@ -175,16 +219,16 @@ void SelfTest::Measure(pair::Findings& findings) const {
 }
 
 void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
-  const pair::NodeStatus& mate = context_.mate.node_status();
+  for (const Side side : kSides) {
+    context_.peer_checks.NoteFindings(side, ReachOf(side), findings[Index(side)]);
+    findings[Index(side)].Note(Check::kApplication, !audiences_[Index(side)].misses_application(), 0s,
+                               context_.config.pair.application_silence() + pair::Audience::kTimeToConnect);
+  }
   const bool is_primary = context_.membership.role() == pair::Role::kPrimary;
-  const Side standbys = is_primary ? Other(context_.config.pair.side) : context_.config.pair.side;
-  pair::Fitness primary = fitness(), standby = mate.fitness;
-  if (!is_primary) std::swap(primary, standby);
-  if (mate.role == pair::Role::kCatchingUp)
-    standby.reach = pair::Reach::kUntested;  // It has not heard of its admission.
+  const Side standbys = is_primary ? Other(self()) : self();
+  const pair::Fitness& mates = context_.mate.node_status().fitness;
+  const pair::Fitness &primary = is_primary ? fitness_ : mates, &standby = is_primary ? mates : fitness_;
   pair::Findings &of_primary = findings[Index(Other(standbys))], &of_standby = findings[Index(standbys)];
-  pair::NoteReach(primary, /*is_standby=*/false, of_primary);
-  pair::NoteReach(standby, /*is_standby=*/true, of_standby);
   pair::CompareSettings(primary, standby, of_primary, of_standby);
   // Either node may have seen a silence that the other has not. A flaw towards the peers says all that there is to say.
   const auto has_flaw = [](const pair::Findings& machine) {
@@ -197,22 +241,31 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
 // The engine tests an idle path only every `heartbeat_interval`.
 void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   if (!IsPaired()) return;
+  constexpr int kRoundsToFail = 4;
+  const pair::PeerChecks& checks = context_.peer_checks;
   for (const Side side : kSides) {
-    const pair::Fitness found = side == context_.config.pair.side ? fitness() : mate_fitness();
     // One whose address is held down for the sake of some peers is cut off from the others only for that.
-    const bool misses_all = found.reach == pair::Reach::kCutOff && !found.coverage.misses_peers;
+    const pair::PeerReach reach = ReachOf(side);
+    const bool misses_all = reach.reach == pair::Reach::kCutOff && !reach.misses_peers;
+    const bool is_ours_to_test = side == self() || !context_.steering.Holds(side) || context_.steering.shadows();
     for (sctp::AssociationStatus& association : associations) {
-      const pair::Comparison peer(pair::Comparison::Subject::kPeer, association.peer.origin);
-      if (misses_all || (found.coverage.misses_peers && peer.fails_on(found.coverage)))
+      if (misses_all ||
+          checks.Find(pair::Subject::OfPeer(association.peer.origin)).Blames(side, context_.watch.awake()))
         association.reaches[Index(side)] = false;
+      for (sctp::PathStatus& path : association.paths) {
+        const pair::Comparison& way = checks.Find(pair::Subject::OfAddress(path.address));
+        const bool is_silent = way.latest(side) == pair::Outcome::kSilent && way.failures(side) >= kRoundsToFail;
+        if (is_silent && is_ours_to_test && path.side == side && path.state == sctp::PathState::kActive)
+          path.state = sctp::PathState::kPotentiallyFailed;
+      }
     }
   }
 }
 
 bool SelfTest::GivesWay() {
-  const bool is_due =
-      paired_as_ == pair::Role::kPrimary && context_.mate.alive() &&
-      giving_way_.IsDue(context_.verdict, context_.steering.both_adopt(), audience_.heard(), audience_.missed());
+  const bool is_due = paired_as_ == pair::Role::kPrimary && context_.mate.alive() &&
+                      giving_way_.IsDue(context_.verdict, context_.steering.both_adopt(), fitness_.applications,
+                                        mate_fitness().applications & ~fitness_.applications);
   if (!std::exchange(gave_way_, is_due) && is_due) {
     context_.environment.Write(Severity::kAlarm, "giving_way",
                                fmt::format("Asking the standby to swap roles: {}.", context_.verdict.DescribeFlaws()));

@@ -22,14 +22,15 @@ struct HostFaults {
   bool diverts = false;  // the packets for that address, while it tries the route
 };
 
-// Keeps testing whether this machine could serve, for as long as the record names both nodes, and compares what it
-// finds with what the mate does. Probes take the way that traffic would: the same sockets, address and fence.
+// Keeps measuring whether this machine could serve, for as long as the record names both nodes, and follows what the
+// mate measures. Probes take the way that traffic would: the same sockets, address and fence.
 class SelfTest {
  public:
   SelfTest(Context& context, mailbox::Server& server)
       : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
 
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
+  void OnHeartbeat();
   // Whether to ignore the packet, so that its peer turns to the mate's address.
   bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
@@ -41,24 +42,22 @@ class SelfTest {
   const DiskTrial& disk() const { return disk_; }
 
   pair::Testimony testimony() const;
-  pair::Fitness fitness() const;
+  void FillIn(pair::NodeStatus& status) const;
   bool IsPaired() const;  // The record names both nodes.
   void Measure(pair::Findings& findings) const;
   // Adds the checks that compare the two machines. `findings` are by Side.
   void Compare(std::array<pair::Findings, 2>& findings) const;
   bool GivesWay();
-  // Strikes from each association's `reaches` a machine that is known to miss its peer.
+  // Shows in each association what the probes have found of its peer.
   void Amend(std::span<sctp::AssociationStatus> associations) const;
-  bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
-  bool may_do_better() const { return routes_.may_do_better(); }
-  // For steering. A primary that does not probe has no reason to doubt itself.
-  bool hears_peers() const { return !tests_peers() || context_.reachability.just_answered(); }
+  pair::Steering::Probed probed() const;
 
  private:
   void FollowRecord();
   void CallWitnesses();
   void TestPeers(const sctp::Store& store);
   void TestApplications();
+  void Publish();
   bool CanProbe() const;
   bool IsDiverted() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
@@ -66,6 +65,8 @@ class SelfTest {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }
   pair::Fitness mate_fitness() const;
+  pair::PeerReach ReachOf(Side side) const;
+  Side self() const { return context_.config.pair.side; }
 
   Context& context_;
   mailbox::Server& server_;
@@ -75,7 +76,9 @@ class SelfTest {
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};
   HostFaults host_;
-  pair::Audience audience_{context_.watch};
+  std::array<pair::Audience, 2> audiences_{pair::Audience(context_.watch), pair::Audience(context_.watch)};  // by Side
+  pair::Fitness fitness_;
+  pair::ProbeCounts counts_;
 
   std::optional<pair::Role> paired_as_;
   Instant paired_at_ = kLongAgo;
@@ -83,7 +86,6 @@ class SelfTest {
   bool reads_requests_ = true;
   bool could_probe_ = false;
   bool was_diverted_ = false;
-  AwakeTime had_established_at_ = kLongAgoAwake;
   bool has_established_ = false;
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;

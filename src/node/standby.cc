@@ -77,7 +77,8 @@ bool Standby::IsToUs(const sctp::Datagram& datagram) const {
 
 bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
   return !context_.steering.shadows() ||
-         overhearing_.Relays(datagram, IsToUs(datagram), context_.mate.node_status().fitness.coverage);
+         overhearing_.Relays(datagram, IsToUs(datagram),
+                             context_.peer_checks.IsSilent(Other(context_.config.pair.side), datagram.route.remote));
 }
 
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
@@ -85,7 +86,8 @@ bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
 // has its address only for a trial, in which the verdict may be stale.
 bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
   if (context_.steering.both_adopt()) return false;
-  if (!context_.coverage.half_works || !context_.mate.node_status().fitness.reaches_all_peers()) return false;
+  const Side self = context_.config.pair.side;
+  if (!context_.verdict.Fails(self, pair::Check::kLoss) || !context_.verdict.ReachesAllPeers(Other(self))) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
 }

@@ -83,12 +83,13 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }
 
 enum class Result : uint8_t {
-  kNotNeeded,  // There is nothing to test, such as a route on a site without routers, or a way to no peer.
-  kUntested,   // It is needed, and has no result within its age.
+  kNotNeeded,      // as a route on a site without routers
+  kUntested,       // It is needed, and has no result within its age.
+  kNothingToTest,  // No peer answers either machine, or none has an association. So no call depends on it.
   kPassed,
   kFailed,
 };
-inline constexpr std::array kResultNames = {"not-needed", "untested", "passed", "failed"};
+inline constexpr std::array kResultNames = {"not-needed", "untested", "nothing-to-test", "passed", "failed"};
 
 // One check of one machine. Times are in tenths of a second, because any change in them costs a heartbeat.
 class Finding {

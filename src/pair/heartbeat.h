@@ -5,7 +5,9 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "pair/config.h"
+#include "pair/earlier_flags.h"
 #include "pair/fitness.h"
+#include "pair/probe_counts.h"
 #include "pair/record.h"
 #include "pair/settings.h"
 #include "pair/verdict.h"
@@ -72,34 +74,36 @@ struct NodeStatus {
   uint64_t failsafe_through = 0;  // nor on this edition, which a renewal that is under way may yet make
   bool stopping = false;          // so it is to be given nothing to keep
   Settings settings;
-  bool doubts_standby = false;     // a primary that is in trouble with its standby, or has no connection to it
-  bool has_whole_wal = false;      // a primary whose disk has all that it has revealed
-  uint64_t other_store = 0;        // see ArbiterMove
-  bool has_unsaved_spool = false;  // see node::Spooler
-  bool wal_keeps_failing = false;  // for a mate of version 1
+  bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
+  bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
+  uint64_t other_store = 0;     // see ArbiterMove
+  EarlierFlags earlier;
   SpoolsHeld spools;
   uint8_t protocol = 0;            // see kProtocol
-  Findings findings;               // of the checks that a machine makes alone
+  Findings findings;               // from a follower, of the checks that a machine makes alone
   std::optional<Verdict> verdict;  // from a primary
   std::optional<Vote> vote;        // from a joining node; it holds for `reading`
+  ProbeCounts probes;
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
-    // Requiring the extra timeout shuts out the versions that would take over associations on probation unproven.
+    auto& fitness = self.fitness;
+    auto& earlier = self.earlier;
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
-          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
-          self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
-          Appended(self.failsafe_through), Appended(self.stopping), Appended(self.settings),
-          Appended(self.doubts_standby), Appended(self.fitness.equipment), Appended(self.has_whole_wal),
-          Appended(self.fitness.digests.limits), Appended(self.other_store), Appended(self.fitness.equipment.lacks_bfd),
-          Appended(self.fitness.coverage.loses_some), Appended(self.fitness.coverage.listed),
-          Appended(self.fitness.keeps_quiet), Appended(self.fitness.equipment.lacks_route),
-          Appended(self.fitness.awaits_confirmations), Appended(self.fitness.diverts),
-          Appended(self.fitness.digests.udp_port), Appended(self.fitness.digests.adopts),
-          Appended(self.fitness.equipment.unknown_addresses), Appended(self.has_unsaved_spool),
-          Appended(self.wal_keeps_failing), Appended(self.protocol), Appended(self.spools), Appended(self.findings),
-          Appended(self.verdict), Appended(self.vote));
+          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, fitness.reach,
+          fitness.inquiring, fitness.answers, fitness.spells, fitness.applications, earlier.misses_application,
+          fitness.digests.listeners, fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids,
+          self.in_maintenance, earlier.misses_peers, earlier.half_works, earlier.testing, earlier.failing,
+          earlier.on_trial, earlier.answered, earlier.lost, self.failsafe_through, self.stopping, self.settings,
+          self.doubts_standby, fitness.lacks_disk, earlier.lacks_fence, earlier.lacks_address, earlier.lacks_proof,
+          self.has_whole_wal, fitness.digests.limits, self.other_store, earlier.lacks_bfd, earlier.loses_some,
+          earlier.listed, fitness.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
+          fitness.digests.udp_port, fitness.digests.adopts, fitness.unknown_addresses, earlier.has_unsaved_spool,
+          earlier.wal_keeps_failing);
+    // What d15bcc54 lacks.
+    visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
+          Appended(self.vote), Appended(self.probes));
   }
 };
 

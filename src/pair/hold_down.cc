@@ -28,13 +28,12 @@ void HoldDown::Begin(bool mate_gave_way) {
   Enter(mate_gave_way ? State::kWithheld : State::kOnTrial);
 }
 
-void HoldDown::Step(const NodeStatus& mate, bool needs_mate, bool does_better) {
-  const Fitness& fitness = mate.fitness;
-  if (mate.hears_segment && mate.role == Role::kStandby) on_segment_at_ = watch_.awake();
-  if (fitness.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
-  if (fitness.reach != Reach::kCutOff) reached_at_ = watch_.awake();
+void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mate, bool does_better) {
+  if (is_on_segment) on_segment_at_ = watch_.awake();
+  if (standby.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
+  if (standby.reach != Reach::kCutOff) reached_at_ = watch_.awake();
   if (does_better) did_better_at_ = watch_.awake();
-  const bool misses_live_peers = fitness.coverage.misses_peers && watch_.AwakeSince(did_better_at_) < kPeerIsDeadAfter;
+  const bool misses_live_peers = standby.misses_peers && watch_.AwakeSince(did_better_at_) < kPeerIsDeadAfter;
   const bool they_have_died = std::exchange(missed_live_peers_, misses_live_peers) && !misses_live_peers;
   if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) {
     wait_ = kFirstWait;
@@ -42,22 +41,21 @@ void HoldDown::Step(const NodeStatus& mate, bool needs_mate, bool does_better) {
   }
 
   if (state_ != State::kOnTrial) lost_before_trial_.reset();
-  if (state_ == State::kOnTrial && !lost_before_trial_ && fitness.reach == Reach::kAnswered) {
-    lost_before_trial_ = fitness.coverage.lost;
+  if (state_ == State::kOnTrial && !lost_before_trial_ && standby.reach == Reach::kAnswered) {
+    lost_before_trial_ = standby.lost;
   }
-  const bool misses_peers =
-      misses_live_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
-  if (fitness.reach == Reach::kAnswered && !misses_peers) {
+  const bool misses_peers = misses_live_peers || standby.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
+  if (standby.reach == Reach::kAnswered && !misses_peers) {
     if (state_ != State::kLent) Enter(State::kLent);
     if (watch_.AwakeSince(entered_at_) >= kFirstWait) wait_ = kFirstWait;  // A new verdict would have come by now.
   } else if (state_ == State::kWithheld) {
-    const bool has_no_cause = they_have_died && !fitness.coverage.half_works;
+    const bool has_no_cause = they_have_died && !standby.half_works;
     const bool is_due = needs_mate || watch_.AwakeSince(entered_at_) >= wait_;
     if (!is_due && !has_no_cause) return;
     // Peers that come and go must not lengthen the wait again and again.
     if (is_due || wait_ == kFirstWait) wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kOnTrial);
-  } else if (misses_peers && !needs_mate && (HasSettled() || IsTrialOver(fitness))) {
+  } else if (misses_peers && !needs_mate && (HasSettled() || IsTrialOver(standby))) {
     Enter(State::kWithheld);
   }
 }
@@ -69,14 +67,14 @@ bool HoldDown::HasSettled() const {
 }
 
 // Each trial costs the missed peers a timeout, so it is long only while the address may still be on its way.
-bool HoldDown::IsTrialOver(const Fitness& fitness) const {
+bool HoldDown::IsTrialOver(const PeerReach& standby) const {
   // To clear a port takes longer than a peer's timeout, but to convict it again does not.
-  const uint32_t lost = lost_before_trial_ ? fitness.coverage.lost - *lost_before_trial_ : 0;
-  if (fitness.coverage.half_works && lost >= kLossesToEndTrial) return true;
-  if (fitness.reach != Reach::kAnswered) {
+  const uint32_t lost = lost_before_trial_ ? standby.lost - *lost_before_trial_ : 0;
+  if (standby.half_works && lost >= kLossesToEndTrial) return true;
+  if (standby.reach != Reach::kAnswered) {
     return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }
-  const Duration needed = fitness.coverage.half_works ? kToMeasureLoss : kToReachEveryPeer;
+  const Duration needed = standby.half_works ? kToMeasureLoss : kToReachEveryPeer;
   return watch_.AwakeSince(std::max(entered_at_, unanswered_at_)) >= needed;
 }
 

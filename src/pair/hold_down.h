@@ -1,6 +1,7 @@
 #pragma once
 
-#include "pair/heartbeat.h"
+#include "pair/config.h"
+#include "pair/peer_checks.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
@@ -20,14 +21,14 @@ class HoldDown {
   // `needs_mate` if the primary has a flaw itself. It can give way only to a standby that the peers answer.
   // `does_better` if it reaches a peer that the standby misses. Otherwise the standby's verdict is on peers that have
   // died since. To withhold the address then helps nobody, and only by probing can the standby wear that verdict off.
-  void Step(const NodeStatus& mate, bool needs_mate, bool does_better);
+  void Step(bool is_on_segment, const PeerReach& standby, bool needs_mate, bool does_better);
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:
   enum class State { kOnTrial, kLent, kWithheld };
 
   bool HasSettled() const;
-  bool IsTrialOver(const Fitness& fitness) const;
+  bool IsTrialOver(const PeerReach& standby) const;
   void Enter(State state);
 
   const Config& config_;

@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kBetweenRounds = 15ms;
 constexpr int kRoundsOfInquiry = 20;
 constexpr size_t kPeersInRound = 3;
-constexpr int kRoundsAnsweredToMate = 3;
-constexpr int kRoundsToConvict = 4;
-// A machine that still gets packets may be mute, but is more likely to have been unlucky.
-constexpr int kRoundsToConvictIfReceiving = 12;
 
 constexpr Duration kSpell = 100ms;
 constexpr Duration kPauseIfBusy = 2 * kBetweenRounds;
@@ -27,18 +23,22 @@ constexpr uint64_t kMostTrafficSaved = 2 * kPacketsPerProbe;
 
 }  // namespace
 
-size_t ReachabilityProbe::Poll(const Fitness& mate, Duration extra_timeout) {
+size_t ReachabilityProbe::Poll(const Fitness& mate, Duration extra_timeout, bool is_cut_off) {
   const bool mate_was_answered = mate.reach == Reach::kAnswered && mate.answers != mate_answers_;
   const bool overdue = unanswered_for() >= kBetweenRounds + 2 * round_trip_ + extra_timeout;
-  const bool peers_are_back = reach_ == Reach::kNobodyAnswers && mate_was_answered;
+  const bool peers_are_back = reach_ == Reach::kNobodyAnswers && !is_cut_off && mate_was_answered;
   if ((phase_ == Phase::kRoutine && overdue) || (phase_ == Phase::kRest && peers_are_back)) BeginInquiry();
 
-  const bool due = watch_.AwakeSince(probed_at_) >= Pause(mate) || (peers_are_back && !unanswered_since_);
+  const bool due = watch_.AwakeSince(probed_at_) >= Pause(mate, is_cut_off) || (peers_are_back && !unanswered_since_);
   if (!due && !hurried_) return 0;
   const bool hurried = std::exchange(hurried_, false);
   if (phase_ == Phase::kInquiry) {
     if (!due) return kPeersInRound;  // Probes out of turn must not put off the verdict, however many there are.
-    JudgeRound(mate_was_answered);
+    ++silent_rounds_;
+    if (++rounds_ >= kRoundsOfInquiry || is_cut_off) {
+      reach_ = Reach::kNobodyAnswers;
+      phase_ = Phase::kRest;
+    }
   }
   mate_answers_ = mate.answers;
   probed_at_ = watch_.awake();
@@ -48,30 +48,17 @@ size_t ReachabilityProbe::Poll(const Fitness& mate, Duration extra_timeout) {
   return routine ? 1 : kPeersInRound;
 }
 
-Duration ReachabilityProbe::Pause(const Fitness& mate) const {
+Duration ReachabilityProbe::Pause(const Fitness& mate, bool is_cut_off) const {
   if (phase_ == Phase::kInquiry || mate.inquiring) return kBetweenRounds;
   const bool busy = traffic_ >= kPacketsPerProbe;
   if (phase_ == Phase::kRoutine) return busy ? kPauseIfBusy : kPauseIfIdle;
-  return reach_ == Reach::kCutOff ? kPauseIfCutOff : busy ? kPauseIfIdle : kPauseIfNobodyAnswers;
+  return is_cut_off ? kPauseIfCutOff : busy ? kPauseIfIdle : kPauseIfNobodyAnswers;
 }
 
 void ReachabilityProbe::BeginInquiry() {
   phase_ = Phase::kInquiry;
-  rounds_ = rounds_answered_to_mate_ = 0;
+  rounds_ = 0;
   receiving_ = false;
-}
-
-// It counts our rounds and not the mate's answers: a peer that wakes answers all of both nodes' probes at once.
-void ReachabilityProbe::JudgeRound(bool mate_was_answered) {
-  rounds_answered_to_mate_ += mate_was_answered && rounds_ > 0;
-  const bool long_enough = rounds_ >= (receiving_ ? kRoundsToConvictIfReceiving : kRoundsToConvict);
-  if (long_enough && rounds_answered_to_mate_ >= kRoundsAnsweredToMate) {
-    reach_ = Reach::kCutOff;
-    phase_ = Phase::kRest;
-  } else if (++rounds_ >= kRoundsOfInquiry) {
-    if (reach_ != Reach::kCutOff) reach_ = Reach::kNobodyAnswers;
-    phase_ = Phase::kRest;
-  }
 }
 
 void ReachabilityProbe::OnAnswer(Instant asked_at) {
@@ -84,8 +71,8 @@ void ReachabilityProbe::OnAnswer(Instant asked_at) {
   Suspend();
 }
 
-void ReachabilityProbe::OnNobodyToAsk(Duration since_association) {
-  if (reach_ != Reach::kCutOff || since_association >= kVerdictOutlastsPeer) reach_ = Reach::kNobodyAnswers;
+void ReachabilityProbe::OnNobodyToAsk() {
+  reach_ = Reach::kNobodyAnswers;
   Suspend();
 }
 
@@ -94,8 +81,8 @@ void ReachabilityProbe::Suspend() {
   unanswered_since_.reset();
 }
 
-void ReachabilityProbe::Retest(bool stepped_down) {
-  if (reach_ != Reach::kAnswered && !(stepped_down && reach_ == Reach::kCutOff)) Forget();
+void ReachabilityProbe::Retest() {
+  if (reach_ != Reach::kAnswered) Forget();
   Suspend();
   ProbeNow();
 }
@@ -116,7 +103,9 @@ void ReachabilityProbe::OnTraffic(uint64_t packets) { traffic_ = std::min(traffi
 
 bool ReachabilityProbe::just_answered() const { return watch_.AwakeSince(answered_at_) < kPauseIfBusy; }
 
-void ReachabilityProbe::FillIn(Fitness& fitness) const {
+void ReachabilityProbe::FillIn(Fitness& fitness, ProbeCounts& counts) const {
+  counts.silent_rounds = silent_rounds_;
+  counts.receives = phase_ == Phase::kInquiry && receiving_;
   fitness.reach = reach_;
   fitness.inquiring = phase_ == Phase::kInquiry;
   fitness.answers = answers_;

@@ -28,7 +28,7 @@ void Steering::OnRoleChanged(Role role, Reason reason, bool standby_reaches_peer
   if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay && !is_well);
 }
 
-void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw, bool does_better) {
+void Steering::Step(bool linked, const Probed& probed) {
   const bool serving = role_ == Role::kPrimary || following();
   if (!serving) {
     Hold(config_.side, false);
@@ -37,8 +37,10 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has
     Hold(config_.side, true);
     Hold(Other(config_.side), shadows());
   } else if (role_ == Role::kPrimary) {
-    hold_down_.Step(mate_.node_status(), unanswered >= kPeersTimeout || has_flaw, does_better);
-    StepPrimary(linked, hears_peers, unanswered);
+    const NodeStatus& mate = mate_.node_status();
+    hold_down_.Step(mate.hears_segment && mate.role == Role::kStandby, probed.mate,
+                    probed.unanswered >= kPeersTimeout || probed.has_flaw, probed.does_better);
+    StepPrimary(linked, probed.hears_peers, probed.unanswered);
   } else {
     StepFollower();
   }

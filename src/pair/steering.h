@@ -20,10 +20,16 @@ class Steering {
 
   // `standby_reaches_peers`: the machine that is not the primary now, by its latest self-test.
   void OnRoleChanged(Role role, Reason reason, bool standby_reaches_peers);
-  // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
-  // `unanswered`: for how long it has been probing them in vain. `has_flaw`: it misses some of them, or an application.
-  // `does_better`: it reaches a peer that the mate misses.
-  void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw, bool does_better);
+  // What a primary's probes show.
+  struct Probed {
+    bool hears_peers = true;   // Some have just answered this machine.
+    Duration unanswered{};     // for how long it has been probing them in vain
+    bool has_flaw = false;     // It misses some of them, or an application.
+    bool does_better = false;  // It reaches a peer that the mate misses.
+    PeerReach mate;
+  };
+  // `linked`: relayed packets would reach the primary.
+  void Step(bool linked, const Probed& probed);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }

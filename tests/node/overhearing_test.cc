@@ -14,18 +14,15 @@ TEST(Overhearing, RelaysEvenLoggedDataFromAPeerThatDoesNotAnswerThePrimary) {
   const Bytes packet = peer.Build(peer.gateway_tag, peer.Data(1, "x"));
   const sctp::Datagram data{peer.route, packet};
   const Overhearing overhearing;
-  pair::Coverage primary{.testing = true};
-  EXPECT_FALSE(overhearing.Relays(data, /*to_own_address=*/false, primary));
-
-  pair::Comparison(pair::Comparison::Subject::kPeer, peer.route.remote).FillIn(pair::Health::kSilent, primary);
-  EXPECT_TRUE(overhearing.Relays(data, /*to_own_address=*/false, primary));
+  EXPECT_FALSE(overhearing.Relays(data, /*to_own_address=*/false, /*is_silent_to_primary=*/false));
+  EXPECT_TRUE(overhearing.Relays(data, /*to_own_address=*/false, /*is_silent_to_primary=*/true));
 }
 
 TEST(Overhearing, RelaysACookieAckWhereverItWasSent) {
   sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
   sctp::testing::ScriptedPeer peer{gateway};
   const Bytes packet = peer.Build(peer.gateway_tag, peer.Plain(wire::ChunkType::kCookieAck));
-  EXPECT_TRUE(Overhearing().Relays({peer.route, packet}, /*to_own_address=*/false, {}));
+  EXPECT_TRUE(Overhearing().Relays({peer.route, packet}, /*to_own_address=*/false, false));
 }
 
 }  // namespace

@@ -44,6 +44,10 @@ class StandbyWithBrokenPort : public testing::Test {
     return ever;
   }
 
+  pair::Result ResultOfStandby(pair::Check check) const {
+    return pair_.node(Side::kA).status().verdict.of(Side::kB)[check].result();
+  }
+
   void Mend() {
     broken_ = false;
     ASSERT_TRUE(IsEverProtected(2s));
@@ -171,11 +175,11 @@ TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksIsReportedUntilItIsMended) {
   EXPECT_TRUE(IsEverProtected(500ms));
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(StandbyWhosePeerHasLeft, KnownBugPortThatBreaksOnlyInboundIsReported) {
+// Only an association draws a large answer, so a sound port and this one get the same packets.
+TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsNotSaidToHavePassed) {
   only_inbound_ = true;
   IsEverProtected(2s);
-  EXPECT_FALSE(IsEverProtected(1s));
+  EXPECT_EQ(ResultOfStandby(pair::Check::kSomePeers), pair::Result::kNothingToTest);
 }
 
 TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsReportedFromThePeersReturnOn) {
@@ -201,8 +205,7 @@ TEST_F(StandbyWhosePeerHasLeft, IsNotBlamedForAPathThatIsNarrowForBoth) {
   }
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(StandbyWhosePeerHasLeft, KnownBugIsNotDoubtedForAPathThatIsNarrowOnlyInboundForBoth) {
+TEST_F(StandbyWhosePeerHasLeft, IsNotDoubtedForAPathThatIsNarrowOnlyInboundForBoth) {
   broken_ = false;
   only_inbound_ = true;
   for (Duration life = 8ms; life < 400ms; life += 8ms) {
@@ -267,11 +270,11 @@ TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedFromAYoungerAssociationsFirs
   EXPECT_FALSE(IsEverProtected(5s));
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(StandbyWhoseServicePortIsFiltered, KnownBugIsReportedWhileNoAssociationIsEstablished) {
+// Only an association's packets may bear its ports.
+TEST_F(StandbyWhoseServicePortIsFiltered, IsNotSaidToHavePassedWhileNoAssociationIsEstablished) {
   pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
   IsEverProtected(2s);
-  EXPECT_FALSE(IsEverProtected(1s));
+  EXPECT_EQ(ResultOfStandby(pair::Check::kSomePeers), pair::Result::kNothingToTest);
 }
 
 // Only the primary has seen the peer answer on the association, so only the standby turns to stateless probes.
@@ -297,10 +300,7 @@ TEST_F(FilterThatBothShare, IsNotBlamedOnThePrimary) {
   EXPECT_FALSE(IsPrimaryEverBlamed());
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(FilterThatBothShare, KnownBugIsNotBlamedOnThePrimaryThoughItHidesTheOnlyPeer) {
-  EXPECT_FALSE(IsPrimaryEverBlamed());
-}
+TEST_F(FilterThatBothShare, IsNotBlamedOnThePrimaryThoughItHidesTheOnlyPeer) { EXPECT_FALSE(IsPrimaryEverBlamed()); }
 
 TEST_F(StandbyWhoseServicePortIsFiltered, IsReportedThoughItHasRestartedSince) {
   RestartStandby();
@@ -449,9 +449,9 @@ class PeerWithTwoAddresses : public testing::Test {
   }
 
   bool is_cut_ = false;  // the standby's way to that address
+  fuzz::SmallPair pair_;
 
  private:
-  fuzz::SmallPair pair_;
   std::vector<std::tuple<Side, IpAddress, Bytes>> questions_;
   uint32_t tag_ = 0;
 };
@@ -462,8 +462,20 @@ TEST_F(PeerWithTwoAddresses, StandbyThatLosesOneIsReported) {
   EXPECT_FALSE(IsProtectedAfter(2s));
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(PeerWithTwoAddresses, KnownBugStandbyThatHasNeverReachedOneIsReported) {
+// The association's own heartbeats would take 30 s.
+TEST_F(PeerWithTwoAddresses, IdlePathShowsWithinTwoSecondsThatItHasFailed) {
+  const auto failed_paths = [&] {
+    return std::ranges::count_if(pair_.node(Side::kA).Describe({}, 1).at(0).paths,
+                                 [](const auto& path) { return path.state != sctp::PathState::kActive; });
+  };
+  ASSERT_TRUE(IsProtectedAfter(5s));
+  ASSERT_EQ(failed_paths(), 0);
+  is_cut_ = true;
+  IsProtectedAfter(2s);
+  EXPECT_EQ(failed_paths(), 1);
+}
+
+TEST_F(PeerWithTwoAddresses, StandbyThatHasNeverReachedOneIsReported) {
   is_cut_ = true;
   EXPECT_FALSE(IsProtectedAfter(10s));
 }

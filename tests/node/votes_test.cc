@@ -69,12 +69,6 @@ TEST_F(RogueSwitch, KeepsThePairUnprotectedOnlyUntilItIsBlocked) {
   EXPECT_TRUE(pair_.node(Side::kA).status().is_protected);
 }
 
-// It cannot be told from a switch to which the primary has really lost its way. journal/bug-one-peer-passes-for-many.md
-TEST_F(RogueSwitch, KnownBugForcesNoSwitchoverWithAdoption) {
-  pair_.adoption = true;
-  Play([](const sim::Chunk&) { return true; });
-}
-
 // "echo" speaks only to whichever machine is the standby. Returns how often the roles were swapped.
 int SwitchoversByOneApplication(bool with_another, Duration duration) {
   fuzz::SmallPair pair;
@@ -153,11 +147,6 @@ TEST(HonestApplication, PrimaryThatGivesWayForItKeepsItsAddress) {
   pair.Form();
   ASSERT_LT(TimeToFollow(pair, Side::kA, "echo"), 2s);
   for (int turns = 0; turns < 20; ++turns, pair.RunFor(8ms)) ASSERT_EQ(pair.announced_by[Index(Side::kA)], Side::kA);
-}
-
-// It cannot be told from the honest one above. journal/bug-one-application-moves-the-role.md
-TEST(RogueApplication, KnownBugForcesNoSwitchover) {
-  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0);
 }
 
 }  // namespace

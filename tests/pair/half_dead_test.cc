@@ -1,6 +1,4 @@
 #include "pair/audience.h"
-#include "pair/giving_way.h"
-#include "pair/reachability_probe.h"
 #include "pair_fixture.h"
 
 namespace hitless::pair {
@@ -250,98 +248,6 @@ TEST_P(SecondMachine, KnockDoesNotEndFailsafeMode) {
   RunBesideIt(5s);
   ASSERT_TRUE(b_->arbiter.record()->knocked);
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
-}
-
-// Two nodes that probe one peer.
-class Probing : public testing::Test {
- protected:
-  struct Prober {
-    ReachabilityProbe reachability;
-    bool answered = true;
-    size_t rounds = 0;
-
-    Fitness fitness() const {
-      Fitness found;
-      reachability.FillIn(found);
-      return found;
-    }
-  };
-
-  void Run(Duration duration, uint64_t packets_per_ms = 0) {
-    for (const Instant end = watch_.now() + duration; watch_.now() < end; watch_.Advance(watch_.now() + 1ms)) {
-      primary_.reachability.OnTraffic(packets_per_ms);
-      for (auto [self, mate] : {std::pair(&primary_, &standby_), std::pair(&standby_, &primary_)}) {
-        if (self->reachability.Poll(mate->fitness(), 0s) == 0) continue;
-        ++self->rounds;
-        if (self->answered) self->reachability.OnAnswer(watch_.now());
-      }
-    }
-  }
-  Verdict verdict() const {
-    std::array<Findings, 2> findings;
-    Fitness primary = primary_.fitness(), standby = standby_.fitness();
-    primary.misses_application = standby.misses_application = false;
-    NoteReach(primary, /*is_standby=*/false, findings[0]);
-    NoteReach(standby, /*is_standby=*/true, findings[1]);
-    return {Side::kA, std::nullopt, findings};
-  }
-  bool GivesWay() const { return GivingWay(watch_).IsDue(verdict(), false, 0, 0); }
-
-  Watch watch_{Instant{1000s}, 4ms};
-  Prober primary_{ReachabilityProbe(watch_)};
-  Prober standby_{ReachabilityProbe(watch_)};
-};
-
-// As when sixty peers are found silent, one after another.
-TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
-  Run(1s, 10);
-  primary_.answered = false;
-  for (int count = 0; count < 12; ++count) {
-    primary_.reachability.ProbeNow();
-    Run(10ms, 10);
-  }
-  EXPECT_TRUE(GivesWay());
-}
-
-TEST_F(Probing, BusyPrimaryThatIsCutOffGivesWayInATenthOfASecond) {
-  Run(1s, 10);
-  primary_.answered = false;
-  Run(110ms);
-  EXPECT_TRUE(GivesWay());
-}
-
-TEST_F(Probing, IdlePairReportsAStandbyThatIsCutOffWithinTwoSecondsAndItsReturnSooner) {
-  EXPECT_FALSE(verdict().AllowsSwitchover());
-  Run(1ms);
-  EXPECT_FALSE(verdict().has_flaw());
-  standby_.answered = false;
-  Run(2s);
-  EXPECT_TRUE(verdict().Fails(Side::kB, Check::kPeers));
-  standby_.answered = true;
-  Run(300ms);
-  EXPECT_FALSE(verdict().has_flaw());
-}
-
-TEST_F(Probing, SilentPeerIsNobodysFlawAndIsLeftInPeace) {
-  Run(1s);
-  primary_.answered = standby_.answered = false;
-  for (int step = 0; step < 6000; ++step) {
-    Run(10ms);
-    ASSERT_FALSE(verdict().has_flaw());
-  }
-  primary_.rounds = standby_.rounds = 0;
-  Run(60s);
-  EXPECT_LE(primary_.rounds + standby_.rounds, 14u);
-}
-
-TEST_F(Probing, RepeatedAnswerProvesNothing) {
-  Run(1s, 10);
-  primary_.answered = false;
-  for (int step = 0; step < 20; ++step) {
-    primary_.reachability.OnAnswer(primary_.reachability.proven_at());
-    Run(10ms, 10);
-  }
-  EXPECT_TRUE(GivesWay());
 }
 
 TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {

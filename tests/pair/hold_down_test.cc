@@ -7,11 +7,7 @@ namespace {
 
 class StandbysAddress : public testing::Test {
  protected:
-  StandbysAddress() {
-    standby_.role = Role::kStandby;
-    standby_.hears_segment = true;
-    hold_down_.Begin(/*mate_gave_way=*/false);
-  }
+  StandbysAddress() { hold_down_.Begin(/*mate_gave_way=*/false); }
 
   // Returns how long the address stays where it is, up to two minutes.
   Duration Stays() {
@@ -22,12 +18,12 @@ class StandbysAddress : public testing::Test {
   }
   void Step() {
     watch_.Advance(now_ += 1ms);
-    hold_down_.Step(standby_, needs_mate_, does_better_);
+    hold_down_.Step(on_segment_, standby_, needs_mate_, does_better_);
   }
   void MissSomePeers() {
-    standby_.fitness.reach = Reach::kAnswered;
+    standby_.reach = Reach::kAnswered;
     Step();
-    standby_.fitness.coverage.misses_peers = true;
+    standby_.misses_peers = true;
     Step();
   }
 
@@ -36,7 +32,8 @@ class StandbysAddress : public testing::Test {
   Watch watch_{now_, 4ms};
   Config config_;
   HoldDown hold_down_{config_, watch_};
-  NodeStatus standby_;
+  PeerReach standby_;
+  bool on_segment_ = true;
   bool needs_mate_ = false;
   bool does_better_ = true;
 };
@@ -49,20 +46,20 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer
     EXPECT_EQ(Stays(), 400ms);
   }
   Stays();
-  standby_.fitness.coverage.misses_peers = false;
+  standby_.misses_peers = false;
   EXPECT_EQ(Stays(), kForGood);
   EXPECT_FALSE(hold_down_.withholds());
 }
 
 // A peer with RFC 9260's timers would time out a second time, after which it waits 4 s.
 TEST_F(StandbysAddress, IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout) {
-  standby_.fitness.coverage.half_works = true;
+  standby_.half_works = true;
   MissSomePeers();
   if (!hold_down_.withholds()) Stays();
   Stays();
   const Instant lent_at = now_;
   for (int step = 1; !hold_down_.withholds(); ++step) {
-    if (step % 60 == 0) ++standby_.fitness.coverage.lost;  // two probes in five
+    if (step % 60 == 0) ++standby_.lost;  // two probes in five
     Step();
   }
   EXPECT_LT(now_ - lent_at, 500ms);
@@ -77,14 +74,14 @@ TEST_F(StandbysAddress, IsNotLentAgainWhileAMissedPeerMayStillBeBackingOff) {
 TEST_F(StandbysAddress, StaysForAWholeTrialThoughAnOldVerdictFollowsAGoodOne) {
   MissSomePeers();
   Stays();
-  standby_.fitness.coverage.misses_peers = false;
+  standby_.misses_peers = false;
   MissSomePeers();
   EXPECT_EQ(Stays(), 399ms);
 }
 
 TEST_F(StandbysAddress, IsGivenTheTimeThatItTakesToMove) {
   config_.address_move = 5s;
-  standby_.fitness.reach = Reach::kCutOff;
+  standby_.reach = Reach::kCutOff;
   EXPECT_EQ(Stays(), 5400ms);
   EXPECT_EQ(Stays(), 3500ms);
   EXPECT_EQ(Stays(), 5400ms);
@@ -110,9 +107,9 @@ TEST_F(StandbysAddress, DoesNotWaitLongerEachTimeThatThePeersWhichItMissesComeAn
   MissSomePeers();
   for (int outage = 0; outage < 4; ++outage) {
     does_better_ = false;
-    standby_.fitness.reach = Reach::kUntested;  // It cannot probe without its address.
+    standby_.reach = Reach::kUntested;  // It cannot probe without its address.
     Stays();
-    standby_.fitness.reach = Reach::kAnswered;
+    standby_.reach = Reach::kAnswered;
     for (int step = 0; step < 1000; ++step) Step();
     does_better_ = true;
     Stays();
@@ -122,7 +119,7 @@ TEST_F(StandbysAddress, DoesNotWaitLongerEachTimeThatThePeersWhichItMissesComeAn
 }
 
 TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied) {
-  standby_.fitness.coverage.half_works = true;
+  standby_.half_works = true;
   MissSomePeers();
   if (!hold_down_.withholds()) Stays();
   does_better_ = false;
@@ -131,18 +128,18 @@ TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied)
 
 TEST_F(StandbysAddress, IsNotHeldDownAfterTheWholeSegmentWasLost) {
   MissSomePeers();
-  standby_.fitness.reach = Reach::kCutOff;
-  standby_.hears_segment = false;
+  standby_.reach = Reach::kCutOff;
+  on_segment_ = false;
   EXPECT_LT(Stays(), 200ms);
-  standby_.hears_segment = true;
+  on_segment_ = true;
   for (int step = 0; step < 600; ++step) Step();
   EXPECT_FALSE(hold_down_.withholds());
-  standby_.fitness = {.reach = Reach::kAnswered};
+  standby_ = {.reach = Reach::kAnswered};
   EXPECT_EQ(Stays(), kForGood);
 }
 
 TEST_F(StandbysAddress, IsAdoptedFromANewStandbyThatHearsTheSegmentButNoPeer) {
-  standby_.fitness.reach = Reach::kCutOff;
+  standby_.reach = Reach::kCutOff;
   EXPECT_EQ(Stays(), 700ms);
 }
 

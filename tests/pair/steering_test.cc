@@ -13,7 +13,7 @@ TEST(Adoption, PrimaryAnnouncesItsOwnAddressAgainWhenItsMateReturns) {
   Steering steering(config, watch, mate);
   steering.OnRoleChanged(Role::kPrimary, Reason::kTakeover, /*standby_reaches_peers=*/false);
   const auto announces = [&](bool linked) {
-    steering.Step(linked, /*hears_peers=*/true, 0s, /*has_flaw=*/false, /*does_better=*/false);
+    steering.Step(linked, {});
     return steering.PollChanged(config.side);
   };
   EXPECT_TRUE(announces(false));

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "pair/probe_counts.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// Follows this machine's rounds of probes of one subject, until each has an outcome.
+class ProbeTally {
+ public:
+  void OnSent(const Watch& watch, Duration extra_timeout) {
+    pending_.push_back({watch.now(), watch.awake() + timeout() + extra_timeout});
+  }
+
+  // Returns whether the answer is new proof, however late it is. A peer may repeat an answer for ever.
+  bool OnAnswer(const Watch& watch, Instant asked_at, bool full_size, LossCounts& counts) {
+    const auto round = std::ranges::find(pending_, asked_at, &Pending::sent_at);
+    if (!full_size && round != pending_.end()) round->outcome = Outcome::kOnlySmall;
+    if (full_size && round != pending_.end()) {
+      pending_.erase(round);
+      ++counts.answered;
+    }
+    if (!full_size || asked_at <= proven_at_ || asked_at > watch.now()) return false;
+    if (has_answered() && asked_at > failed_at_ && failures_ <= kLongestScatteredRun) counts.scattered += failures_;
+    failures_ = 0;
+    proven_at_ = asked_at;
+    round_trip_ = std::min(watch.now() - asked_at, timeout());
+    return true;
+  }
+
+  // The outcome of the next round that is overdue. One that left by `excused_until` has none, because its answer may
+  // lie unread in this machine or have gone to the other. It is to be made again.
+  std::optional<Outcome> PollFailure(const Watch& watch, Instant excused_until, LossCounts& counts) {
+    while (!pending_.empty() && watch.awake() >= pending_.front().overdue_at) {
+      const Pending round = pending_.front();
+      pending_.erase(pending_.begin());
+      if (round.sent_at <= excused_until) continue;
+      ++counts.unanswered;
+      if (round.sent_at < proven_at_) {
+        ++counts.scattered;
+        continue;
+      }
+      ++failures_;
+      failed_at_ = round.sent_at;
+      return round.outcome;
+    }
+    return std::nullopt;
+  }
+
+  bool awaits_answer() const { return !pending_.empty(); }
+  bool has_answered() const { return proven_at_ != kLongAgo; }
+  bool is_failing() const { return failures_ > 0; }
+  bool HasOutcomeFrom(Instant sent_at) const { return std::max(proven_at_, failed_at_) >= sent_at; }
+
+ private:
+  static constexpr uint32_t kLongestScatteredRun = 8;
+  static constexpr Duration kLeastTimeout = 50ms;
+
+  struct Pending {
+    Instant sent_at;
+    AwakeTime overdue_at;
+    Outcome outcome = Outcome::kSilent;
+  };
+
+  Duration timeout() const { return kLeastTimeout + 2 * round_trip_; }
+
+  std::vector<Pending> pending_;
+  Instant proven_at_ = kLongAgo;  // when the latest round that was answered had left
+  Instant failed_at_ = kLongAgo;  // and the latest that has failed
+  uint32_t failures_ = 0;         // in a row
+  Duration round_trip_{};
+};
+
+}  // namespace hitless::pair

@@ -19,16 +19,7 @@ constexpr size_t kPeersPerStep = 16;
 constexpr size_t kPeersLookedAt = 1024;
 constexpr size_t kMostAddresses = 16;  // of a peer, with those that are only remembered
 
-// More rounds, spread over the peers, or the loss of a pair with few peers could miss them all for seconds. A long run
-// of quick ones could exceed a rate limit, and so cause the loss that it finds. So each scattered loss buys only a few:
-// heavy loss keeps them going, and a chance loss does not.
-constexpr Duration kBetweenProbesForLoss = 100ms;
-constexpr Duration kBetweenProbesOnceLossy = 30ms;
-constexpr Duration kBetweenQuickProbes = 4ms;
-constexpr uint32_t kQuickProbesPerLoss = 4;
-constexpr uint32_t kMostQuickProbes = 32;
-constexpr Duration kBetweenHints = 500ms;  // A retransmission counts as a loss for that.
-constexpr Duration kOnlyPeerAfter = 3s;    // in which no other has answered
+constexpr Duration kOnlyPeerAfter = 3s;  // in which no other has answered
 
 // An id that a former primary gave and never replicated may since have gone to another peer.
 const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id, const IpAddress& peer) {
@@ -178,24 +169,14 @@ bool RouteMonitor::IsDue(const sctp::Store& store, const IpAddress& name, const 
   return last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association, name) != nullptr;
 }
 
-// Each peer in turn, but for those that are known not to answer.
+// More rounds, or the loss of a pair with few peers could miss them all for seconds. Each peer has its turn, but for
+// those that are known not to answer.
 void RouteMonitor::ProbeForLoss(const sctp::Store& store) {
   const sctp::Counters& engine = context_.counters.sctp;
-  const uint64_t losses = engine.retransmission_timeouts + engine.duplicate_chunks + engine.fast_retransmits;
-  const bool hints =
-      context_.watch.AwakeSince(hinted_at_) >= kBetweenHints && std::exchange(engines_losses_, losses) != losses;
-  if (hints) hinted_at_ = context_.watch.awake();
-  const uint32_t bought =
-      kQuickProbesPerLoss * std::min(context_.peer_checks.PollLossesToExplain() + hints, kMostQuickProbes);
-  quick_probes_left_ = std::min(quick_probes_left_ + bought, kMostQuickProbes);
-  const auto is_lossy = [&](Side side) { return context_.peer_checks.loss().of(side) != pair::Loss::kNone; };
-  if (std::ranges::any_of(kSides, is_lossy)) quick_probes_left_ = 0;
-  const Duration pause = std::ranges::any_of(kSides, is_lossy) ? kBetweenProbesOnceLossy
-                         : quick_probes_left_ > 0              ? kBetweenQuickProbes
-                                                               : kBetweenProbesForLoss;
-  if (context_.watch.AwakeSince(probed_for_loss_at_) < pause) return;
+  counts_.retransmissions =
+      static_cast<uint8_t>(engine.retransmission_timeouts + engine.duplicate_chunks + engine.fast_retransmits);
+  if (context_.watch.AwakeSince(probed_for_loss_at_) < context_.peer_checks.loss().PauseBetweenProbes()) return;
   probed_for_loss_at_ = context_.watch.awake();
-  quick_probes_left_ -= quick_probes_left_ > 0;
   auto next = peers_.upper_bound(last_probed_for_loss_);
   for (size_t tries = 0; tries < std::min(peers_.size(), kAssociationsPerStep); ++tries, ++next) {
     if (next == peers_.end()) next = peers_.begin();
@@ -244,7 +225,7 @@ bool RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb* tcb, const Ip
   for (const sctp::Route& known : address.routes) {
     const std::optional<sctp::Route> route = tcb ? sctp::RouteLike(*tcb, known) : known;
     for (const bool full_size : {true, false}) {
-      if (!route || (!full_size && !tally.is_failing())) continue;
+      if (!route || (!full_size && tally.failures() == 0)) continue;
       context_.environment.SendPacket(
           tcb ? prober_.AskAt(store, *tcb, *route, now, full_size)
               : prober_.AskAt(name, peer.port, peer.dscp, *route, now, full_size ? peer.packet_size : 0));
@@ -283,7 +264,7 @@ bool RouteMonitor::Settle(const IpAddress& name, Peer& peer) {
     awaits_answer |= tally.awaits_answer();
     return news;
   };
-  const bool was_failing = peer.tallies[false].is_failing();
+  const uint32_t failures = peer.tallies[false].failures();
   for (const bool stateless : {false, true}) {
     for (Address& address : peer.addresses) {
       const pair::LossCounts news =
@@ -293,7 +274,7 @@ bool RouteMonitor::Settle(const IpAddress& name, Peer& peer) {
     settle(peer.tallies[stateless], Subject::OfPeer(name, stateless), /*is_reported=*/true);
   }
   // It may be the first sign that this machine has lost them all.
-  if (!was_failing && peer.tallies[false].is_failing()) context_.reachability.ProbeNow();
+  if (failures < 2 && peer.tallies[false].failures() >= 2) context_.reachability.ProbeNow();
   peer.is_unsettled = !awaits_answer && peer.probed_on != AssociationId{} && !peer.addresses.empty() &&
                       !peer.tallies[false].HasOutcomeFrom(peer.sent_at);
   return awaits_answer;

@@ -92,9 +92,6 @@ class RouteMonitor {
   AwakeTime several_answered_at_ = kLongAgoAwake;
   IpAddress last_probed_for_loss_;
   AwakeTime probed_for_loss_at_ = kLongAgoAwake;
-  uint32_t quick_probes_left_ = 0;
-  uint64_t engines_losses_ = 0;
-  AwakeTime hinted_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::node

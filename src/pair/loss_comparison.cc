@@ -24,9 +24,14 @@ constexpr uint32_t kLossesThatCount = 4;
 // A machine is cleared when so many losses, at the rate for which it was blamed, have failed to come.
 constexpr double kMissingLossesToClear = 12;
 
+constexpr Duration kRoutinePause = 100ms;
+constexpr Duration kGentlePause = 36ms;
+constexpr Duration kQuickPause = 4ms;
+constexpr Duration kPauseOnceLossy = 30ms;
+
 }  // namespace
 
-uint32_t LossComparison::Step(const std::array<LossCounts, 2>& counts) {
+void LossComparison::Step(const std::array<LossCounts, 2>& counts) {
   const bool is_first = samples_.empty();
   if (is_first) samples_.resize(2);
   if (watch_.AwakeSince(sampled_at_) >= kBetweenSamples) {
@@ -34,20 +39,35 @@ uint32_t LossComparison::Step(const std::array<LossCounts, 2>& counts) {
     samples_.push_back(samples_.back());
     if (samples_.size() > kLongestWindow + 1) samples_.pop_front();
   }
-  uint32_t new_losses = 0;
   for (const Side side : kSides) {
     const LossCounts& now = counts[Index(side)];
     Totals& totals = samples_.back()[Index(side)];
+    if (std::exchange(retransmissions_[Index(side)], now.retransmissions) != now.retransmissions)
+      retransmitted_at_ = watch_.awake();
     if (now.answered != totals.answered) answered_at_ = watch_.awake();
     if (now.scattered != totals.lost) blames_[Index(side)].answered_at_last_loss = now.answered;
-    new_losses += now.scattered - totals.lost;
     const Totals& before = samples_[samples_.size() - 2][Index(side)];
     totals = {now.answered, now.scattered, now.widespread, before.spells + (now.scattered != before.lost)};
   }
   if (is_first) samples_.assign(2, std::array(samples_.back()));
   if (both_lose()) both_lost_at_ = watch_.awake();
   for (const Side side : kSides) Judge(side);
-  return is_first || watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost ? 0 : new_losses;
+}
+
+// Quick probes could exceed a rate limit, and so cause the loss that they find. So they begin only when one machine has
+// lost several gentle ones within a second, which neither a limit nor a chance loss brings about.
+Duration LossComparison::PauseBetweenProbes() const {
+  const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
+  Duration pause = watch_.AwakeSince(retransmitted_at_) < 1s ? kGentlePause : kRoutinePause;
+  for (const Side side : kSides) {
+    if (of(side) == Loss::kHeavy) return kPauseOnceLossy;
+    if (of(side) == Loss::kLight) pause = std::min(pause, kPauseOnceLossy);
+    const Totals lately = InLast(1s / kBetweenSamples, side);
+    const bool loses =
+        lately.lost >= kLossesThatCount && lately.rate() >= kHeavyRate / (of(side) == Loss::kNone ? 4 : 1);
+    if (lately.lost > 0) pause = std::min(pause, loses && !is_wary ? kQuickPause : kGentlePause);
+  }
+  return pause;
 }
 
 void LossComparison::Judge(Side side) {
@@ -65,15 +85,18 @@ void LossComparison::Judge(Side side) {
     Set(side, Loss::kLight, lately.rate());
 
   const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
+  double highest_rate = 0;  // A long window may hold a short fault, which must not take that long to clear.
   for (size_t window = kShortestWindow; window <= kLongestWindow && blame.loss != Loss::kHeavy; window *= 2) {
     const Totals own = InLast(window, side), mates = InLast(window, Other(side));
+    if (own.lost >= 2 * kLossesThatCount) highest_rate = std::max(highest_rate, own.rate());
+    if (answers * highest_rate >= kMissingLossesToClear) return;
     if (own.spells < kLeastSpells || mates.probes() == 0 || own.rate() < std::max(kLightRate, 2 * mates.rate()))
       continue;
     const double losses = own.lost + mates.lost, share = own.probes() / (own.probes() + mates.probes());
     const double deviations = (own.lost - share * losses) / std::sqrt(losses * share * (1 - share));
     const bool is_heavy = window <= kRecentWindow && own.rate() >= kHeavyRate && 4 * own.widespread >= own.lost;
     if (deviations < (is_heavy && !is_wary ? kDeviationsAtOnset : kDeviations)) continue;
-    if (is_heavy || blame.loss == Loss::kNone) Set(side, is_heavy ? Loss::kHeavy : Loss::kLight, own.rate());
+    if (is_heavy || blame.loss == Loss::kNone) Set(side, is_heavy ? Loss::kHeavy : Loss::kLight, highest_rate);
   }
 }
 

@@ -23,12 +23,15 @@ class LossComparison {
  public:
   explicit LossComparison(const Watch& watch) : watch_(watch) {}
 
-  // `counts` are by Side. Returns how many scattered losses are new, if more probes could tell whose fault they are.
-  uint32_t Step(const std::array<LossCounts, 2>& counts);
+  // `counts` are by Side.
+  void Step(const std::array<LossCounts, 2>& counts);
   // The next counts may be those of another process.
   void Forget();
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
+
+  // Of those that measure loss.
+  Duration PauseBetweenProbes() const;
 
   Loss of(Side side) const { return blames_[Index(side)].loss; }
   // Whatever the mate does, which may be unable to probe.
@@ -62,6 +65,8 @@ class LossComparison {
   AwakeTime sampled_at_ = kLongAgoAwake;
   AwakeTime answered_at_ = kLongAgoAwake;  // to either machine
   AwakeTime both_lost_at_ = kLongAgoAwake;
+  std::array<uint8_t, 2> retransmissions_{};
+  AwakeTime retransmitted_at_ = kLongAgoAwake;
   std::array<Blame, 2> blames_;
 };
 

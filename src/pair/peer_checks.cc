@@ -102,7 +102,7 @@ bool PeerChecks::Step(const LossCounts& ours, bool knows_all_peers) {
   if (watch_.AwakeSince(stepped_at_) < kBetweenSurveys) return false;
   stepped_at_ = watch_.awake();
   loss_counts_[Index(self_)] = ours;
-  if (has_mates_counts_) losses_to_explain_ += loss_.Step(loss_counts_);
+  if (has_mates_counts_) loss_.Step(loss_counts_);
   TellMate();
   WalkOn(knows_all_peers);
   return true;

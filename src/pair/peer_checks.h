@@ -62,7 +62,6 @@ class PeerChecks {
 
   // For the probing, and the heartbeats.
   const std::vector<Urgent>& urgent() const { return found_.urgent; }
-  uint32_t PollLossesToExplain() { return std::exchange(losses_to_explain_, 0); }
   const std::vector<Round>& failing() const { return found_.failing; }  // on this machine
   const decltype(ProbeCounts::rounds)& latest_rounds() const { return latest_rounds_; }
   // With very many peers, everything takes so many times as long.
@@ -125,7 +124,6 @@ class PeerChecks {
   std::array<LossCounts, 2> loss_counts_;
   bool has_mates_counts_ = false;
   LossComparison loss_{watch_};
-  uint32_t losses_to_explain_ = 0;
   Survey survey_;
   Survey found_;
   std::array<bool, 2> most_take_only_small_{};

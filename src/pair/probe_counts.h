@@ -45,10 +45,11 @@ struct LossCounts {
   uint32_t unanswered = 0;
   uint32_t scattered = 0;
   uint32_t widespread = 0;
+  uint8_t retransmissions = 0;  // in the traffic, either way. They only hint at loss.
 
   friend bool operator==(const LossCounts&, const LossCounts&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.answered, self.unanswered, self.scattered, self.widespread);
+    visit(self.answered, self.unanswered, self.scattered, self.widespread, self.retransmissions);
   }
 };
 

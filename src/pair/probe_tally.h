@@ -53,7 +53,7 @@ class ProbeTally {
 
   bool awaits_answer() const { return !pending_.empty(); }
   bool has_answered() const { return proven_at_ != kLongAgo; }
-  bool is_failing() const { return failures_ > 0; }
+  uint32_t failures() const { return failures_; }
   bool HasOutcomeFrom(Instant sent_at) const { return std::max(proven_at_, failed_at_) >= sent_at; }
 
  private:

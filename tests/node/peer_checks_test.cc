@@ -154,6 +154,7 @@ TEST_F(Probes, LossyPortIsSeldomBlamedLate) {
   int late = 0;
   for (int fault = 0; fault < 200; ++fault) {
     Lose(0, 36);
+    site_->Retransmit();
     late += site_->Ever(Fails(Side::kB, Check::kLoss), 1s) ? 0 : 1;
     Lose(0, 0);
     site_->Run(5s);
@@ -209,15 +210,20 @@ class RateLimit : public Probes {
  protected:
   bool IsEverUnprotected(const std::function<bool()>& is_lost_anyway) {
     Form(1);
+    full_at_ = {};
     site_->is_answered = [&](const Probe& probe) { return Passes(probe.from) && !is_lost_anyway(); };
     site_->on_tick = [&] {
       if (dice_() % 250 < 30) Passes(Side::kA);
+      if (site_->now % 1s == 0s) site_->Retransmit();
     };
     return site_->Ever(is_unprotected_, 2min);
   }
 
+  std::optional<Side> unlimited_;
+
  private:
   bool Passes(Side side) {
+    if (side == unlimited_) return true;
     constexpr Duration kEach = Duration(1s) / 70;
     Duration& full_at = full_at_[Index(side)];
     if (full_at > site_->now + 9 * kEach) return false;
@@ -233,7 +239,10 @@ TEST_F(RateLimit, ProbesAloneBlameNoMachine) {
 }
 
 TEST_F(RateLimit, ProbesBlameNoMachineAfterAChanceLoss) {
-  EXPECT_FALSE(IsEverUnprotected([count = 0]() mutable { return ++count % 200 == 0; }));
+  const auto one_in_200 = [count = 0]() mutable { return ++count % 200 == 0; };
+  EXPECT_FALSE(IsEverUnprotected(one_in_200));
+  unlimited_ = Side::kB;
+  EXPECT_FALSE(IsEverUnprotected(one_in_200));
 }
 
 // Its answers wait half a second to be read.

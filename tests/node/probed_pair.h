@@ -50,6 +50,12 @@ class ProbedPair {
       now += kTick;
     }
   }
+  // The first peer sends the same DATA twice, as after a lost SACK.
+  void Retransmit() {
+    pair.peer = peers_.begin()->first;
+    for (int copy = 0; copy < 2; ++copy)
+      pair.FromPeer(primary(), peers_.begin()->second.tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 4));
+  }
   // Returns how long that took, or `limit`.
   Duration RunUntil(const std::function<bool()>& holds, Duration limit) {
     Duration passed{};

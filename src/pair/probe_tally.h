@@ -25,7 +25,8 @@ class ProbeTally {
       ++counts.answered;
     }
     if (!full_size || asked_at <= proven_at_ || asked_at > watch.now()) return false;
-    if (has_answered() && asked_at > failed_at_ && failures_ <= kLongestScatteredRun) counts.scattered += failures_;
+    if (has_answered() && asked_at > failed_at_ && asked_at - failing_since_ <= kShortestCut)
+      counts.scattered += failures_;
     failures_ = 0;
     proven_at_ = asked_at;
     round_trip_ = std::min(watch.now() - asked_at, timeout());
@@ -44,7 +45,7 @@ class ProbeTally {
         ++counts.scattered;
         continue;
       }
-      ++failures_;
+      if (failures_++ == 0) failing_since_ = round.sent_at;
       failed_at_ = round.sent_at;
       return round.outcome;
     }
@@ -57,7 +58,7 @@ class ProbeTally {
   bool HasOutcomeFrom(Instant sent_at) const { return std::max(proven_at_, failed_at_) >= sent_at; }
 
  private:
-  static constexpr uint32_t kLongestScatteredRun = 8;
+  static constexpr Duration kShortestCut = 300ms;
   static constexpr Duration kLeastTimeout = 50ms;
 
   struct Pending {
@@ -69,9 +70,10 @@ class ProbeTally {
   Duration timeout() const { return kLeastTimeout + 2 * round_trip_; }
 
   std::vector<Pending> pending_;
-  Instant proven_at_ = kLongAgo;  // when the latest round that was answered had left
-  Instant failed_at_ = kLongAgo;  // and the latest that has failed
-  uint32_t failures_ = 0;         // in a row
+  Instant proven_at_ = kLongAgo;      // when the latest round that was answered had left
+  Instant failed_at_ = kLongAgo;      // and the latest that has failed
+  Instant failing_since_ = kLongAgo;  // and the first of those in a row
+  uint32_t failures_ = 0;             // in a row
   Duration round_trip_{};
 };
 

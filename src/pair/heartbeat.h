@@ -94,13 +94,16 @@ struct NodeStatus {
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, fitness.reach,
           fitness.inquiring, fitness.answers, fitness.spells, fitness.applications, earlier.misses_application,
           fitness.digests.listeners, fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids,
-          self.in_maintenance, earlier.misses_peers, earlier.half_works, earlier.testing, earlier.failing,
-          earlier.on_trial, earlier.answered, earlier.lost, self.failsafe_through, self.stopping, self.settings,
-          self.doubts_standby, fitness.lacks_disk, earlier.lacks_fence, earlier.lacks_address, earlier.lacks_proof,
-          self.has_whole_wal, fitness.digests.limits, self.other_store, earlier.lacks_bfd, earlier.loses_some,
-          earlier.listed, fitness.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
-          fitness.digests.udp_port, fitness.digests.adopts, fitness.unknown_addresses, earlier.has_unsaved_spool,
-          earlier.wal_keeps_failing);
+          self.in_maintenance);
+    // A version that lacks these is refused, but is understood well enough to say so.
+    const auto append = [&](auto&... fields) { visit(Appended(fields)...); };
+    append(earlier.misses_peers, earlier.half_works, earlier.testing, earlier.failing, earlier.on_trial,
+           earlier.answered, earlier.lost, self.failsafe_through, self.stopping, self.settings, self.doubts_standby,
+           fitness.lacks_disk, earlier.lacks_fence, earlier.lacks_address, earlier.lacks_proof, self.has_whole_wal,
+           fitness.digests.limits, self.other_store, earlier.lacks_bfd, earlier.loses_some, earlier.listed,
+           fitness.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
+           fitness.digests.udp_port, fitness.digests.adopts, fitness.unknown_addresses, earlier.has_unsaved_spool,
+           earlier.wal_keeps_failing);
     // What d15bcc54 lacks.
     visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
           Appended(self.vote), Appended(self.probes));

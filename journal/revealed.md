@@ -19,6 +19,7 @@ The commonest resumption, after a crash, paid all that for an operator's error t
 | Take a missing page for a boot | Wrong in a container, whose run folder is new while the host's uptime is long. So the state folder notes the boot's id, and only another id shows a boot. |
 
 The page of the last epoch's primary is a proof by itself. In a comparison of logs each vote carries its machine's stamp, and whether it has been up for 4 s.
+The first version trusted that proof even within the quiet time of an earlier resumption, which a crash then cut short. That was found by reading. An association that is still on probation now brings the whole 4 s.
 
 ## What is left, and why
 

@@ -45,6 +45,11 @@ Duration LocalLog::Resume(const pair::Record& term) {
 // primary of the last epoch knows. Otherwise it may have forgotten what was sent before the machines' knowledge begins.
 Duration LocalLog::QuietTime(const pair::Record& term) const {
   constexpr Duration kLongPast = -1h;
+  // An earlier resumption may have forgotten something, and its quiet time not be over.
+  const sctp::TcbTable& table = log_.replica().associations.table();
+  for (size_t place = 0; place < table.size(); ++place) {
+    if (table.At(place).probation.outbound) return sctp::kLongestPacketLife;
+  }
   const Revealed& ours = context_.revealed;
   const bool was_sole = recovered_ && recovered_->sole == term.wal.id;
   const pair::Vote mates =

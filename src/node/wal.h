@@ -133,7 +133,9 @@ class Wal {
   uint64_t home_on_disk_ = home_;
   std::optional<uint64_t> voiding_;  // the ticket of the removal
 
+  AwakeTime tried_at_ = kLongAgoAwake;
   AwakeTime stopped_at_ = kLongAgoAwake;
+  Duration rest_{};
   bool keeps_failed_try_ = false;
   size_t room_at_retry_ = 0;
   AwakeTime sized_at_ = kLongAgoAwake;

@@ -59,6 +59,15 @@ TEST_F(AfterARestart, ThatLeavesNoNoteNewSendsWaitForTheQuietTime) {
   EXPECT_TRUE(3s < waited && waited < 6s) << Milliseconds(waited);
 }
 
+TEST_F(AfterARestart, InTheQuietTimeOfAnEarlierOneNewSendsStillWait) {
+  Serve(/*single=*/true);
+  Restart({Side::kA});
+  pair.recalls_revealed = true;
+  Restart({Side::kA});
+  ASSERT_EQ(reason(), pair::Reason::kResumed);
+  EXPECT_GT(WaitOfANewSend(), 3s);
+}
+
 TEST_F(AfterARestart, ASingleGatewayResumesNoWalThatWasPutBack) {
   pair.recalls_revealed = true;
   Serve(/*single=*/true);

@@ -139,12 +139,19 @@ groups:
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} is held up often enough to risk a false takeover."
 
-      - alert: HitlessLoopBusy
-        expr: rate(hitless_loop_busy_seconds_total[1m]) > 0.85
-        for: 5m
+      - alert: HitlessShortOfCapacity
+        expr: avg_over_time(hitless_spare_capacity_ratio[1m]) < 0.25
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.pair }}/{{ $labels.node }} is near the most that it can carry."
+          summary: "{{ $labels.pair }} is near the most that one of its machines could carry alone."
+
+      - alert: HitlessStarved
+        expr: hitless_starved == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Other programs fill the cores of {{ $labels.pair }}/{{ $labels.node }}."
 
       - alert: HitlessDroppingPackets
         expr: rate(hitless_packets_shed_total[1m]) + rate(hitless_packets_not_sent_total[1m]) > 10

@@ -36,6 +36,15 @@ std::vector<std::string> NodeRow(const Node& node) {
           Text(status.at("version"))};
 }
 
+void PrintCapacity(const Json& load) {
+  if (load.value("overloaded", false)) {
+    PrintRow("capacity", "none to spare: messages wait at the peers and in the applications");
+  } else if (const Json spare = load.value("spare_percent", Json()); !spare.is_null()) {
+    PrintRow("capacity", fmt::format("{:.0f}% to spare, if one machine served alone", spare.get<double>()));
+  }
+  if (load.value("starved", false)) PrintRow("WARNING", "other programs fill this machine's cores");
+}
+
 void PrintLink(const Json& link) {
   const auto number = [&](const char* key) { return link.at(key).get<double>(); };
   const std::string spare =
@@ -53,6 +62,7 @@ void PrintLoad(const Json& status) {
                                 SizeText(status.at("replication_lag_bytes"))));
   }
   if (!status.at("link").is_null()) PrintLink(status.at("link"));
+  PrintCapacity(status.value("load", Json::object()));
   for (const Json& application : status.at("applications")) {
     PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted", Text(application.at("name")),
                                         application.at("attached") ? "attached" : "NOT ATTACHED",

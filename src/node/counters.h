@@ -53,6 +53,7 @@ struct Counters {
   uint64_t packets_over_share = 0;
   uint64_t packets_rejected = 0;
   uint64_t heartbeats_answered = 0;
+  uint64_t heartbeats_answered_by_mate = 0;
   uint64_t probes_sent = 0;
   uint64_t malformed_from_mate = 0;
 
@@ -81,6 +82,8 @@ struct Counters {
     visit("packets_over_share", "Packets dropped because too many were waiting so", self.packets_over_share);
     visit("standby_packets_rejected", "Packets dropped as standby for their checksum or form", self.packets_rejected);
     visit("standby_heartbeats_answered", "Peers' heartbeats answered as standby", self.heartbeats_answered);
+    visit("heartbeats_answered_by_mate", "Peers' heartbeats that the standby answered for this primary",
+          self.heartbeats_answered_by_mate);
     visit("probes_sent", "Heartbeats sent to peers to test this machine's way to them", self.probes_sent);
     visit("malformed_from_mate", "Heartbeats and link messages that made no sense", self.malformed_from_mate);
   }

@@ -38,6 +38,7 @@ Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.reachability.OnPacket();
   assembled_this_turn_ += held - std::min(held, store_.held_bytes());
+  context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
   context_.load.OnPacketProcessed(datagram.packet.size());
   report_load_();
   return engine_.work() - work_before;

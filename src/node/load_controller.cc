@@ -61,12 +61,20 @@ Instant LoadController::BeginTurn(Instant now) {
   MeasureRate(now);
   if (is_late()) late_at_ = now;
   linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
+  pace_.uses_threads = !is_starved();
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
   const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;
   engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && host_.unsent_packets < kStopEngineAt;
   if (!sending_is_behind || engine_is_owed_a_turn_) engine_ran_at_ = now;
   Decide();
   return sending_is_behind ? now + kLookAtBacklogEvery : kNever;
+}
+
+// What starved this node may follow the role, as a local application does. The role would then go back and forth.
+pair::Processor LoadController::ProcessorAt(Instant now) const {
+  constexpr Duration kBeforeTakingRoleBack = 10min;
+  const bool declines = host_.processor == pair::Processor::kFree && now < handed_over_at_ + kBeforeTakingRoleBack;
+  return declines ? pair::Processor::kBusy : host_.processor;
 }
 
 void LoadController::MeasureRate(Instant now) {

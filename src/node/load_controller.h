@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "pair/processor.h"
 
 namespace hitless::node {
 
@@ -16,6 +18,7 @@ struct HostLoad {
   Duration requests_wait{};  // for the loop
   Duration link_wait{};      // of the mate's bytes for the loop, or of the link for its I/O thread
   Duration threads_wait{};   // for an I/O thread, to be read or to be sent
+  pair::Processor processor = pair::Processor::kBusy;
 };
 
 // What waits to be committed, on a primary.
@@ -50,8 +53,9 @@ struct Pace {
   // Handshakes that are rationed get one read this often.
   static constexpr Duration kRationEvery = 4ms;
 
-  Duration wait_for_company{};      // A packet in no hurry waits so long for another to the same peer.
-  Duration gather{};                // The host takes packets and requests at most this often.
+  Duration wait_for_company{};  // A packet in no hurry waits so long for another to the same peer.
+  Duration gather{};            // The host takes packets and requests at most this often.
+  bool uses_threads = true;     // Otherwise the loop does their work, since it alone can claim a core that others fill.
   bool offloads_receiving = false;  // Other threads read the peers' packets.
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
   Duration linger{};                // An association's output waits so long, to share packets.
@@ -88,6 +92,14 @@ class LoadController {
   void OnTakeover(Instant now) { took_over_at_ = now; }
   // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
   Instant BeginTurn(Instant now);
+
+  // A primary that is starved hands over to a mate that is not.
+  bool ShouldHandOverTo(pair::Processor mate) const { return is_starved() && mate == pair::Processor::kFree; }
+  // Returns whether that is news.
+  bool OnHandingOver(Instant now) { return now - std::exchange(handed_over_at_, now) > 10s; }
+  // As the mate is to know it.
+  pair::Processor ProcessorAt(Instant now) const;
+  bool is_starved() const { return host_.processor == pair::Processor::kStarved; }
 
   const Pace& pace() const { return pace_; }
   const HostLoad& host() const { return host_; }
@@ -128,6 +140,7 @@ class LoadController {
   uint64_t sent_by_then_ = 0;
   double rate_ = 0;  // packets a second in the busier direction, smoothed
   Instant burst_at_ = kLongAgo;
+  Instant handed_over_at_ = kLongAgo;
   Instant late_at_ = kLongAgo;
   Instant took_over_at_ = kLongAgo;
   Duration linger_limit_{};

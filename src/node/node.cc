@@ -299,12 +299,14 @@ void Node::Steer() {
 
 void Node::SpeakToMateAndArbiter() {
   if (in_maintenance_ && !context_.mate.node_status().in_maintenance) Switchover(context_.watch.now());
+  if (primary()) primary()->HandOverIfStarved();
   if (context_.membership.arbiter_move().PollSwitch()) context_.environment.SwitchArbiter();
   while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
 
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);
   node_status.keeps_up = primary() && primary()->ingress().keeps_up();
+  node_status.processor = context_.load.ProcessorAt(context_.watch.now());
   TellOfHealth(node_status);
   node_status.spools = spooler_.held();
   // Or a mate that is in maintenance would hand the role straight back.

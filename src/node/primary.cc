@@ -156,6 +156,8 @@ Instant Primary::FlushEngine() {
   engine_->OnInputWait(context_.watch.now(), InputWait());
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
+  if (engine_->throttles() || pace.requests == Pace::Requests::kOneReadNowAndThen)
+    held_back_at_ = context_.watch.awake();
   engine_->ExtendSackDelay(pace.extra_sack_delay);
   return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
 }
@@ -238,9 +240,23 @@ Primary::HandedOver Primary::HandOver() {
 pair::Progress Primary::progress() const {
   pair::Progress progress;
   if (mate_) progress.follower = mate_->progress(released_, ingress_->PacketsWait());
+  if (mate_) progress.follower->is_starved = MateAloneIsStarved();
   durability_.Describe(progress);
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
+}
+
+void Primary::HandOverIfStarved() {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  if (!context_.load.ShouldHandOverTo(mate.processor) || mate.in_maintenance) return;
+  if (!context_.verdict.is_protected() || rules().RequestSwitchover()) return;
+  if (!context_.load.OnHandingOver(context_.watch.now())) return;
+  context_.environment.Write(Severity::kAlarm, "starved",
+                             "Other programs fill this machine's cores, and the standby's are free. Switching over.");
+}
+
+bool Primary::MateAloneIsStarved() const {
+  return context_.mate.node_status().processor == pair::Processor::kStarved && !context_.load.is_starved();
 }
 
 Duration Primary::InputWait() const {

@@ -51,10 +51,14 @@ class Primary final : private sctp::PacketSink {
   };
   HandedOver HandOver();
 
+  // Asks for a switchover, if that would be hitless and the mate has the processor time that this node lacks.
+  void HandOverIfStarved();
+
   pair::Progress progress() const;
   bool pressed_lately() const {
     return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
   }
+  bool is_overloaded() const { return context_.watch.AwakeSince(held_back_at_) < 1s; }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   bool awaits_mate() const { return mate_ && !mate_->follower().feed().unacknowledged().empty(); }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
@@ -81,7 +85,10 @@ class Primary final : private sctp::PacketSink {
 
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
-  bool YieldsToMate() const { return durability_.mate_gates() || (session() && catch_up_.paces()); }
+  bool YieldsToMate() const {
+    return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
+  }
+  bool MateAloneIsStarved() const;
   // How much longer than on an idle node a message from a peer takes.
   Duration InputWait() const;
   void Greet(ConnectionId id, const link::Hello& hello);
@@ -107,6 +114,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   bool disproved_by_mate_ = false;
+  AwakeTime held_back_at_ = kLongAgoAwake;
   bool leased_ = false;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output

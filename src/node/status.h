@@ -47,6 +47,9 @@ struct Status {
   bool wal_given_up = false;
   bool disk_unfit = false;
 
+  bool overloaded = false;  // It narrows the peers' windows, or holds back the applications' requests.
+  bool starved = false;
+
   size_t associations = 0;
   size_t inbound_bytes = 0;
   size_t outbound_bytes = 0;

@@ -8,6 +8,7 @@
 #include "pair/earlier_flags.h"
 #include "pair/fitness.h"
 #include "pair/probe_counts.h"
+#include "pair/processor.h"
 #include "pair/record.h"
 #include "pair/settings.h"
 #include "pair/verdict.h"
@@ -60,6 +61,8 @@ struct NodeStatus {
   bool lacks_peers = false;        // and one reason is that no peer answers it
   bool gives_way = false;          // a primary that is less fit than its standby: it asks that to swap the roles
 
+  Processor processor = Processor::kBusy;
+  bool overdrawn = false;      // a primary that holds more than a limit which has been lowered
   bool keeps_up = false;       // a primary that is getting peers' packets, and has none waiting
   bool speaks = false;         // its fence is open
   bool lends_address = false;  // a primary that could adopt the standby's address leaves it to the standby
@@ -106,7 +109,7 @@ struct NodeStatus {
            earlier.wal_keeps_failing);
     // What d15bcc54 lacks.
     visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
-          Appended(self.vote), Appended(self.probes));
+          Appended(self.vote), Appended(self.probes), Appended(self.processor), Appended(self.overdrawn));
   }
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/promise.h"
 #include "pair/config.h"
 #include "pair/lag.h"
 #include "pair/progress.h"
@@ -11,9 +12,12 @@ namespace hitless::pair {
 //
 // Back-pressure fits the log to whatever the link and the standby carry, so no load makes a standby late. One is given
 // up only if the peers' timers would otherwise end their associations: when its log stands still, when commits take too
-// long, or when even the narrowest windows let in more than it takes.
+// long, or when even the narrowest windows let in more than it takes. One that says that it is starved of its cores has
+// failed, and may make messages wait only within the promise of 3 s.
 class Lateness {
  public:
+  // The rest of the 3 s is for working off what has waited.
+  static constexpr Duration kLongestWaitForStarved = kPromisedStall * 2 / 3;
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;
 
@@ -26,7 +30,8 @@ class Lateness {
     const bool stands_still = standstill_.Note(awake, follower.lateness()) > timeout + moving;
     const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
     const bool peers_would_give_up = follower.lateness() > longest || follower.delay > longest + config_.slow_standby;
-    return stands_still || lags || peers_would_give_up || follower.packets_wait > longest;
+    const bool starves_the_pair = follower.is_starved && follower.pressed_for > kLongestWaitForStarved;
+    return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair;
   }
 
  private:

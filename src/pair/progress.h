@@ -22,6 +22,7 @@ struct FollowerProgress {
   bool overfull = false;           // Its backlog is more than back-pressure allows a standby.
   Duration in_transit{};           // the part of `delay` in which the link was seen to carry all that it can
   Duration packets_wait{};         // the peers', for room in the log
+  bool is_starved = false;         // of its cores, by its own word, and the primary is not
 
   Duration lateness() const { return delay - in_transit; }
 };

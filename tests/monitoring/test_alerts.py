@@ -31,7 +31,8 @@ _TROUBLES = {
     "HitlessLinkStrained": {"a hitless_link_warning": later(0, 1)},
     "HitlessSlowCommits": {r'a hitless_commit_seconds_bucket.*le="(0\.25|0\.5|1|\+Inf)"': rising(100)},
     "HitlessLoopStalls": {"b hitless_loop_stalls_total": later(0, 6)},
-    "HitlessLoopBusy": {"a hitless_loop_busy_seconds_total": rising(0.9)},
+    "HitlessShortOfCapacity": {"a hitless_spare_capacity_ratio": later(0.8, 0.1)},
+    "HitlessStarved": {"b hitless_starved": later(0, 1)},
     "HitlessDroppingPackets": {"b hitless_packets_shed_total": rising(20)},
     "HitlessApplicationDetached": {"a hitless_application_attached": later(1, 0)},
     "HitlessApplicationBehind": {"a hitless_application_uncommitted": later(0, 60000)},
@@ -64,7 +65,8 @@ _HARMLESS = {
         "a hitless_sctp_messages_sent_total": rising(30000),
         "a hitless_sctp_retransmitted_chunks_total": rising(300),
         "a hitless_commit_seconds_bucket": rising(5000),
-        "a hitless_loop_busy_seconds_total": rising(0.6),
+        "a hitless_loop_busy_seconds_total": rising(0.9),
+        "a hitless_spare_capacity_ratio": steady(0.4),
     },
 }
 

@@ -219,6 +219,14 @@ TEST_F(Pair, LoadKeepsTheStandbyForAsLongAsThePeersAreAnswered) {
   EXPECT_TRUE(AWaitsForB());
 }
 
+TEST_F(Pair, StarvedStandbyIsKeptOnlyForAsLongAsMessagesCanWait) {
+  b_->lag = {.delay = 160ms, .pressed_for = 1900ms, .is_starved = true};
+  Run(10s);
+  ASSERT_TRUE(AWaitsForB());
+  for (; AWaitsForB() && b_->lag.pressed_for < 5s; Run(1ms)) b_->lag.pressed_for += 1ms;
+  EXPECT_LT(b_->lag.pressed_for, 2500ms);
+}
+
 // journal/bug-slowed-link-chokes-peers.md
 TEST_F(Pair, SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts) {
   b_->lag = {.delay = 60ms, .pressed_for = 500ms, .overfull = true, .packets_wait = 390ms};

@@ -118,6 +118,7 @@ class Pair : public testing::Test {
       progress.follower->pressed_for = other.lag.pressed_for;
       progress.follower->in_transit = other.lag.in_transit;
       progress.follower->packets_wait = other.lag.packets_wait;
+      progress.follower->is_starved = other.lag.is_starved;
       progress.follower->overfull = other.lag.overfull;
     }
     progress.proven_stale = self.proven_stale;

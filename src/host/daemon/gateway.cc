@@ -134,7 +134,7 @@ Instant Gateway::RunNode(Instant now) {
   const Instant deadline = node_.Turn(now);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   peers_.SetPace(node_.pace());
-  connections_.set_applications_yield(node_.pace().requests != node::Pace::Requests::kAll);
+  connections_.SetPace(node_.pace());
   return deadline;
 }
 
@@ -173,7 +173,15 @@ node::HostLoad Gateway::MeasureLoad(Instant now) {
           .packets_wait = peers_.Behind(now),
           .requests_wait = connections_.Behind(Party::kApplication, now),
           .link_wait = connections_.Behind(Party::kMate, now),
-          .threads_wait = peers_.WaitForThreads(now)};
+          .threads_wait = peers_.WaitForThreads(now),
+          .processor = cores_.Look(now)};
+}
+
+Headroom::Work Gateway::work() const {
+  const node::Counters& counters = node_.counters();
+  const sctp::Counters& sctp = counters.sctp;
+  return {.own = sctp.packets_received + sctp.packets_sent + sctp.messages_received + sctp.messages_sent,
+          .by_mate = counters.packets_sent_through_mate + counters.heartbeats_answered_by_mate};
 }
 
 // Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a

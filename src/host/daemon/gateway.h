@@ -6,6 +6,8 @@
 #include "host/death_watch.h"
 #include "host/heartbeat_socket.h"
 #include "host/kernel/kernel.h"
+#include "host/loop/core_watch.h"
+#include "host/loop/headroom.h"
 #include "host/packets/peer_network.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
@@ -29,6 +31,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant Turn();
   // What the next Wait should heed.
   Urgency heed() const;
+  Headroom::Work work() const;
   bool stands_still() const { return helper_hangs_; }
 
   void OnReconfigured();
@@ -101,6 +104,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
+  CoreWatch cores_;
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
   bool has_bare_ip_ = false;

@@ -194,6 +194,8 @@ void AddProcess(const Report& report, Scrape& scrape) {
   }
   scrape.Gauge("loop_realtime", "Whether the loop may take real-time priority", report.realtime);
   scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));
+  scrape.Gauge("spare_capacity_ratio", "What the primary would have left if it served alone", report.spare_capacity());
+  scrape.Gauge("starved", "Whether other programs fill this machine's cores", report.status.starved);
   scrape.Counter("loop_stalls", "Times that the loop was held up for half a lease", report.loop.stalls);
   scrape.Counter("packets_received", "Peers' packets read from the kernel", report.packets_received);
   scrape.Counter("packets_sent", "Packets handed over for the peers", report.packets_sent);

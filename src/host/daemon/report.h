@@ -11,6 +11,9 @@ inline constexpr char kWhyMateIsRefused[] =
 
 // A daemon's state at one moment. It is copied on the loop's thread, and put into words on another.
 struct Report {
+  // From 0 to 1: what the primary would have left if it served alone.
+  double spare_capacity() const { return status.overloaded ? 0 : loop.headroom.spare(); }
+
   std::string pair;
   std::vector<Machine> machines;
   Side side = Side::kA;

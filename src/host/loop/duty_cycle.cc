@@ -49,12 +49,13 @@ DutyCycle::~DutyCycle() {
   if (realtime_) SetRealtimePriority(pthread_self(), 0);
 }
 
-void DutyCycle::EndTurn(Instant due, Instant woke) {
+void DutyCycle::EndTurn(Instant due, Instant woke, Headroom::Work work) {
   const Instant now = Now();
   const Duration overslept = woke - std::clamp(due, std::exchange(last_turn_, now), woke);
   const Duration worked = now - woke;
   ++counters_.turns;
   counters_.busy += worked;
+  counters_.headroom.OnTurn(now, worked, work);
   NoteDelay(overslept, worked);
   if (priority_ == 0 || now - reckoned_at_ < kReckonEvery) return;
 

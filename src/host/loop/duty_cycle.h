@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "base/time.h"
+#include "host/loop/headroom.h"
 
 namespace hitless::host {
 
@@ -19,6 +20,7 @@ class DutyCycle {
     uint64_t stalls = 0;
     Duration busy{};
     Duration longest_stall{};
+    Headroom headroom;
   };
 
   // A stall as long as the `lease` closes the fence, and is a takeover if the backup heartbeat threads stall too.
@@ -26,7 +28,7 @@ class DutyCycle {
   ~DutyCycle();
 
   // The thread, which had asked to wake by `due`, woke at `woke` and has worked until now. May sleep for a moment.
-  void EndTurn(Instant due, Instant woke);
+  void EndTurn(Instant due, Instant woke, Headroom::Work work);
 
   const Counters& counters() const { return counters_; }
   bool may_run_realtime() const { return priority_ > 0; }

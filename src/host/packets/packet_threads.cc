@@ -57,7 +57,7 @@ bool PacketThreads::Dispatch() {
   }
   // Nobody else can serve the queue of a thread that has lost its core.
   for (SendQueue& queue : queues_) {
-    if (lagging_) queue.HurryClaimant();
+    if (lagging_ || !in_use_) queue.HurryClaimant();
   }
   for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
     if (Now() >= until) return backlog() == 0;
@@ -67,7 +67,7 @@ bool PacketThreads::Dispatch() {
 
 bool PacketThreads::Help() {
   const bool all_awake = std::cmp_equal(std::popcount(awake_.load()), threads_.size());
-  return all_awake && UnclaimedWork() > kWorthHelpingWith && SendSome(helpers_next_queue_);
+  return all_awake && in_use_ && UnclaimedWork() > kWorthHelpingWith && SendSome(helpers_next_queue_);
 }
 
 // The count changes first, so that no packet of the last opening sees the new deadline.
@@ -109,7 +109,7 @@ void PacketThreads::Run(unsigned number) {
 }
 
 void PacketThreads::Work(unsigned number, ReceiveSpace& space) {
-  for (unsigned next_queue = number * kQueuesPerThread; !stopping_; ++steps_) {
+  for (unsigned next_queue = number * kQueuesPerThread; !stopping_ && in_use_; ++steps_) {
     WakeOneIfNeeded();
     bool more_to_read = receiving_;
     for (int reads = 0; more_to_read && reads < kReadsPerSend; ++reads) more_to_read = receive_(space);
@@ -141,7 +141,7 @@ bool PacketThreads::SendSome(unsigned& next_queue) {
 void PacketThreads::WakeOneIfNeeded() {
   uint64_t awake = awake_;
   const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
-  if (sleeper >= threads_.size()) return;
+  if (sleeper >= threads_.size() || !in_use_) return;
   const bool needed = (sleeper == 0 && receiving_) || UnclaimedWork() > std::popcount(awake) * kWorkPerThread;
   // If the set has just changed, whoever changed it will look for work after this.
   if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) threads_[sleeper].wake.Release();

@@ -43,7 +43,9 @@ class PacketThreads {
   void set_lagging(bool lagging) { lagging_ = lagging; }
   // While they read the sockets, the first thread only naps.
   void SetReceiving(bool receiving);
-  bool has_threads() const { return !threads_.empty(); }
+  // While they are not, the caller sends everything.
+  void set_in_use(bool in_use) { in_use_ = in_use; }
+  bool has_threads() const { return !threads_.empty() && in_use_; }
 
   // Whether, since the last call that returned false, some queue has had packets and has sent none, or a thread has
   // been awake and none has run.
@@ -68,6 +70,7 @@ class PacketThreads {
   std::deque<SendQueue> queues_;
   std::vector<std::optional<uint64_t>> served_at_last_look_;
   std::optional<uint64_t> steps_at_last_look_;
+  std::atomic<bool> in_use_ = true;
   bool lagging_ = false;
   unsigned callers_next_queue_ = 0;
   unsigned helpers_next_queue_ = 0;

@@ -139,6 +139,7 @@ void PeerNetwork::SetPace(const node::Pace& pace) {
   pace_ = pace;
   sender_.set_wait_for_company(pace.wait_for_company);
   sender_.threads().set_in_gso_batches(pace.heavy);
+  sender_.threads().set_in_use(pace.uses_threads);
   const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
   for (const auto& intake : intakes()) intake->SetOffloaded(offloads);
   sender_.threads().SetReceiving(offloads);

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "node/load_controller.h"
-
 namespace hitless::host {
 namespace {
 
@@ -93,12 +91,13 @@ Instant Connections::Flush(Party party) {
 Instant Connections::Tend(ConnectionId id, Connection& connection) {
   Stream& stream = *connection.stream;
   const double rate = connection.throughput.BytesPerSecond(Now());
-  if (thread_ && !stream.lent() && (rate >= kLendAt || stream.backlog() >= kWorthLending)) Lend(id, connection);
+  if (thread_ && uses_thread_ && !stream.lent() && (rate >= kLendAt || stream.backlog() >= kWorthLending))
+    Lend(id, connection);
   if (!stream.lent()) {
     if (!connection.watch) WatchCarrier(id, connection);
     return Write(connection);
   }
-  if (rate < kReclaimAt && stream.backlog() == 0) stream.Reclaim();
+  if (!uses_thread_ || (rate < kReclaimAt && stream.backlog() == 0)) stream.Reclaim();
   thread_has_news_ = stream.PollNews() || connection.closed || thread_has_news_;
   connection.listed = true;
   return kNever;

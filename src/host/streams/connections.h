@@ -6,6 +6,7 @@
 #include "host/streams/acceptor.h"
 #include "host/streams/stream_thread.h"
 #include "host/streams/throughput.h"
+#include "node/load_controller.h"
 
 namespace hitless::host {
 
@@ -46,8 +47,11 @@ class Connections {
 
   // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
-  // Whether applications are read only a little in each turn.
-  void set_applications_yield(bool yield) { applications_yield_ = yield; }
+  // Carries out its part of the pace, until the next call.
+  void SetPace(const node::Pace& pace) {
+    applications_yield_ = pace.requests != node::Pace::Requests::kAll;
+    uses_thread_ = pace.uses_threads;
+  }
 
  private:
   struct Connection {
@@ -91,6 +95,7 @@ class Connections {
   std::shared_ptr<const Credentials> credentials_;
   ConnectionId last_id_;
   bool applications_yield_ = false;
+  bool uses_thread_ = true;
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();

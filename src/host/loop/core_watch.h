@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "host/loop/starvation.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+
+// Reads from /proc who has the time of this process's cores, and how long the threads that carry traffic wait for one.
+// It is for the loop's thread, since any other may be the one that starves.
+class CoreWatch {
+ public:
+  // Call it in every turn, once the I/O threads have been started.
+  pair::Processor Look(Instant now);
+
+ private:
+  // These two are in seconds, so far.
+  struct Thread {
+    double ran = 0;
+    double waited = 0;
+  };
+  struct Totals {
+    double cores = 0;
+    double idle = 0;
+    double programs = 0;  // this one too
+    double own = 0;
+    std::vector<Thread> threads;
+  };
+
+  void FindThreads();
+  Totals Read() const;
+  void AddCores(Totals& totals) const;
+
+  FileDescriptor stat_;
+  std::vector<FileDescriptor> schedstats_;
+  Instant read_at_ = kLongAgo;
+  Totals totals_;
+  Starvation starvation_;
+};
+
+}  // namespace hitless::host

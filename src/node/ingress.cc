@@ -110,7 +110,7 @@ Duration Ingress::PacketsWait() const {
 
 bool Ingress::keeps_up() const {
   constexpr Duration kRecently = 20ms;
-  return queued_.empty() && wants_input() && context_.watch.AwakeSince(received_at_) < kRecently;
+  return queued_.empty() && wants_input() && !context_.load.is_late() && context_.watch.AwakeSince(received_at_) < kRecently;
 }
 
 bool Ingress::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }

@@ -91,7 +91,8 @@ TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind)
   ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
 
   const auto turn = [&](bool yield) {
-    gateway.connections.set_applications_yield(yield);
+    gateway.connections.SetPace(
+        {.requests = yield ? node::Pace::Requests::kOneReadInTurn : node::Pace::Requests::kAll});
     loop_.Wait(Now() + 1s, Urgency::kLoad);
     loop_.Dispatch(10s);
     return gateway.connections.Behind(Party::kApplication, Now() + 1ms);

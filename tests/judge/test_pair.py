@@ -134,6 +134,18 @@ def test_time_without_a_standby_counts_against_the_limit_only_while_no_fault_is_
     pair.assert_passes()
 
 
+def test_a_standby_that_is_dropped_without_a_fault_fails_the_run_however_soon_it_is_back(pair):
+    del pair.expect["redundant_s"]
+    last = pair.manifest["arbiter"][-1]
+    dropped_ns = pair.manifest["end_ns"] + 4000 * MS
+    pair.manifest["arbiter"].append({"at_ns": dropped_ns, "record": last["record"] | {"standby": None}})
+    pair.manifest["arbiter"].append({"at_ns": dropped_ns + MS, "record": last["record"]})
+    pair.manifest["end_ns"] = pair.capture[-1]["time_ns"] = dropped_ns + 10 * MS
+    pair.assert_fails("dropped its standby")
+    pair.manifest["faults"].append({"do": "cut-link", "begin_ns": dropped_ns - 200 * MS, "end_ns": dropped_ns - MS})
+    pair.assert_passes()
+
+
 def test_a_twin_delivers_when_its_commit_takes_effect(pair):
     pair.application.remove(pair.application.where(kind=Kind.COMMIT_CONFIRMED)[1:-1])
     pair.application[pair.application.last(kind=Kind.COMMIT_CONFIRMED)]["time_ns"] += 1000 * MS

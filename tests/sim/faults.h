@@ -33,8 +33,6 @@ class Faults {
   // Takes from one machine its large packets to and from the peers, or half of all, or some peers or a network. It lets
   // time pass, and requires that the pair stops saying that it is protected.
   void HalfCutPort();
-  // For a pair that has just given up its standby with no fault to explain that.
-  void StrikeLonePrimary();
   bool all_mended() const { return unmended_ == 0; }
 
  private:
@@ -63,6 +61,7 @@ class Faults {
   void ResetArbiter(Machine& machine);
   void HamperDisk(Machine& machine);
   void KillApplication(Machine& machine);
+  void Starve(Machine& machine);
   void Overload(Machine& machine);
 
   void GiveTimeForProtection();

@@ -16,6 +16,7 @@ class Traffic {
  private:
   void Repeat(Duration mean_gap, void (Traffic::*deed)());
   void Burst();
+  void WriteAll();
   void SurgeAfter(Duration delay);
   void Upset();
   void Write(Peer& peer, size_t messages);

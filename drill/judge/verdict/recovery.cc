@@ -120,6 +120,21 @@ Exposure FindExposure(const Run& run) {
   return exposure;
 }
 
+std::vector<Time> FindNeedlessDrops(const Run& run) {
+  constexpr Duration kAftermath = 3s;
+  std::vector<Time> drops;
+  for (size_t index = 1; index < run.arbiter.size(); ++index) {
+    const ArbiterRecord &before = run.arbiter[index - 1], &record = run.arbiter[index];
+    if (!before.standby || record.standby || record.epoch != before.epoch) continue;
+    if (record.seen < run.load_start || record.seen > run.end) continue;
+    const auto explains = [&](const Fault& fault) {
+      return fault.begin <= record.seen && record.seen - kAftermath < fault.OutUntil();
+    };
+    if (std::ranges::none_of(run.faults, explains)) drops.push_back(record.seen);
+  }
+  return drops;
+}
+
 std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers) {
   std::vector<const Fault*> unanswered;
   for (const Fault& fault : run.faults) {

@@ -30,6 +30,9 @@ std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& fir
 std::vector<Rejoin> FindRejoins(const Run& run);
 Exposure FindExposure(const Run& run);
 
+// When a primary dropped its standby though no fault had lately been in force.
+std::vector<Time> FindNeedlessDrops(const Run& run);
+
 // The faults that ended a primary with a standby at its side, and that no takeover followed.
 std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers);
 

@@ -88,6 +88,8 @@ size_t Throttle::Offer(const Sack& sack) {
   const auto window = static_cast<size_t>(allowance_ * share);
   // A window that has no room for a second chunk is as narrow as any can be.
   if (window <= std::max(kNarrowestWindow, bytes) && bytes < 2 * kKiB) period_.bytes_at_narrowest += bytes;
+  // Behind a long queue the peer's answer may only be waiting for us, and more room would lengthen that queue.
+  if (last_least_wait_ > 2 * kTargetWait) flow.unanswered_sacks = 0;
   return std::max({window, kNarrowestWindow, RoomToDrawSack(flow, sack)});
 }
 

@@ -1,6 +1,7 @@
 #include "site/gateway.h"
 
 #include "peer/packet.h"
+#include "sctp/context/throttle.h"
 #include "sctp/standby.h"
 #include "site/copies.h"
 #include "site/segment.h"
@@ -30,6 +31,7 @@ Gateway::Gateway(Machine& machine)
   node_->SetVoucherKeys({sctp::Secret{1}});
   death_notice_ = node_->DeathNotice();
   node_->RecallRevealed(machine.revealed);
+  if (machine.processor.is_modelled()) socket_buffer_ = 20'000;
   Recover();
   WakeSoon();
 }
@@ -80,7 +82,8 @@ void Gateway::ReportCounters() const {
 Instant Gateway::Turn() {
   if (node_->exit()) return kNever;
   run_.Require(run_.now() - 30min < asked_to_stop_at_, "a node that was asked to stop never does");
-  const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
+  if (machine_.processor.is_modelled()) ReportLoad();
+  const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks(), ChargeProcessor()});
   if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
   if (machine_.config.pair.has_spares()) KeepTenure();
@@ -90,6 +93,26 @@ Instant Gateway::Turn() {
     SpringTrap();
   }
   return deadline == kNever ? kNever : machine_.clock.Global(deadline);
+}
+
+void Gateway::ReportLoad() {
+  const Duration packets_wait = WaitOf(Source::kPeers);
+  node_->OnHostLoad({.packets_wait = packets_wait,
+                     .requests_wait = WaitOf(Source::kApplications),
+                     .processor = machine_.processor.state()});
+  // Beyond that the peers resend what has not been lost, and the queue feeds itself.
+  constexpr Duration kLeastTimeout = 100ms;
+  if (packets_wait < kLeastTimeout || machine_.processor.starved) answered_promptly_at_ = run_.now();
+  run_.Require(run_.now() < answered_promptly_at_ + 2s, "packets go on waiting for longer than the peers' timers");
+  if (role() == node::Role::kPrimary && packets_wait > sctp::Throttle::kTargetWait) run_.Count("load: packets waited");
+}
+
+// Returns when there is time for more, by the machine's clock.
+Instant Gateway::ChargeProcessor() {
+  if (!machine_.processor.is_modelled()) return kNever;
+  machine_.processor.Charge(run_.now(), node_->counters(), charged_);
+  const Instant free_at = machine_.processor.free_at();
+  return free_at > run_.now() ? machine_.clock.Local(free_at + 1us) : kNever;
 }
 
 void Gateway::KeepTenure() {
@@ -130,7 +153,8 @@ void Gateway::WatchLineage() {
 bool Gateway::Wants(Source source) const {
   const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + node::Pace::kNowAndThen;
   if (source == Source::kApplications && held_back) return false;
-  return (source != Source::kPeers && source != Source::kApplications) || node_->WantsInput();
+  if (source != Source::kPeers && source != Source::kApplications) return true;
+  return node_->WantsInput() && run_.now() >= machine_.processor.free_at();
 }
 
 void Gateway::SetTrap(Effect effect, size_t count, Action spring) { trap_ = {effect, count, std::move(spring)}; }
@@ -157,6 +181,7 @@ void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
     const sctp::Datagram datagram{route, packet};
     NoteRelay(datagram, /*outbound=*/false);
     node_->OnPackets(machine_.now(), {&datagram, 1});
+    ChargeProcessor();
   });
 }
 

@@ -60,6 +60,8 @@ class Gateway final : public Program, private node::Environment {
   bool Wants(Source source) const override;
   void OnResumed() override;
   void Recover();
+  void ReportLoad();
+  Instant ChargeProcessor();
   void WatchLineage();
   void NoteRelay(const sctp::Datagram& datagram, bool outbound);
   void KeepTenure();
@@ -116,6 +118,8 @@ class Gateway final : public Program, private node::Environment {
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;  // for the link, these are the lifelines
   std::map<ConnectionId, LinkEnd> links_;
   Instant requests_read_at_ = kLongAgo;
+  uint64_t charged_ = 0;
+  Instant answered_promptly_at_ = run_.now();
   std::set<ConnectionId> closed_;  // by the node, which must hear no more of them
   std::unique_ptr<node::Node> node_;
 };

@@ -6,6 +6,7 @@
 #include "node/config.h"
 #include "node/revealed.h"
 #include "site/defects.h"
+#include "site/processor.h"
 #include "world/arbiter.h"
 #include "world/disk.h"
 
@@ -67,6 +68,7 @@ class Machine {
   const LocalClock clock;
   Disk disk;
   node::Revealed revealed;  // since its boot
+  Processor processor;
   Instant fence = kLongAgo;
   Instant tenure = kLongAgo;
   bool has_unread_wal = false;            // one was put back, and no gateway has started since

@@ -32,6 +32,7 @@ enum class Class : uint8_t {
   kResets,    // drawn as kMultiple or kRaces, with an arbiter that changes again while it is restored; only on request
   kDisks,     // drawn as one of several others, with bad disks and the death of both machines; only on request
   kSurges,    // drawn as kSingle, with more load than the link carries; a flood is drawn as kNoisy; only on request
+  kStorms,    // drawn as kSingle, with many impatient peers and more load than the processor carries; only on request
 };
 
 // What the application now and then writes to a link of 1 MB/s. A message has about 2.8 KB.
@@ -41,6 +42,12 @@ struct Surge {
   Duration between_writes = 2ms;
   Duration every = 3s;
   Duration not_before{};
+};
+
+// More messages than the gateways' processors or their link can carry, from the first second until the faults are over.
+struct Storm {
+  Duration per_packet{};
+  Duration between_writes{};  // of each peer, and of the application
 };
 
 // All that a seed decides before its run begins.
@@ -65,6 +72,7 @@ struct Plan {
   Duration between_upsets{};  // closes, restarts and readers that stop; zero for none
   bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
   std::optional<Surge> surge;
+  std::optional<Storm> storm;
   Duration before_fault = 700ms;  // at most, of single ones
   size_t faults = 0;
   std::vector<Duration> timeouts;  // if there are any, most faults last about as long as one of them

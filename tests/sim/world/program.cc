@@ -2,16 +2,20 @@
 
 namespace hitless::sim {
 
-constexpr size_t kSocketBuffer = 200;  // datagrams
 constexpr Duration kTurnCost = 20us;
 constexpr size_t kMostIdleTurns = 20'000;
 
 void Program::Post(Source source, Action input) {
   auto& queue = inputs_[static_cast<size_t>(source)];
   const bool datagram = source == Source::kPeers || source == Source::kHeartbeats;
-  if (!alive_ || (datagram && queue.size() >= kSocketBuffer)) return;
-  queue.push_back(std::move(input));
+  if (!alive_ || (datagram && queue.size() >= socket_buffer_)) return;
+  queue.push_back({std::move(input), run_.now()});
   WakeSoon();
+}
+
+Duration Program::WaitOf(Source source) const {
+  const auto& queue = inputs_[static_cast<size_t>(source)];
+  return queue.empty() ? 0s : run_.now() - queue.front().posted_at;
 }
 
 void Program::Resume() {
@@ -51,7 +55,7 @@ size_t Program::ReadInput() {
   for (size_t offset = 0; offset < kSources; ++offset) {
     const size_t source = (first + offset) % kSources;
     for (auto& queue = inputs_[source]; !queue.empty() && read < limit && Wants(Source(source)); ++read) {
-      const Action input = std::move(queue.front());
+      const Action input = std::move(queue.front().action);
       queue.pop_front();
       input();
     }

@@ -30,19 +30,27 @@ class Program {
   virtual bool Wants(Source) const { return true; }
   virtual void OnResumed() {}
 
+  // How long the oldest of its input has waited.
+  Duration WaitOf(Source source) const;
   void WakeSoon();
   void Die();
 
   Run& run_;
+  size_t socket_buffer_ = 200;  // datagrams
 
  private:
   static constexpr size_t kSources = 7;
+
+  struct Input {
+    Action action;
+    Instant posted_at;
+  };
 
   void Step();
   size_t ReadInput();
 
   Alarm alarm_;
-  std::array<std::deque<Action>, kSources> inputs_;
+  std::array<std::deque<Input>, kSources> inputs_;
   int pauses_ = 0;
   size_t idle_turns_ = 0;
   bool alive_ = true;

@@ -33,6 +33,7 @@ class MateFeed {
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
+  AwakeTime piece_carried_at() const { return piece_carried_at_; }
   Duration round_trip() const { return round_trip_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;

@@ -172,9 +172,7 @@ Instant Primary::EndTurn() {
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
-  const bool mate_catches_up = session() && !durability_.mate_gates();
-  catch_up_.Note(context_.watch.awake(), mate_catches_up ? mate_->follower().feed().Delay(context_.watch.awake()) : 0s,
-                 mate_catches_up ? mate_->round_trip() : 0s);
+  NoteCatchUp();
   const bool released = Release();
   ReportLoad();
 
@@ -244,6 +242,12 @@ pair::Progress Primary::progress() const {
   durability_.Describe(progress);
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
+}
+
+void Primary::NoteCatchUp() {
+  const AwakeTime awake = context_.watch.awake();
+  if (!session() || durability_.mate_gates()) return catch_up_.Note(awake, 0s, 0s);
+  catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
 }
 
 void Primary::HandOverIfStarved() {

@@ -16,12 +16,15 @@ constexpr double kGreatestLimit = 8 * kMiB;
 
 // Of the link. The peers are held to the rest, so requests that have had clearly more are the ones to wait.
 constexpr double kShareOfRequests = 0.65;
+// Of the limit. Only a mate that is catching up gets so far behind, and it must then gain on the log.
+constexpr double kFarBehind = 2;
 constexpr double kClearlyMore = 1.15;
 
 }  // namespace
 
 size_t BackPressure::Limit(double share) const {
-  return static_cast<size_t>(std::min(share * std::max(acknowledged_per_period_, kLeastLimit), kGreatestLimit));
+  return static_cast<size_t>(
+      std::min(share * std::max(acknowledged_per_period_, kLeastLimit), std::max(share, 1.0) * kGreatestLimit));
 }
 
 // At a steady rate this comes to that rate times the period. While the link has room, it doubles in each round trip.
@@ -61,6 +64,7 @@ Duration BackPressure::full_for() const {
 }
 
 bool BackPressure::HoldsRequests(size_t backlog) const {
+  if (backlog >= Limit(kFarBehind)) return true;
   return IsHalfFull(backlog) && requests_per_period_ >= Limit(kShareOfRequests);
 }
 

@@ -14,9 +14,10 @@ namespace hitless::replication {
 class CatchUpPace {
  public:
   // `delay` is of the oldest batch that the mate has not acknowledged, and zero if no mate is catching up.
-  void Note(AwakeTime awake, Duration delay, Duration round_trip) {
+  // `carried_at` is when the link last carried a good part of a batch.
+  void Note(AwakeTime awake, Duration delay, Duration round_trip, AwakeTime carried_at = kLongAgoAwake) {
     if (std::exchange(oldest_, awake - delay) != awake - delay) moved_at_ = awake;
-    moves_ = awake - moved_at_ < kStandstill + 2 * round_trip;
+    moves_ = awake - std::max(moved_at_, carried_at) < kStandstill + 2 * round_trip;
     if (awake < looked_at_ + kLookEvery) return;
     looked_at_ = awake;
     const bool falls_behind = delay > std::exchange(looked_at_delay_, delay) && moves_;

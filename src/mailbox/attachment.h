@@ -27,6 +27,7 @@ class Attachment {
 
   Share share() const { return share_; }
   Requests& requests() { return requests_; }
+  RequestNumber last_request() const { return requests_.last(); }
   void OnCredit(uint32_t bytes);
   void OnVerify(const frame::Verify& verify) { to_verify_ = verify; }
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }

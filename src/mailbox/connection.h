@@ -3,6 +3,7 @@
 #include "base/record_stream.h"
 #include "mailbox/attachment.h"
 #include "mailbox/request_delay.h"
+#include "mailbox/request_window.h"
 
 namespace hitless::mailbox {
 
@@ -20,6 +21,7 @@ struct Connection {
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
   RequestDelay delay;
+  RequestWindow window;
   int spool_requests = 0;  // not answered yet
   bool disputes = false;   // in this term, it says that it has seen more of the lineage than we hold, or its end
   std::optional<frame::Inquiry> inquiry;  // not answered yet

@@ -274,13 +274,16 @@ struct Role {
   std::vector<std::string> endpoints;  // of both machines, as ADDRESS:PORT
   uint8_t revision = 0;
   std::optional<Lineage> spool;  // whose spools the owner can read now
+  // While requests queue at the gateway: the last that it has read, and how many bytes may follow before sends wait.
+  RequestNumber last_read;
+  std::optional<uint64_t> request_window;
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.former_spools,
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
-          Appended(self.revision), Appended(self.spool));
+          Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window));
   }
 };
 

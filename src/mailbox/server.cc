@@ -86,6 +86,7 @@ void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
   if (now > connection.last_heard) connection.heard_before = std::exchange(connection.last_heard, now);
 
   std::optional<Refusal> refusal;
+  connection.window.OnRead(bytes.size());
   connection.frames.Feed(bytes);
   while (const std::optional<RawRecord> record = connection.frames.Next()) {
     if ((refusal = Handle(connection, *record))) break;
@@ -436,6 +437,10 @@ void Server::Announce(const Connection& connection) {
                    .spool = service_ ? spools_.List(connection.application).offer : std::nullopt};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
+  if (connection.attachment) {
+    role.last_read = connection.attachment->last_request();
+    role.request_window = connection.window.size();
+  }
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));
 }
@@ -450,10 +455,14 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
+  if (now >= looked_at_ + frame::kRoleInterval) {
+    looked_at_ = now;
+    for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
+    if (service_) WatchConsumption(now);
+  }
   if (now >= asked_at_ + frame::kRoleInterval) {
     AskAll(now);
     if (service_) FreeReplicatedCommits();
-    if (service_) WatchConsumption(now);
   }
   if (!disputers_.empty() && DoAllDispute()) saw_later_state_ = true;
   const bool more_to_end = !saw_later_state_ && EndDisputersAssociations();

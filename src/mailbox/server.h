@@ -35,8 +35,6 @@ class Server {
   // As in frame::Role.
   void SetEndpoints(std::vector<std::string> endpoints) { endpoints_ = std::move(endpoints); }
 
-  // By application: for how long an instance that has a message may consume nothing, before another takes its place.
-  void SetStuckAfter(std::map<std::string, Duration> deadlines) { stuck_after_ = std::move(deadlines); }
   // Gives the mailbox to a twin that is waiting, or returns why not.
   std::optional<std::string> HandOver(Instant now, const std::string& application);
 
@@ -122,12 +120,12 @@ class Server {
   uint32_t term_ = 1;
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant asked_at_ = kLongAgo;
+  Instant looked_at_ = kLongAgo;  // at how requests queue and messages age
   Instant proven_at_ = kLongAgo;
   SendMemory send_memory_;
   Succession succession_;
   WorkerTimeout worker_timeout_;
   std::map<std::string, Instant> regrouping_since_;  // the applications whose workers have been asked to yield
-  std::map<std::string, Duration> stuck_after_;
   std::map<std::string, MessageAge> ages_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;

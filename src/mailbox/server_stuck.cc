@@ -9,8 +9,8 @@ namespace hitless::mailbox {
 void Server::WatchConsumption(Instant now) {
   for (const auto& [name, mailbox] : service_->store.mailboxes()) ages_[name].Look(now, mailbox);
   for (const auto& [id, connection] : connections_) {
-    const auto deadline = stuck_after_.find(connection->application);
-    if (!connection->attachment || deadline == stuck_after_.end()) continue;
+    const auto deadline = config_.stuck_after.find(connection->application);
+    if (!connection->attachment || deadline == config_.stuck_after.end()) continue;
     const Duration idle = connection->attachment->IdleFor(now);
     if (idle < deadline->second || !Replace(now, *connection)) continue;
     log_.Write(Severity::kAlarm, "application_stuck",

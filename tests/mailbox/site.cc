@@ -93,7 +93,10 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
     strands_next_bid = false;
     stranded = {id, std::move(wire.unsent)};
   } else if (wire.boot == machine.boot) {
-    if (!wire.unsent.empty()) gateway.server.OnBytes(now, id, std::exchange(wire.unsent, {}));
+    const auto end = wire.unsent.begin() + static_cast<ptrdiff_t>(std::min(read_per_step, wire.unsent.size()));
+    const Bytes read(wire.unsent.begin(), end);
+    wire.unsent.erase(wire.unsent.begin(), end);
+    if (!read.empty()) gateway.server.OnBytes(now, id, read);
     const Bytes arrived = std::exchange(gateway.pipes[id].to_client, {});
     if (!arrived.empty()) core.OnBytes(now, endpoint, arrived);
     if (!wire.connection || !gateway.pipes[id].closed) return;

@@ -41,7 +41,7 @@ TEST_F(Stuck, AgeIsThatOfTheOldestMessageWithOrWithoutAnOwner) {
 TEST_F(Stuck, AgeOfAMessageThatIsSetAsideGrowsWhileOthersPass) {
   const AssociationId other = a().replica->Open();
   Application& owner = StartOwner({.per_association = true});
-  a().server.SetStuckAfter({{"app", 200ms}});
+  a().config.stuck_after = {{"app", 200ms}};
   Start();
   a().replica->Arrive(id, "kept");
   const client::Progress progress{other.value, UINT64_MAX};
@@ -56,7 +56,7 @@ TEST_F(Stuck, AgeOfAMessageThatIsSetAsideGrowsWhileOthersPass) {
 }
 
 TEST_F(Stuck, TwinTakesOverAfterTheDeadlineAndTheStuckOneBidsOnlyOnceItReceives) {
-  a().server.SetStuckAfter({{"app", 500ms}});
+  a().config.stuck_after = {{"app", 500ms}};
   Application& owner = StartOwner();
   Application& twin = Start();
   Run(2s);
@@ -81,13 +81,13 @@ TEST_F(Stuck, WithoutADeadlineOrALiveTwinTheOwnerStays) {
   a().replica->Arrive(id, "waits");
   Run(2s);
   twin.silent = true;
-  a().server.SetStuckAfter({{"app", 500ms}});
+  a().config.stuck_after = {{"app", 500ms}};
   Run(2s);
   EXPECT_THAT(owner.Drain(), ElementsAre("up 1", "waits"));
 }
 
 TEST_F(Stuck, GatewaysOwnPauseIsNotHeldAgainstTheOwner) {
-  a().server.SetStuckAfter({{"app", 500ms}});
+  a().config.stuck_after = {{"app", 500ms}};
   Application& owner = StartOwner({.silence_timeout = 10s});
   Start({.silence_timeout = 10s});
   a().replica->Arrive(id, "waits");
@@ -100,7 +100,7 @@ TEST_F(Stuck, GatewaysOwnPauseIsNotHeldAgainstTheOwner) {
 }
 
 TEST_F(Stuck, WorkerLosesItsShareUntilItReceivesAgain) {
-  a().server.SetStuckAfter({{"app", 500ms}});
+  a().config.stuck_after = {{"app", 500ms}};
   const AssociationId other = a().replica->Open();
   Application& stuck = StartOwner({.worker = true});
   Application& sound = Start({.worker = true});

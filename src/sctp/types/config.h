@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -121,6 +122,10 @@ struct Config {
   Blocks known_blocks;     // from this or any earlier lineage
   PeerLimits peer_limits;  // of those without a name
   std::optional<size_t> peer_send_memory;
+  // By application: for how long an instance that has a message may consume nothing, before another takes its place.
+  // That ends the outage of a hung instance after this time. Off because only the application's makers know how long it
+  // may rightly take. Set it wherever twins or workers run. See journal/stuck-applications.md.
+  std::map<std::string, Duration> stuck_after;
   // A broken invariant in one association's volatile state ends that association, and not both machines. That gain has
   // no figure. Off because tests would rather crash; the daemon always turns it on. See
   // journal/bug-one-packet-crashes-both.md.

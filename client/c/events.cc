@@ -43,6 +43,7 @@ void Fill(hitless_event& flat, const Down& down) {
   flat.reason = static_cast<hitless_close_reason>(down.reason);
   Flag(flat, down.inbound_may_be_missing, HITLESS_INBOUND_MAY_BE_MISSING);
   Flag(flat, down.sends_may_be_missing, HITLESS_SENDS_MAY_BE_MISSING);
+  Flag(flat, down.unconfirmed, HITLESS_UNCONFIRMED);
   flat.abort_cause = down.abort_cause;
   flat.abort_information = down.abort_information.data();
   flat.abort_information_size = down.abort_information.size();

@@ -31,6 +31,7 @@ Outcome Drain(const host::Config& config, bool force, Format format);
 // No reason ends it.
 Outcome Maintenance(const host::Config& config, const std::optional<std::string>& reason, bool force, Format format);
 Outcome LogLevel(const host::Config& config, const std::string& level, Format format);
+Outcome HandOver(const host::Config& config, const std::string& application, Format format);
 Outcome Reclaim(const host::Config& config, bool force, Format format);
 Outcome History(const host::Config& config, Format format);
 Outcome Reload(const host::Config& config, Format format);

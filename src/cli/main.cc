@@ -260,6 +260,12 @@ class CommandLine {
     WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
                  [this](Config config) { return Drain(config, force_, format()); }))
         ->add_flag("--force", force_, "Go on even then");
+    WithJson(Add(
+                 "hand-over", "Give an application's mailbox to its waiting twin, as when the owner hangs.",
+                 [this](Config config) { return HandOver(config, selection_.application, format()); }, About::kPair))
+        ->add_option("--application", selection_.application, "Its name")
+        ->type_name("NAME")
+        ->required();
     WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, applications and keys again.",
                  [this](Config config) { return Reload(config, format()); }));
   }

@@ -48,10 +48,12 @@ struct Down {
   RequestNumber last_queued;          // each send up to this one was either confirmed or has been reported as failed
   bool sends_may_be_missing = false;  // later ones may have been accepted, and forgotten
   sctp::AbortCause cause;
+  bool unconfirmed = false;  // see sctp::MayBeMissing::confirmation
 
   friend bool operator==(const Down&, const Down&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued, self.sends_may_be_missing, self.cause);
+    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued, self.sends_may_be_missing, self.cause,
+          Appended(self.unconfirmed));
   }
 };
 

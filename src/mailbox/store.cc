@@ -108,7 +108,9 @@ void Store::OnSendFailed(const std::string& application, AssociationId id, sctp:
 void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
                    sctp::MayBeMissing missing, const sctp::AbortCause& cause) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
-  Open(application).Append(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause});
+  Open(application)
+      .Append(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause,
+                   missing.confirmation});
   OnConfirmed(application, id, {});
 }
 

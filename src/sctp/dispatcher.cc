@@ -135,10 +135,10 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     // What left from an address that the association lacks could not be recognised, so the answer says nothing of it.
     if (!tcb->HasLocalAddress(incoming.route.local)) return;
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
-    if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, {CloseReason::kShutdown});
+    if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, Ending::ForgottenShutdown());
     OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
-    if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, {CloseReason::kShutdown});
+    if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, Ending::ForgottenShutdown());
   } else if (!incoming.replayed()) {
     ++context_.counters.wrong_tags;
     context_.Complain("wrong_tag", "a packet with a wrong verification tag", incoming.route);

@@ -12,3 +12,9 @@ add_test(NAME client_sockets COMMAND client_sockets_tests --gtest_brief=1)
 add_executable(client_measurements measurements.cc)
 set_target_properties(client_measurements PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(client_measurements PRIVATE hitless_client fmt::fmt)
+
+# An example and the C header as version 1.0.0 released them. Neither changes.
+add_executable(released_count released/count.c)
+set_target_properties(released_count PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_include_directories(released_count BEFORE PRIVATE released)
+target_link_libraries(released_count PRIVATE hitless_client)

@@ -15,6 +15,7 @@ ECHOES = {
 }
 COUNTERS = {
     "c worker": [BIN / "hitless-count-c"],
+    "released c worker": [BIN.parent / "test-bin/released_count"],
     "python worker": [sys.executable, "-B", Path(__file__).parents[2] / "examples/count.py"],
 }
 
@@ -63,7 +64,7 @@ def test_an_echo_that_commits_repeats_nothing_however_it_is_killed(peer, start, 
 
 def test_a_rolling_restart_of_workers_in_c_and_python_shows_the_peer_nothing(peer, start):
     running = [start(language) for language in COUNTERS]
-    for turn, language in enumerate([*COUNTERS] * 3):
+    for turn, language in enumerate([*COUNTERS] * 2):
         send(peer, range(1000))
         expect(peer, range(max(1000 * turn - 499, 1), 1000 * turn + 501))
         running.pop(0).kill()

@@ -3,7 +3,6 @@
 import base64
 import json
 import signal
-import socket
 import struct
 import subprocess
 import threading
@@ -11,6 +10,7 @@ import time
 
 import hitless
 import pytest
+from bare_peer import DATA, BarePeer
 from rig import BIN, TIMEOUT_S, Gateway
 from test_examples import COUNTERS, ECHOES
 
@@ -109,35 +109,12 @@ def test_each_example_reads_and_releases_it(folder, near, received, language):
         assert "3 messages of a spool" in echo.stderr.read()
 
 
-def _exchange(peer, tag, kind, flags, value):
-    """Sends one chunk, and returns the value of the first in the answer."""
-    packet = bytearray(struct.pack("!HHIIBBH", 5000, 7, tag, 0, kind, flags, 4 + len(value)) + value)
-    packet += bytes(-len(packet) % 4)
-    crc = 0xFFFFFFFF
-    for byte in packet:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    packet[8:12] = struct.pack("<I", crc ^ 0xFFFFFFFF)
-    peer.send(packet)
-    answer = peer.recv(2048)
-    return answer[16 : 12 + int.from_bytes(answer[14:16], "big")]
-
-
 def test_export_has_the_fragment_of_a_message_whose_rest_is_elsewhere(folder, attach):
     near = Gateway(folder, "near", "127.0.0.1", 'listener = [{ port = 7, application = "app" }]\nwal.always = false')
     try:
         attach(near.socket).next(hitless.Resumed)
-        with socket.socket(type=socket.SOCK_DGRAM) as peer:
-            peer.settimeout(TIMEOUT_S)
-            peer.bind(("127.0.0.3", 9899))
-            peer.connect((near.address, 9899))
-            init_ack = _exchange(peer, 0, 1, 0, struct.pack("!IIHHI", 1, 65536, 1, 1, 1))
-            tag, rest = int.from_bytes(init_ack[:4], "big"), init_ack[16:]
-            while (header := struct.unpack("!HH", rest[:4]))[0] != 7:
-                rest = rest[header[1] + -header[1] % 4 :]
-            _exchange(peer, tag, 10, 0, rest[4 : header[1]])
-            _exchange(peer, tag, 0, 0x02 | 0x08, struct.pack("!IHHI", 1, 0, 0, 3) + b"half")
+        with BarePeer(near) as peer:
+            peer.exchange(DATA, 0x02 | 0x08, struct.pack("!IHHI", 1, 0, 0, 3) + b"half")
             near.signal(signal.SIGTERM)
             _await(lambda: [spool for spool in _listed(folder) if spool["state"] == "on-disk"])
     finally:

@@ -102,6 +102,7 @@ enum {
   HITLESS_DAMAGED = 128,              /* SPOOLED */
   HITLESS_PATH_UP = 256,              /* PATH_CHANGED */
   HITLESS_REACHABLE = 512,            /* REACHABILITY */
+  HITLESS_UNCONFIRMED = 1024,         /* DOWN */
 };
 
 /* Zero and NULL stand for the defaults. */

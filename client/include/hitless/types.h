@@ -207,6 +207,9 @@ struct Down {
   // peer's application, the information is that application's reason. Only the first 512 bytes are kept.
   uint16_t abort_cause = 0;
   std::vector<uint8_t> abort_information;
+  // With kShutdown: the peer had forgotten the association before it confirmed the end. Every message was acknowledged
+  // both ways, but the peer may have given its close up, and counted that as a failure.
+  bool unconfirmed = false;
 };
 
 // One of the peer's addresses has stopped answering, from whichever machine it is tried, or answers again (RFC 6458,

@@ -128,6 +128,7 @@ class Down(Event):
     sends_may_be_missing: bool
     abort_cause: int = 0
     abort_information: bytes = b""
+    unconfirmed: bool = False
 
 
 @dataclass
@@ -258,6 +259,7 @@ _CONVERTERS = {
         _has(flat, native.SENDS_MAY_BE_MISSING),
         flat.abort_cause,
         ctypes.string_at(flat.abort_information, flat.abort_information_size),
+        _has(flat, native.UNCONFIRMED),
     ),
     native.PATH_CHANGED: lambda flat: PathChanged(
         flat.association, flat.peer_address.decode(), _has(flat, native.PATH_UP)

@@ -348,6 +348,9 @@ void ReadApplications(Section& file, Config& config) {
         std::ranges::count(config.applications, application.user, &ApplicationConfig::user) > 0) {
       section.Reject("user", "belongs to an earlier [[application]]; give each its own");
     }
+    if (Duration deadline{}; section.Read("stuck_after_ms", deadline, 200ms, 24h)) {
+      config.node.sctp.stuck_after[application.name] = deadline;
+    }
     config.applications.push_back(std::move(application));
   });
   file.Table("application_tls", [&](Section& section) {

@@ -84,6 +84,15 @@ class Routes {
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
 
+  // The body is {"application": NAME}.
+  AdminReply PostHandOver(const AdminRequest& request) {
+    const auto refusal = daemon_.OnLoop([&daemon = daemon_, name = TextIn(request, "application").value_or("")] {
+      return daemon.gateway().node().HandOver(Now(), name);
+    });
+    if (!refusal) return Unresponsive();
+    return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
+  }
+
   AdminReply PostReload(const AdminRequest&) {
     const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
     if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
@@ -159,6 +168,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/switchover", &Routes::PostSwitchover);
   command("/switchover/force", &Routes::PostForcedSwitchover);
   command("/hand-back", &Routes::PostHandBack);
+  command("/hand-over", &Routes::PostHandOver);
   command("/reload", &Routes::PostReload);
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);

@@ -206,7 +206,8 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   const bool is_irrevocable = revival == Revival::kPreventable && has_unsent;
   context_.has_irrevocable_end |= is_irrevocable;
   const bool may_be_undone = revival != Revival::kImpossible && !is_irrevocable;
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), may_be_undone);
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), may_be_undone,
+              ending.unconfirmed);
   on_closed_(id);
 }
 

@@ -15,6 +15,7 @@ struct Ending {
   std::optional<Objection> peers_cause;  // in the ABORT that it sent
   bool lets_peer_close = false;          // It gets one SHUTDOWN ACK. If it has to ask again, it gets an ABORT.
   bool by_icmp = false;                  // which a firewall on one path may have sent
+  bool unconfirmed = false;              // see MayBeMissing::confirmation
 
   // Then no earlier state of ours could carry the association on.
   bool peer_has_ended_it() const {
@@ -29,6 +30,8 @@ struct Ending {
     }
     return ending;
   }
+  // A peer that has forgotten the association answers alike, whether it had completed its close or given it up.
+  static Ending ForgottenShutdown() { return {.reason = CloseReason::kShutdown, .unconfirmed = true}; }
   static Ending Violation(std::string_view why) {
     return {CloseReason::kProtocolViolation, why, Objection{wire::CauseCode::kProtocolViolation, AsBytes(why)}};
   }

@@ -96,8 +96,8 @@ bool Store::On(const Closed& fact) {
       user_.OnSendFailed(tcb->application, fact.id, sends[i].send,
                          never_sent ? SendOutcome::kNeverSent : SendOutcome::kUnknown);
     }
-    user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown},
-                 fact.cause);
+    user_.OnDown(tcb->application, fact.id, fact.reason,
+                 {fact.inbound_may_be_missing, fact.horizon_unknown, fact.unconfirmed}, fact.cause);
     --associations_up_;
     tcb->account->counters.associations_failed += fact.reason != CloseReason::kShutdown;
   } else if (tcb->connect_context != 0) {

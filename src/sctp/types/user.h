@@ -87,8 +87,9 @@ struct AbortCause {
 
 // What an association's notices cannot account for.
 struct MayBeMissing {
-  bool inbound = false;  // data that we had SACKed goes undelivered, or the last messages skipped a lost one
-  bool sends = false;    // an accepted send has neither arrived nor been listed as failed
+  bool inbound = false;       // data that we had SACKed goes undelivered, or the last messages skipped a lost one
+  bool sends = false;         // an accepted send has neither arrived nor been listed as failed
+  bool confirmation = false;  // of a graceful close: the peer may have given it up, with all data acknowledged
 };
 
 // Told what each fact means for the application, as the fact is applied: so on every replica alike.

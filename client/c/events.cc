@@ -57,6 +57,7 @@ void Fill(hitless_event& flat, const PathChanged& path) {
 
 void Fill(hitless_event& flat, const SendFailed& failed) {
   Carry(flat, failed.message, failed.context);
+  flat.send_name = failed.name;
   Flag(flat, failed.outcome == SendOutcome::kNeverSent, HITLESS_NEVER_SENT);
 }
 

@@ -2,6 +2,7 @@
 
 #include "hitless/types.h"
 #include "mailbox/protocol.h"
+#include "mailbox/spool_releases.h"
 
 // Between the protocol's types and the application's, which depend on nothing but the standard library.
 namespace hitless::client {
@@ -38,6 +39,11 @@ inline Message ToMessage(const frame::Outgoing& send) {
           send.stream,
           send.payload_protocol,
           send.unordered};
+}
+
+inline SendFailed ToSendFailed(Message message, RequestNumber number, uint64_t context, SendOutcome outcome) {
+  const uint64_t name = mailbox::DigestOfSend({message.association}, number, context, message.payload).value;
+  return {std::move(message), context, outcome, name};
 }
 
 inline Up ToUp(const sctp::AssociationInfo& info) {

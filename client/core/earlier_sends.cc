@@ -12,7 +12,7 @@ EarlierSends::Key EndOf(AssociationId id) { return {id, RequestNumber{UINT64_MAX
 }  // namespace
 
 void EarlierSends::Add(AssociationId id, RequestNumber number, const Outgoing& send, bool told) {
-  sends_[{id, number}] = {{ToMessage(id, send), send.context, SendOutcome::kUnknown}, told};
+  sends_[{id, number}] = {ToSendFailed(ToMessage(id, send), number, send.context, SendOutcome::kUnknown), told};
 }
 
 void EarlierSends::OnSendFailed(AssociationId id, RequestNumber number) {

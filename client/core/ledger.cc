@@ -165,8 +165,8 @@ void Ledger::ReportAllFailed() {
 
   for (const AssociationId id : ids) {
     Entry& entry = entries_[id];
-    std::exchange(entry.unconfirmed, {}).ForEach([&](RequestNumber, const Outgoing& send) {
-      inbox_.PushOwn({SendFailed{ToMessage(id, send), send.context, SendOutcome::kUnknown}});
+    std::exchange(entry.unconfirmed, {}).ForEach([&](RequestNumber number, const Outgoing& send) {
+      inbox_.PushOwn({ToSendFailed(ToMessage(id, send), number, send.context, SendOutcome::kUnknown)});
     });
     if (IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,

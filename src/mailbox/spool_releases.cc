@@ -28,9 +28,13 @@ size_t CountNames(std::span<const ReleasedNames> lineages) {
 
 }  // namespace
 
-// A deposed primary's copy may have another instance's send under the same number.
-SpoolDigest DigestOfSend(const sctp::Send& send) {
-  return DigestOfBytes(send.message.payload.Flat().view(), send.number, send.context);
+// A deposed primary's copy may have another instance's send under the same number, and workers use the same numbers.
+SpoolDigest DigestOfSend(AssociationId id, RequestNumber number, uint64_t context, ByteView payload) {
+  return DigestOfBytes(payload, id, number, context);
+}
+
+SpoolDigest DigestOfSend(AssociationId id, const sctp::Send& send) {
+  return DigestOfSend(id, send.number, send.context, send.message.payload.Flat().view());
 }
 
 SpoolDigest DigestOfCheckpoint(const SpoolBlock& block) {

@@ -14,7 +14,8 @@ namespace hitless::mailbox {
 // Names what has no TSN: a send, an association's checkpoint, or a whole spool.
 using SpoolDigest = Strong<struct SpoolDigestTag, uint64_t>;
 
-SpoolDigest DigestOfSend(const sctp::Send& send);
+SpoolDigest DigestOfSend(AssociationId id, RequestNumber number, uint64_t context, ByteView payload);
+SpoolDigest DigestOfSend(AssociationId id, const sctp::Send& send);
 SpoolDigest DigestOfCheckpoint(const SpoolBlock& block);
 
 // Some of what one lineage left for one application. It is bounded, and a name that finds no room is left out. That can

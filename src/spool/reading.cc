@@ -161,7 +161,7 @@ void Reading::Take(Source& source, frame::SpoolBlocks& out) {
     TakeMessage(block.association, block.messages[item], out);
   } else {
     const sctp::Send& send = block.sends[item - block.messages.size()];
-    const SpoolDigest digest = mailbox::DigestOfSend(send);
+    const SpoolDigest digest = mailbox::DigestOfSend(block.association.id, send);
     if (released_.HasItem(digest) || !given_sends_.insert(digest).second) return;
     BlockFor(block.association, /*is_message=*/false, out).sends.push_back(send);
     output_ += sctp::Charge(send.message.payload.size());

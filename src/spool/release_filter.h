@@ -30,7 +30,7 @@ class ReleaseFilter {
   bool Has(const mailbox::SpoolBlock& block, size_t item) const {
     if (!block.checkpoint.empty()) return HasItem(DigestOfCheckpoint(block));
     if (item < block.messages.size()) return HasMessage(block.association.tags(), block.messages[item].tsns.first);
-    return HasItem(mailbox::DigestOfSend(block.sends[item - block.messages.size()]));
+    return HasItem(mailbox::DigestOfSend(block.association.id, block.sends[item - block.messages.size()]));
   }
   // Whether it has fragments of a message that nobody has released.
   bool Awaits(const Index::Entry& entry) const {

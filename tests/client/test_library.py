@@ -91,6 +91,7 @@ def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near,
     while failed[-1].message.context < sent - 1:
         failed.append(peer.next(hitless.SendFailed))
     assert [each.message.context for each in failed] == list(range(sent - len(failed), sent))
+    assert len({each.name for each in failed}) == len(failed)
     assert failed[-1].never_sent != far_has_wal  # A WAL that is put back could still send it.
     assert peer.next(hitless.Down).reason == hitless.CloseReason.APPLICATION_ABORTED
     down = application.next(hitless.Down)

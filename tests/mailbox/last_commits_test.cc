@@ -103,13 +103,18 @@ TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactThoughNoMachineHearsIt) {
   EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
 }
 
-// journal/bug-spool-leaves-out-or-repeats.md
-TEST_F(OwnerThatLivesOn, KnownBugKeepsNothingThatTheSpoolRepeats) {
+// journal/limits.md: the reader cannot tell an owner that has kept the message from one that died before it.
+TEST_F(OwnerThatLivesOn, IsToldThatItsCommitHadNoEffectAndTheSpoolRepeatsTheMessageFlagged) {
   Wake();
-  Keep();
+  std::vector<client::Event> kept, spooled;
+  first.core.Receive(kept, SIZE_MAX);
+  const client::Result commit = first.core.Commit({}, AsBytes("has one"));
+  EXPECT_EQ(first.core.Acceptance(commit.ticket), Status::kStateLost);
   ComeBack(wal);
-  second->Drain();
-  EXPECT_THAT(Read(*second), IsEmpty());
+  EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
+  for (int turn = 0; turn < 10; ++turn, Run()) std::ignore = second->core.ReadSpool(spooled, SIZE_MAX);
+  ASSERT_EQ(Line(spooled.back()), "one (seen?)");
+  EXPECT_EQ(spooled.back().As<client::Message>()->name, kept.back().As<client::Message>()->name);
 }
 
 TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
@@ -144,22 +149,31 @@ TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
   EXPECT_THAT(worker.Drain(), ::testing::Contains("unknown accepted"));
 }
 
-// No fix is possible: journal/bug-spool-leaves-out-or-repeats.md.
-TEST_F(LastCommits, KnownBugTwinsDoNotBothKeepOneMessage) {
+// journal/limits.md: with or without a twin that has the message too, the first instance hears the same.
+class PausedOwner : public LastCommits, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit) {
   Application& first = StartOwner({.auto_commit = false});
   a().replica->Arrive(id, "one");
   Run();
   first.silent = true;
-  Application& second = StartOwner({.auto_commit = false});
-  second.Drain();
-  second.Commit({}, "has one");
-  Run();
+  if (GetParam()) {
+    Application& second = StartOwner({.auto_commit = false});
+    second.Drain();
+    ASSERT_EQ(second.Commit({}, "has one"), Status::kOk);
+    Run();
+  }
   ColdStart();
   first.silent = false;
   Run(100ms);
-  first.Receive();
-  EXPECT_NE(first.Commit({}, "has one"), Status::kOk);
+  EXPECT_THAT(first.Receive(), ElementsAre("up 1", "one"));
+  const client::Result commit = first.core.Commit({}, AsBytes("has one"));
+  ASSERT_TRUE(commit);
+  EXPECT_EQ(first.core.Acceptance(commit.ticket), Status::kStateLost);
+  EXPECT_THAT(first.Receive(2), ElementsAre("lost", "down 1 inbound?"));
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutATwin, PausedOwner, ::testing::Bool());
 
 }  // namespace
 }  // namespace hitless::mailbox::testing

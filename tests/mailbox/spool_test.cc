@@ -858,8 +858,8 @@ TEST_F(TwoSpools, OneThatNeverComesDoesNotHoldUpTheOtherForEver) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
 }
 
-// Of a copy that may have had a successor. journal/bug-spool-leaves-out-or-repeats.md.
-TEST_F(Spools, KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers) {
+// A copy cannot know whether its successor had its last commit: journal/limits.md.
+TEST_F(Spools, InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers) {
   Strand({"one"});
   Run();
   application->Receive();
@@ -869,8 +869,8 @@ TEST_F(Spools, KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers) {
   Lose();
   Succeed();
   ComeBack(copy, /*exact=*/false);
-  const bool covers_it = application->Receive() == Lines{"spooled 'after one' late"};
-  EXPECT_NE(covers_it, std::ranges::count(Read(), "one") == 1);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
 // The copy is the same if the successor lacked that commit, and then nobody has acted on the message.

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "site.h"
 
@@ -316,6 +317,35 @@ TEST_F(Workers, SpoolOfALostLineageListsTheSendsOfAWorkerThatHasDied) {
     return event.As<client::SendFailed>() && event.association() != kept.value;
   };
   EXPECT_EQ(std::ranges::count_if(spooled, is_others), 1);
+}
+
+TEST_F(Workers, EqualSendsOfTwoComeFromTheSpoolEachUnderTheNameThatItsSenderWasTold) {
+  Staff(2, 2);
+  for (Counter& worker : workers) ASSERT_EQ(worker.application->Send(FirstOf(worker), "equal"), Status::kOk);
+  Run();
+  const Bytes copy = a().replica->log;
+  ColdStart();
+  Run(400ms);
+  const auto names_in = [](const std::vector<Event>& events) {
+    std::set<uint64_t> names;
+    for (const Event& event : events) {
+      if (const auto* failed = event.As<client::SendFailed>()) names.insert(failed->name);
+    }
+    return names;
+  };
+  std::vector<Event> told, spooled;
+  for (Counter& worker : workers) {
+    while (worker.application->core.readable()) worker.application->core.Receive(told, SIZE_MAX);
+  }
+  while (!workers.empty()) Fire(workers.front());
+  b().Spool(now, kFirst, {1}, copy, /*exact=*/true);
+  Application& successor = StartOwner({.worker = true});
+  for (int turn = 0; turn < 40; ++turn, Run()) {
+    successor.Drain();
+    std::ignore = successor.core.ReadSpool(spooled, SIZE_MAX);
+  }
+  EXPECT_EQ(names_in(told).size(), 2);
+  EXPECT_EQ(names_in(spooled), names_in(told));
 }
 
 // One worker answers by plain sends, and commits afterwards. Others come and go at the worst moment.

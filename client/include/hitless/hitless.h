@@ -198,6 +198,7 @@ typedef struct {
   uint32_t workers;                         /* RESUMED */
   const char* const* unreachable_addresses; /* RESUMED: one list, separated by spaces, for each of `associations` */
   uint64_t first_ticket;                    /* ACCEPTED */
+  uint64_t send_name;                       /* SEND_FAILED */
 } hitless_event;
 
 typedef struct {

@@ -184,6 +184,9 @@ struct SendFailed {
   Message message;
   uint64_t context = 0;
   SendOutcome outcome = SendOutcome::kUnknown;
+  // The same whenever this send comes back again, to any instance, live or from a spool. It is zero for a send that
+  // never left the library, which comes back only once.
+  uint64_t name = 0;
 };
 
 enum class CloseReason {

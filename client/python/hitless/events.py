@@ -142,6 +142,7 @@ class PathChanged(Event):
 class SendFailed(Event):
     message: Message
     never_sent: bool  # otherwise its outcome is unknown
+    name: int = field(default=0, compare=False)
 
 
 @dataclass
@@ -264,7 +265,7 @@ _CONVERTERS = {
     native.PATH_CHANGED: lambda flat: PathChanged(
         flat.association, flat.peer_address.decode(), _has(flat, native.PATH_UP)
     ),
-    native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT)),
+    native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT), flat.send_name),
     native.RESUMED: lambda flat: Resumed(
         _checkpoint(flat), _associations(flat), _has(flat, native.FRESH), flat.generation, flat.workers
     ),

@@ -111,6 +111,7 @@ class Event(ctypes.Structure):
         ("workers", c_uint32),
         ("unreachable_addresses", POINTER(c_char_p)),
         ("first_ticket", c_uint64),
+        ("send_name", c_uint64),
     ]
 
 

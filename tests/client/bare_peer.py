@@ -6,6 +6,7 @@ import struct
 from rig import TIMEOUT_S
 
 DATA, INIT, ABORT, SHUTDOWN, COOKIE_ECHO, SHUTDOWN_COMPLETE = 0, 1, 6, 7, 10, 14
+_ANSWERS = {DATA: 3, INIT: 2, SHUTDOWN: 8, COOKIE_ECHO: 11}
 _STATE_COOKIE = 7
 
 
@@ -38,7 +39,8 @@ class BarePeer(socket.socket):
         self.send(packet)
 
     def exchange(self, kind, flags, value):
-        """Sends one chunk, and returns the value of the first in the answer."""
+        """Sends one chunk, and returns the value of its answer. Heartbeats and probes are passed over."""
         self.send_chunk(self.gateways_tag, kind, flags, value)
-        answer = self.recv(2048)
+        while (answer := self.recv(65536))[12] != _ANSWERS[kind]:
+            pass
         return answer[16 : 12 + int.from_bytes(answer[14:16], "big")]

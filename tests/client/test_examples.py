@@ -15,9 +15,9 @@ ECHOES = {
 }
 COUNTERS = {
     "c worker": [BIN / "hitless-count-c"],
-    "released c worker": [BIN.parent / "test-bin/released_count"],
     "python worker": [sys.executable, "-B", Path(__file__).parents[2] / "examples/count.py"],
 }
+RELEASED = {"released c worker": [BIN.parent / "test-bin/released_count"]}
 
 
 @pytest.fixture
@@ -25,7 +25,9 @@ def start(folder, near):
     started = []
 
     def start_echo(language, key="app.key", **options):
-        started.append(subprocess.Popen([*(ECHOES | COUNTERS)[language], "app", folder / key, near.address], **options))
+        started.append(
+            subprocess.Popen([*(ECHOES | COUNTERS | RELEASED)[language], "app", folder / key, near.address], **options)
+        )
         return started[-1]
 
     yield start_echo
@@ -64,13 +66,21 @@ def test_an_echo_that_commits_repeats_nothing_however_it_is_killed(peer, start, 
 
 def test_a_rolling_restart_of_workers_in_c_and_python_shows_the_peer_nothing(peer, start):
     running = [start(language) for language in COUNTERS]
-    for turn, language in enumerate([*COUNTERS] * 2):
+    for turn, language in enumerate([*COUNTERS] * 3):
         send(peer, range(1000))
         expect(peer, range(max(1000 * turn - 499, 1), 1000 * turn + 501))
         running.pop(0).kill()
         running.append(start(language))
     expect(peer, range(5501, 6001))
     assert not peer.client.receive(0.2)
+
+
+def test_a_program_that_was_built_against_the_released_header_goes_on_from_a_new_one(peer, start):
+    for turn, language in enumerate(["c worker", "released c worker"] * 2):
+        worker = start(language)
+        send(peer, range(100))
+        expect(peer, range(100 * turn + 1, 100 * turn + 101))
+        worker.kill()
 
 
 def test_each_example_says_that_its_key_is_wrong(start):

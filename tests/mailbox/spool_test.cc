@@ -870,7 +870,7 @@ TEST_F(Spools, InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers) {
   Succeed();
   ComeBack(copy, /*exact=*/false);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
 }
 
 // The copy is the same if the successor lacked that commit, and then nobody has acted on the message.

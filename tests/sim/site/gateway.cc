@@ -99,6 +99,7 @@ void Gateway::ReportLoad() {
   const Duration packets_wait = WaitOf(Source::kPeers);
   node_->OnHostLoad({.packets_wait = packets_wait,
                      .requests_wait = WaitOf(Source::kApplications),
+                     .link_wait = WaitOf(Source::kLink),
                      .processor = machine_.processor.state()});
   // Beyond that the peers resend what has not been lost, and the queue feeds itself.
   constexpr Duration kLeastTimeout = 100ms;
@@ -153,8 +154,9 @@ void Gateway::WatchLineage() {
 bool Gateway::Wants(Source source) const {
   const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + node::Pace::kNowAndThen;
   if (source == Source::kApplications && held_back) return false;
-  if (source != Source::kPeers && source != Source::kApplications) return true;
-  return node_->WantsInput() && run_.now() >= machine_.processor.free_at();
+  const bool has_time = run_.now() >= machine_.processor.free_at();
+  if (source == Source::kLink) return has_time;
+  return (source != Source::kPeers && source != Source::kApplications) || (node_->WantsInput() && has_time);
 }
 
 void Gateway::SetTrap(Effect effect, size_t count, Action spring) { trap_ = {effect, count, std::move(spring)}; }
@@ -257,6 +259,7 @@ void Gateway::OnLinkDatagram(ConnectionId id, Bytes datagram) {
     if (found == links_.end() || closed_.contains(id)) return;
     const Bytes bytes = found->second.Receive(arrived_at, datagram);
     if (!bytes.empty()) node_->OnLinkBytes(machine_.now(), id, bytes);
+    ChargeProcessor();
   });
 }
 

@@ -7,7 +7,7 @@ namespace hitless::sim {
 
 // What a gateway's work costs its machine. Unless a plan gives it a price, it costs nothing.
 //
-// As on a real host, heartbeats and the link are always served. Peers' packets and applications' requests are read only
+// As on a real host, heartbeats are always served. Peers' packets, the link and applications' requests are read only
 // while the processor has less than a turn's work before it, and wait in their sockets meanwhile.
 class Processor {
  public:

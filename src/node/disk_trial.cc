@@ -15,6 +15,7 @@ constexpr int kSlowTrialsToFail = 3;
 constexpr size_t kDiskPerByteHeld = 3;
 // Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
 constexpr int kLaggingFraction = 10;
+constexpr int kSyncsPerWrite = 2;  // It waits for the one that is under way, and then for its own.
 // So a disk that freezes every few seconds does not pass in between.
 constexpr Duration kLatenessCountsFor = 6s;
 
@@ -30,7 +31,8 @@ void DiskTrial::Step(size_t held) {
 
 void DiskTrial::Watch(const Wal* wal) {
   const Duration limit = context_.config.pair.slow_wal;
-  const bool lags = lag_.Note(context_.watch.awake(), wal && wal->delay() > limit / kLaggingFraction, limit);
+  const bool lags =
+      lag_.Note(context_.watch.awake(), wal && wal->delay() > kSyncsPerWrite * limit / kLaggingFraction, limit);
   const bool is_bad = wal && !wal->keeps_up();
   if (!lags && !is_bad) return;
   if (!was_late() && !wal->has_failed()) {

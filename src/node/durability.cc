@@ -126,7 +126,7 @@ Instant Durability::EndTurn() {
       // A WAL that is put back to `Sole` looks honest, but to a mate that has heard of a later sync.
       const LogIndex proof_needed_through = claim_ == Claim::kSole ? log().latest().next() : claimed_at_;
       mate_->OnSynced({context_.arbiter.record()->wal.id, wal()->whole_through().value},
-                      mate_gates() && !AwaitsBothDisks() ? proof_needed_through : LogIndex{});
+                      mate_gates() ? proof_needed_through : LogIndex{});
     }
     mate_->EndTurn(mate_gates());
   }
@@ -149,7 +149,7 @@ Instant Durability::WeighDisks() {
   const LogIndex first = OnFirstDisk(), second = std::min(wal()->Holds(), OnMatesDisk());
   if (!MatesDiskWorksAndCounts() || !wal()->is_whole()) {
     leads_.clear();
-    on_disks_ = AwaitsBothDisks() ? std::min(first, local_.mates_disk().holds) : first;
+    on_disks_ = first;
     return kNever;
   }
   const AwakeTime awake = context_.watch.awake();

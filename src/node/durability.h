@@ -79,11 +79,7 @@ class Durability {
   void SeekWitness();
   bool HasAllRevealed() const;
   bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
-  bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk() && !AwaitsBothDisks(); }
-  // Our WAL then stays `Sole`, unless our disk is bad. The mate's is passed over once it is no longer sound.
-  bool AwaitsBothDisks() const {
-    return context_.config.pair.wal_waits_for_both && MateHasSoundDisk() && wal() && wal()->keeps_up();
-  }
+  bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
   bool MatesDiskWorksAndCounts() const { return !is_sole() && MateCanShare(); }
   replication::LogIndex OnMatesDisk() const;  // as far as that counts
   replication::LogIndex OnFirstDisk() const { return std::max(wal()->Holds(), OnMatesDisk()); }

@@ -75,9 +75,6 @@ struct Config {
   // was not measured. Off because a crash then loses messages that were SACKed. Turn it on only if a dropped call is
   // worse than a lost message. See journal/bad-disk.md.
   bool wal_optional = false;
-  // Output waits for both disks, so a primary that returns alone after both machines died can resume. Off because every
-  // hiccup of either disk then stalls the traffic. See journal/two-disks.md.
-  bool wal_waits_for_both = false;
   Duration slow_wal = 400ms;  // a disk that holds up output this long is bad
 
   Duration lease_reserve() const { return suspect_after / kLeasePerReserve; }

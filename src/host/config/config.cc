@@ -235,7 +235,6 @@ void ReadPair(Section& file, Config& config) {
   file.Table("wal", [&](Section& section) {
     section.Read("always", pair.wal_always);
     section.Read("optional", pair.wal_optional);
-    section.Read("wait_for_both", pair.wal_waits_for_both);
     ReadTimers(section, "wal", pair);
     section.Read("slack", config.node.wal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
   });

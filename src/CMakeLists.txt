@@ -7,6 +7,7 @@ set_target_properties(hitless_sctp PROPERTIES UNITY_BUILD_MODE BATCH UNITY_BUILD
 hitless_layer(replication hitless_sctp)
 hitless_layer(pair hitless_base)
 hitless_layer(transport hitless_base)
+hitless_layer(aside hitless_base absl::statusor absl::strings nlohmann_json::nlohmann_json PkgConfig::sqlite)
 hitless_layer(mailbox hitless_sctp)
 hitless_layer(spool hitless_mailbox)
 hitless_layer(node hitless_replication hitless_pair hitless_transport hitless_spool)

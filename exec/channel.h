@@ -20,10 +20,10 @@
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
 // The pair is the connection of the call that made the socket, so that needs no second descriptor.
 // Messages travel over it as records. Every other call is a request, on a connection of its own. What a send or
-// a receive must know lies in shared memory, and so does the receipt that a send waits for.
+// a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580009;
+inline constexpr uint32_t kChannelVersion = 0x4858000b;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -88,56 +88,30 @@ struct Outbound {
   uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
-  uint32_t receipt = 0;     // the number under which its sender waits, or zero
+  uint64_t step = 0;        // of Commons::steps, taken before the write
   uint32_t by_address = 0;  // nonzero if it is for the peer, whichever association that has
 };
 
-// Where a sender learns what has become of its write.
-struct ReceiptSlot {
-  enum State : uint32_t {
-    kFree,
-    kOffered,
-    kWithdrawn,  // by the sender, before the sidecar had taken it; the sidecar frees the slot
-    kWaived,     // likewise, but the write stands: the Up of its association is yet to be committed, and will carry it
-    kTaken,
-    kAnswered,  // plus an errno, if the write has failed; the sender frees the slot
-  };
+// What a write takes of its association's credit.
+inline int32_t CreditFor(size_t size) { return static_cast<int32_t>(size) + 64; }
 
-  bool Move(uint32_t from, uint32_t to) { return state.compare_exchange_strong(from, to); }
-  void Await(uint32_t present, const timespec& longest) { syscall(SYS_futex, &state, FUTEX_WAIT, present, &longest); }
-  void Wake() { syscall(SYS_futex, &state, FUTEX_WAKE, 1); }
-  void Answer(int error) {
-    state = kAnswered + error;
-    Wake();
-  }
-
-  std::atomic<uint32_t> state;
-};
-
-// One write's use of a slot. The low half of its number says which slot, and the high half marks the state. So a sender
-// may free the slot at any time, and nothing that comes for its write afterwards touches the next one's.
-class ReceiptUse {
+class Latch {
  public:
-  static constexpr uint32_t kSlots = 1 << 16;
-
-  ReceiptUse(std::array<ReceiptSlot, kSlots>& slots, uint32_t number)
-      : slot_(slots[number % kSlots]), mark_(number - number % kSlots) {}
-
-  uint32_t state() const {
-    const uint32_t unmarked = slot_.state ^ mark_;
-    return unmarked < kSlots ? unmarked : ReceiptSlot::kFree;
-  }
-  bool Move(uint32_t from, uint32_t to) const { return slot_.Move(Marked(from), Marked(to)); }
-  void Await(uint32_t present, const timespec& longest) const { slot_.Await(Marked(present), longest); }
-  void Answer(int error) const {
-    if (Move(ReceiptSlot::kTaken, ReceiptSlot::kAnswered + error)) slot_.Wake();
+  bool is_open() const { return state_ != 0; }
+  void Await(const timespec& longest) { syscall(SYS_futex, &state_, FUTEX_WAIT, 0, &longest); }
+  void Open() {
+    state_ = 1;
+    syscall(SYS_futex, &state_, FUTEX_WAKE, 1);
   }
 
  private:
-  uint32_t Marked(uint32_t state) const { return state == ReceiptSlot::kFree ? state : mark_ | state; }
+  std::atomic<uint32_t> state_;
+};
 
-  ReceiptSlot& slot_;
-  uint32_t mark_;
+// A thread that has been given a message, and has not come back to wait for the next.
+struct alignas(8) Work {
+  pid_t thread = 0;     // zero while the entry is free
+  uint32_t socket = 0;  // the slot of the one that it has read
 };
 
 // A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it
@@ -162,13 +136,13 @@ enum class Trim : uint32_t { kNone, kAsked, kBegun, kDone };
 
 struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
-  ReceiptSlot ready;             // answered when the call that has made the socket is done
+  Latch ready;                   // opened when the call that has made the socket is done
   std::atomic<int> error;        // SO_ERROR
   std::atomic<int> early_error;  // for a send, while `error` waits behind what is still to be received
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
   std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait
-  std::atomic<bool> full;          // the sidecar reads no writes until the gateway has room
+  std::atomic<bool> full;          // no write may begin until the gateway has room
   std::atomic<bool> unfragmented;  // SCTP_DISABLE_FRAGMENTS
   std::atomic<sctp_assoc_t> only;  // the association of a socket that is not one-to-many
   std::atomic<bool> wants_sndrcv;
@@ -180,6 +154,7 @@ struct SocketSlot {
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
   std::atomic<uint32_t> offset;            // how much it has had of the next
+  std::atomic<bool> peeked;                // at the next
   std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun
   std::atomic<bool> cut_short;  // a message has been kept from the program, so its end of file would be a lie
   std::atomic<Trim> trim;
@@ -191,6 +166,9 @@ struct AssociationSlot {
   std::atomic<uint16_t> streams;
   std::atomic<bool> closing;
   std::atomic<bool> connecting;
+  // A write may begin while this is positive. The sidecar gives it only if the gateway is sure to take the write, so
+  // that a send which has returned never waits for a peer.
+  std::atomic<int32_t> credit;
   Endpoint peer;  // the address that it was last looked up by
   sctp_sndrcvinfo defaults;
 };
@@ -207,15 +185,24 @@ struct Commons {
     return hints[hash % kSlots];
   }
 
-  std::atomic<bool> writes_behind;  // a send waits for no receipt
-  std::atomic<bool> paused;         // for a handover: the program must not see an end that lies behind what is withheld
-  std::atomic<bool> muted;          // the associations are another's, or about to be
-  // The threads that have read a message, and have not come back to wait for the next.
-  std::array<std::atomic<pid_t>, 4096> at_work;
+  bool is_all_safe() const { return safe_steps == steps; }  // Nothing that the program has done can be undone.
+  // The writes to a socket since the sidecar last read it.
+  std::atomic<uint64_t>& WrittenWord(uint32_t socket) { return written[socket / 64]; }
+  static uint64_t WrittenBit(uint32_t socket) { return uint64_t{1} << socket % 64; }
+
+  // Grows before and after each write, and after each receive of a message. So a commit that the sidecar begins when it
+  // has seen one value has all calls that had returned by then.
+  std::atomic<uint64_t> steps;
+  std::atomic<uint64_t> safe_steps;  // the value that the last accepted commit has seen
+  std::atomic<bool> fences_sends;    // a send returns only once it is safe
+  std::atomic<bool> paused;  // for a handover: the program must not see an end that lies behind what is withheld
+  std::atomic<bool> muted;   // the associations are another's, or about to be
+  std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
+  std::array<std::atomic<Work>, 1 << 14> at_work;
+  std::atomic<uint32_t> forks;
   std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers
   std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it
-  std::atomic<uint32_t> last_receipt;
-  std::array<ReceiptSlot, ReceiptUse::kSlots> receipts;
+  std::array<std::atomic<uint64_t>, kSlots / 64> written;
 
   FenceCommons fence;
 
@@ -245,6 +232,10 @@ enum class Call : uint32_t {
   kSetOption,
   kComplain,  // a sentence, to be logged once
   kLine,      // returns the descriptor of the line
+  kRoom,      // association, or zero for all, and stream; answered once each has credit, or the socket is full
+  kFence,     // answered once all writes so far are safe, or never will be
+  kJoin,      // this process is about to read or send for the first time
+  kExit,      // whether it has finished all its messages
 };
 
 using Token = std::array<char, 32>;

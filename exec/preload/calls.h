@@ -24,9 +24,12 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
 Result NextSize(const Handle& handle);  // FIONREAD
 
 // work.cc: whether this thread has read a message, and has not come back to wait for the next.
-void BeginWork();
+void BeginWork(uint32_t socket);
 bool IsAtWork();
 void EndWork();
+void ForgetWorkBeforeExec();
+// Before this process reads or sends, so that the sidecar will notice if it dies.
+void Join();
 
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);

@@ -7,6 +7,7 @@
 
 #include <cstdlib>
 
+#include "preload/calls.h"
 #include "preload/holds.h"
 #include "preload/jumps.h"
 
@@ -64,6 +65,7 @@ Result Attach() {
   madvise(mapped, sizeof(Commons), MADV_DONTDUMP);
   Commons* none = nullptr;
   if (!commons.compare_exchange_strong(none, static_cast<Commons*>(mapped))) munmap(mapped, sizeof(Commons));
+  if (!none) ForgetWorkBeforeExec();
   return 0;
 }
 
@@ -210,6 +212,7 @@ Answer Ask(const Handle& handle, const Question& question) {
   enclosure.Enclose(asked, question.brings_socket ? connection.get() : -1, question.enclosure);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
   if (commons) ++TheCommons().waits;
+  if (question.is_news) return {};
 
   Answer answer;
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
@@ -229,10 +232,8 @@ Result TakeSocket(Answer answer, int flags) {
   const int descriptor = answer.enclosure.Release();
   const Handle handle{descriptor, static_cast<uint32_t>(answer.reply.value), OptionOf<uint64_t>(descriptor, SO_COOKIE)};
   // The reply had to come before the socket's first records, which must be there when the call returns.
-  ReceiptSlot& ready = handle.slot().ready;
-  while (ready.state == ReceiptSlot::kFree && handle.slot().cookie == handle.cookie && !handle.IsHungUp()) {
-    ready.Await(ReceiptSlot::kFree, {0, 10'000'000});
-  }
+  Latch& ready = handle.slot().ready;
+  while (!ready.is_open() && handle.slot().cookie == handle.cookie && !handle.IsHungUp()) ready.Await({0, 10'000'000});
   if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
   slot_of[descriptor] = answer.reply.value + 1;

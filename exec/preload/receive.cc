@@ -66,6 +66,7 @@ void Remove(const Handle& handle, const Inbound& header) {
   Discard(handle);
   handle.slot().last_read = header.serial;
   handle.slot().offset = 0;
+  handle.slot().peeked = false;
 }
 
 void TrimIfAsked(const Handle& handle) {
@@ -145,13 +146,15 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
       Remove(handle, header);
       continue;
     }
-    if (is_message) BeginWork();
+    if (is_message) BeginWork(handle.index);
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) {
       Remove(handle, header);
       TrimIfAsked(handle);
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
+    if ((flags & MSG_PEEK) != 0) slot.peeked = true;
+    if (is_message) ++TheCommons().steps;
     message.msg_flags = (whole ? MSG_EOR : 0) | (header.kind == Inbound::Kind::kNotification ? MSG_NOTIFICATION : 0);
     CopyAddress(header.from, message.msg_name, &message.msg_namelen);
     Describe(handle, header, whole && (flags & MSG_PEEK) == 0, message);
@@ -165,6 +168,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags, bool leaves_err
   SocketSlot& slot = handle.slot();
   if (slot.accepting) return -ENOTCONN;
   if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
+  Join();
   for (;;) {
     // These two are set once all that comes before them has been written, so they count only if we saw them first.
     const bool idle = slot.idle;

@@ -138,99 +138,76 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   return deferred.AdmitDuring(send, file.get());
 }
 
-bool IsConnecting(const sctp_sndrcvinfo& info) {
-  const AssociationSlot& slot = TheCommons().SlotOf(info.sinfo_assoc_id);
-  return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id && slot.connecting;
+// Null for a write to all, and for an association that has gone.
+std::atomic<int32_t>* CreditOf(const sctp_sndrcvinfo& info) {
+  AssociationSlot& slot = TheCommons().SlotOf(info.sinfo_assoc_id);
+  return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id ? &slot.credit : nullptr;
 }
 
-// A write that the sidecar has not taken by then is dropped, unless it has been waived.
-void FreeReceipt(uint64_t number) {
-  const ReceiptUse use(TheCommons().receipts, number);
+// A process that has no descriptor to ask with goes on without credit, until the sidecar says that its socket is full.
+Result AwaitRoom(const Handle& handle, const sctp_sndrcvinfo& info, int flags) {
+  const bool is_to_all = (info.sinfo_flags & SCTP_SENDALL) != 0;
   for (;;) {
-    const uint32_t state = use.state();
-    if (state == ReceiptSlot::kFree || state == ReceiptSlot::kWithdrawn || state == ReceiptSlot::kWaived) return;
-    use.Move(state, ReceiptSlot::kFree);
-  }
-}
-
-// A slot for the sidecar's answer to one write.
-class AwaitedReceipt {
- public:
-  AwaitedReceipt() {
-    for (size_t tries = 0; tries < ReceiptUse::kSlots; ++tries) {
-      number_ = ++TheCommons().last_receipt;
-      if_left_.emplace(FreeReceipt, number_);
-      if (number_ != 0 && use().Move(ReceiptSlot::kFree, ReceiptSlot::kOffered)) return;
-    }
-    number_ = 0;
-  }
-  AwaitedReceipt(const AwaitedReceipt&) = delete;
-  ~AwaitedReceipt() { FreeReceipt(number_); }
-
-  uint32_t number() const { return number_; }  // zero if there was none left
-
-  // Returns an errno, or zero. No signal ends the wait, since the caller could not be told whether it has sent.
-  int Await(const Handle& handle, const sctp_sndrcvinfo& info) {
-    constexpr timespec kLookAround{0, 10'000'000};
-    for (bool first = true;; first = false) {
-      const uint32_t state = use().state();
-      if (state >= ReceiptSlot::kAnswered) return static_cast<int>(state - ReceiptSlot::kAnswered);
-      if (state == ReceiptSlot::kFree) return EIO;  // A jump had seemed to leave this call.
-      // This look comes after the write, so the sidecar finds that in the socket when the handshake ends.
-      if (IsConnecting(info) && use().Move(ReceiptSlot::kOffered, ReceiptSlot::kWaived)) {
-        return TheCommons().muted ? ECONNRESET : 0;
-      }
-      if (handle.slot().full && use().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return EAGAIN;
-      if (!first && handle.IsHungUp()) return ENETDOWN;
-      use().Await(state, kLookAround);
-    }
-  }
-
- private:
-  ReceiptUse use() const { return {TheCommons().receipts, number_}; }
-
-  uint32_t number_ = 0;
-  std::optional<IfLeft> if_left_;
-};
-
-// Returns once the pair has accepted the write, or it has failed, or it is sure to be committed with the Up.
-Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
-  for (;;) {
-    // The kernel does the waiting for room, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
+    // The kernel does the waiting, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
     while (handle.slot().full) {
       if (!Plug(handle.descriptor, CancellableSend, flags & MSG_DONTWAIT)) return -errno;
       if (!handle.IsCurrent()) return -EBADF;
     }
-    AwaitedReceipt receipt;
-    if ((header.receipt = receipt.number()) == 0) return -ENOBUFS;
-    const Result written = Write(handle, header, buffers, flags);
-    if (written < 0) return written;
-    ++TheCommons().waits;
-    const int error = receipt.Await(handle, header.info);
-    if (error == 0 && handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);  // for poll
-    if (error != EAGAIN) return error == 0 ? written : -error;
+    const std::atomic<int32_t>* const credit = CreditOf(info);
+    if (credit && *credit > 0) return 0;
+    const Result asked = Ask(handle, {Call::kRoom, is_to_all ? 0 : info.sinfo_assoc_id, info.sinfo_stream}).result();
+    if (asked == -EINVAL) return asked;
     if (!handle.IsCurrent()) return -EBADF;
+    if (!handle.slot().full && (!credit || asked < 0 || TheCommons().muted)) return 0;
   }
+}
+
+// Without a descriptor to ask with, it sleeps. The sidecar commits for a program that does.
+Result AwaitSafety(const Handle& handle) {
+  constexpr timespec kNap{0, 1'000'000};
+  const Commons& commons = TheCommons();
+  const uint64_t step = commons.steps;
+  Result asked = Ask({}, {Call::kFence}).result();
+  for (; asked == -EMFILE || asked == -ENFILE; syscall(SYS_nanosleep, &kNap, nullptr)) {
+    if (commons.safe_steps >= step) return 0;
+    if (commons.muted || handle.IsHungUp()) asked = -ECONNRESET;
+  }
+  return asked;
 }
 
 // The sidecar mutes the program before it takes the last writes, so a write that finds it unmuted afterwards is taken.
 Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
-  const Commons& commons = TheCommons();
+  Commons& commons = TheCommons();
+  const sctp_sndrcvinfo& info = header.info;
   if (commons.muted) return -ECONNRESET;
-  if (const sctp_sndrcvinfo& info = header.info; (info.sinfo_flags & kEndings) != 0) {
+  if ((info.sinfo_flags & kEndings) != 0) {
     if (header.size != 0) Complain("The reason given with SCTP_ABORT is not sent to the peer.");
     // It must pass a full socket, since it is how a program gets rid of the peer that has filled it.
     return Ask(handle, {Call::kEnd, info.sinfo_flags, info.sinfo_assoc_id}).result();
   }
-  if (!commons.writes_behind) return WriteThrough(handle, header, buffers, flags);
+  Join();
+  if (const Result failed = AwaitRoom(handle, info, flags)) return failed;
+  header.step = ++commons.steps;
   const Result written = Write(handle, header, buffers, flags);
-  return written >= 0 && commons.muted ? -ECONNRESET : written;
+  if (written < 0) return written;
+  commons.WrittenWord(handle.index) |= Commons::WrittenBit(handle.index);
+  ++commons.steps;
+  if (commons.muted) return -ECONNRESET;
+
+  // A socket that polls writable must take the next write. But one full association does not fill a one-to-many one.
+  std::atomic<int32_t>* const credit = CreditOf(info);
+  if (credit && (*credit -= CreditFor(header.size)) <= 0 && !handle.slot().one_to_many) {
+    Ask(handle, {Call::kRoom, info.sinfo_assoc_id});
+    if (handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);
+  }
+  const Result fenced = commons.fences_sends ? AwaitSafety(handle) : 0;
+  return fenced < 0 ? fenced : written;
 }
 
 // A write to a new association need not wait for its handshake. But a connect may be given an inherited one instead,
 // whose stream would go on without a write that had died with this machine.
 Result AwaitConnection(const Handle& handle, sctp_assoc_t id, int flags) {
-  if (!TheCommons().writes_behind && !TheCommons().muted) {
+  if (!TheCommons().muted) {
     if (const Result failed = Ask(handle, {.call = Call::kAwaitTurn, .interruptible = true}).result()) return failed;
   }
   // A failure is notified, and so is that of the write.

@@ -53,6 +53,22 @@ void ReaddressDiameter(ByteView request, Bytes& answer) {
   std::copy(request.begin() + kIdentifiersAt, request.begin() + kDiameterHeaderSize, answer.begin() + kIdentifiersAt);
 }
 
+bool IsRepeatableRequest(Protocol protocol, ByteView message) {
+  const uint32_t command = NumberAt(message, 5, 3);
+  return ErrandOf(protocol, message) == Errand::kRequest && command != kCapabilitiesExchange &&
+         command != kDeviceWatchdog && command != kDisconnectPeer;
+}
+
+void MarkAsRepeated(Bytes& request) {
+  constexpr uint8_t kRetransmittedBit = 0x10;
+  if (request.size() >= kDiameterHeaderSize) request[4] |= kRetransmittedBit;
+}
+
+// By the hop-by-hop identifier (RFC 6733, 3).
+bool IsDiameterAnswerTo(ByteView request, ByteView answer) {
+  return NumberAt(request, kIdentifiersAt, 4) == NumberAt(answer, kIdentifiersAt, 4);
+}
+
 bool IsWatchdogRequest(ByteView message) {
   return ErrandOf(Protocol::kDiameter, message) == Errand::kRequest && NumberAt(message, 5, 3) == kDeviceWatchdog;
 }

@@ -58,6 +58,10 @@ Move ClassifyDiameter(ByteView message);
 Move ClassifyNgap(ByteView message);
 size_t StatedSizeOfNgap(ByteView message);
 void ReaddressDiameter(ByteView request, Bytes& answer);
+// A request that is about more than the link, and that a successor may so be given again (RFC 6733, 5.5.4).
+bool IsRepeatableRequest(Protocol protocol, ByteView message);
+void MarkAsRepeated(Bytes& request);
+bool IsDiameterAnswerTo(ByteView request, ByteView answer);
 // RFC 6733, 5.5.
 bool IsWatchdogRequest(ByteView message);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.

@@ -13,6 +13,7 @@ constexpr uint32_t kOtherDestinations = UINT32_MAX;
 // Of states, the oldest is forgotten, and one for many keys is not kept. They must leave room for the steps.
 constexpr size_t kMostAnnounced = 32, kMostKeysAnnounced = 4;
 constexpr size_t kMostBlamed = 4;
+constexpr size_t kMaxSizeUnmarked = Transcript::kMaxSize - ReadMark::kSpanSize;
 
 bool Covers(const Keys& wide, const Keys& narrow) {
   return wide.empty() || (!narrow.empty() && std::ranges::includes(wide, narrow));
@@ -35,7 +36,8 @@ Transcript Transcript::Restore(ByteView saved) {
   if (saved.empty()) return transcript;
   Decoder decoder(saved);
   decoder(transcript);
-  if (decoder.ok() && EncodedSize(transcript) <= kMaxSize) return transcript;
+  const size_t marked = transcript.read_mark_.spans.size() * ReadMark::kSpanSize;
+  if (decoder.ok() && EncodedSize(transcript) - marked <= kMaxSizeUnmarked) return transcript;
   Transcript unreadable;
   unreadable.overflowed_ = true;
   return unreadable;
@@ -44,7 +46,7 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || rank_ != 0) {
+      !blamed_.empty() || rank_ != 0 || read_mark_ != ReadMark{}) {
     Encoder{saved}(*this);
   }
   return saved;
@@ -63,8 +65,8 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
                        : from == Party::kPeer                 ? OnAnnouncement(std::move(letter))
                        : move.state != 0                      ? OnState(move)
                                                               : OnDestinations(move);
-  if (changed && !blamed_.empty() && Save().size() > kMaxSize) blamed_.clear();
-  if (changed && Save().size() > kMaxSize) {
+  if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
+  if (changed && Save().size() > kMaxSizeUnmarked) {
     steps_.clear();
     overflowed_ = true;
   }

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "replay/protocol.h"
+#include "replay/read_mark.h"
 
 namespace hitless::exec {
 
@@ -66,6 +67,8 @@ class Transcript {
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetAnswersReadThrough(uint64_t sequence) { answers_read_through_ = sequence; }
   void SetRank(uint16_t rank) { rank_ = rank; }
+  // It is kept only in a transcript that is about to be saved, or has just been restored. There is room for one span.
+  ReadMark& read_mark() { return read_mark_; }
 
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
@@ -85,7 +88,7 @@ class Transcript {
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
-          Appended(self.blamed_), Appended(self.rank_));
+          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_));
   }
 
  private:
@@ -108,6 +111,7 @@ class Transcript {
   std::vector<Announced> announced_;
   std::vector<Step> blamed_;  // for an error that names no request, so they may yet be accepted; the latest first
   uint16_t rank_ = 0;
+  ReadMark read_mark_;
 };
 
 }  // namespace hitless::exec

@@ -8,6 +8,7 @@
 #include "hitless/types.h"
 #include "replay/replay.h"
 #include "sidecar/addresses.h"
+#include "sidecar/reads.h"
 #include "sidecar/system.h"
 #include "sidecar/unanswered.h"
 
@@ -15,40 +16,21 @@ namespace hitless::exec {
 
 struct Socket;
 
-// A sender that waits. It is answered when the last copy of its write has been accepted, or given up.
-class Receipt {
- public:
-  explicit Receipt(ReceiptUse use) : use_(use) {}
-  Receipt(const Receipt&) = delete;
-  ~Receipt() { use_.Answer(error_); }
-
-  void Fail(int error) { error_ = error; }
-
- private:
-  ReceiptUse use_;
-  int error_ = 0;
-};
-
 struct Write {
   sctp_sndrcvinfo info{};
   Bytes payload;
-  std::shared_ptr<Receipt> receipt;    // null if its send has returned already
+  uint64_t step = 0;
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
-  Errand errand = Errand::kOpaque;
   bool by_address = false;
   bool early = false;  // its send has returned during the handshake
 
-  void Fail(int error) const {
-    if (receipt) receipt->Fail(error);
-  }
   size_t charge() const { return payload.size() + sizeof *this; }
 };
 
-// What the gateway is yet to be told about an association.
+// What the gateway is yet to be told about an association, beside its Reads.
 struct Dues {
   std::deque<Write> writes;
   size_t charge = 0;
-  std::deque<uint64_t> consumed;  // the sequence numbers of events
   bool transcript_changed = false;
   Ending ending = Ending::kNone;  // after the writes
   bool listed = false;            // with the Uplink
@@ -69,6 +51,7 @@ struct Association : std::enable_shared_from_this<Association> {
   // What becomes of the messages that are unread when it loses its socket.
   enum class Unread {
     kDiscarded,
+    kSetAside,
     kToBeLeft,  // to a successor
     kLeft,      // there has been one, so none of its events is consumed any more
   };
@@ -83,6 +66,13 @@ struct Association : std::enable_shared_from_this<Association> {
   size_t count_messages() const {
     return std::ranges::count_if(waiting, [](const client::Event& event) { return event.As<client::Message>(); });
   }
+  // `named` is the protocol that the command line names, if it does.
+  Protocol ProtocolOf(std::optional<Protocol> named, ByteView payload, uint32_t payload_protocol) const {
+    if (named) return *named;
+    if (payload_protocol == 0 && transcript.protocol() != Protocol::kNone) return transcript.protocol();
+    return Recognize(payload, payload_protocol, up.local_port, up.peer_port);
+  }
+  std::string Describe() const { return fmt::format("{} port {}", peers.front().ToString(), up.peer_port); }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
   bool IsMeantBy(const IpAddress& ip) const { return Lists(ip) && !contested.contains(ip); }
@@ -98,8 +88,8 @@ struct Association : std::enable_shared_from_this<Association> {
   }
 
   State state = State::kUnclaimed;
-  Instant deadline = kNever;  // for leaving that state, or for the replay
-  client::Up up;
+  Instant deadline = kNever;       // for leaving that state, or for the replay
+  client::Up up;                   // with the checkpoint that was last committed
   std::vector<IpAddress> peers;    // the handshake's, and then all that the peer has listed
   std::vector<IpAddress> dialled;  // by this program, to open it
   std::set<IpAddress> contested;   // of the peers: see AddressClaims
@@ -126,17 +116,21 @@ struct Association : std::enable_shared_from_this<Association> {
   bool carries_diameter = false;  // so its answers may pass its other messages in a handover
   bool shut_down_here = false;
   Instant last_used;
-  uint32_t late_parts = 0;  // writes that may be parts of an answer: in a handover's second half, or its overtime
+  // Of the writes that may be parts of an answer:
+  uint32_t late_parts = 0;    // in the second half of a handover
+  bool has_streamed = false;  // then, whatever stall has come since
   std::vector<uint16_t> next_ssn;
 
-  bool has_streamed = false;  // in the overtime, whatever stall has come since
   Unread unread = Unread::kDiscarded;
   std::deque<client::Event> waiting;  // not yet given to the socket
+  uint64_t up_sequence = 0;           // zero if a predecessor has consumed its Up
   uint64_t last_sequence = 0;
+  uint64_t had_through = 0;          // the last event that has gone into its Reads
   size_t records = 0;                // in some pipe
   std::vector<uint64_t> overtaking;  // events that are consumed once those are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
+  Reads reads;
   Dues dues;
   Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.

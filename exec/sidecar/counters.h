@@ -16,7 +16,17 @@ struct Counters {
   uint64_t replays_failed = 0;
   uint64_t answers_withheld = 0;
   uint64_t sudden_successions = 0;
-  uint64_t reads_maybe_lost = 0;
+  uint64_t clean_commits = 0;
+  uint64_t doubtful_commits = 0;
+  uint64_t reads_undone = 0;
+  uint64_t writes_undone = 0;
+  uint64_t messages_set_aside = 0;
+  uint64_t messages_fed_back = 0;
+  uint64_t requests_repeated = 0;
+  uint64_t answers_read_early = 0;
+  uint64_t answers_maybe_cut = 0;
+  uint64_t reads_written_off = 0;
+  uint64_t reads_unanswered = 0;
   uint64_t reads_maybe_repeated = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
@@ -33,8 +43,20 @@ struct Counters {
     visit("replays_failed", "Associations aborted since their replay failed", self.replays_failed);
     visit("answers_withheld", "Writes of a replay that were kept from the peer", self.answers_withheld);
     visit("sudden_successions", "Predecessors that vanished, leaving their writes uncounted", self.sudden_successions);
-    visit("reads_maybe_lost", "Last reads of a predecessor that died", self.reads_maybe_lost);
-    visit("reads_maybe_repeated", "Reads that a vanished predecessor may have made too", self.reads_maybe_repeated);
+    visit("clean_commits", "Commits of reads after which the program had come to rest", self.clean_commits);
+    visit("doubtful_commits", "Commits that have left reads in doubt", self.doubtful_commits);
+    visit("reads_undone", "Last reads of this program that its successor makes again", self.reads_undone);
+    visit("writes_undone", "Last writes of this program that no peer has seen", self.writes_undone);
+    visit("messages_set_aside", "Messages kept for the operator to decide on", self.messages_set_aside);
+    visit("messages_fed_back", "Messages that the operator has had fed back", self.messages_fed_back);
+    visit("requests_repeated", "Open Diameter requests of a predecessor given again", self.requests_repeated);
+    visit("answers_read_early", "Diameter answers read before earlier requests in a restart", self.answers_read_early);
+    visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
+          self.answers_maybe_cut);
+    visit("reads_written_off", "Reads taken as finished without a rest or an answer", self.reads_written_off);
+    visit("reads_unanswered", "Reads of a predecessor for which it had written nothing", self.reads_unanswered);
+    visit("reads_maybe_repeated", "Reads that may have had an unseen effect in a predecessor that vanished",
+          self.reads_maybe_repeated);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
           self.writes_lost);
     visit("unread_handed_over", "Unread messages left to a successor", self.unread_handed_over);

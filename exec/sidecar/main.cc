@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "fence/fence.h"
+#include "sidecar/aside_command.h"
 #include "sidecar/door.h"
 #include "sidecar/executable.h"
 #include "sidecar/program.h"
@@ -52,13 +53,12 @@ void Declare(CLI::App& app, Settings& settings) {
   duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
   duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
   duration("--finish-within", settings.finish_within, "At SIGTERM, give the program this long to act on its reads");
-  duration("--rest-for", settings.rest_for, "At SIGTERM, do not take it to have done so before this long a silence");
-  app.add_flag("--write-behind", settings.write_behind,
-               "Let send return before the pair has the message: fast, but unsafe")
-      ->envname("HITLESS_WRITE_BEHIND");
+  app.add_flag("--fence-every-send", settings.fence_every_send, "Let send return only once the pair has the message");
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
   app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");
   option("--counters", "FILE", settings.counters_file, "Keep the counters there, in Prometheus's text format");
+  option("--aside", "FILE", settings.aside_file, "Set messages aside there, for `hitless exec aside`")
+      ->envname("HITLESS_ASIDE");
   option("program", "PROGRAM ...", settings.program, "After --, the program and its arguments")->required();
 }
 
@@ -78,17 +78,8 @@ int Fail(std::string_view why) {
   return kOwnFailure;
 }
 
-// While each send waits for the pair, nothing is ever open.
-class EverySendWaits : public OpenWork {
-  bool IsAllSafe() const override { return true; }
-  Fate FateOf(uint64_t) const override { return Fate::kSafe; }
-  uint64_t Await(Urgency) override { return 0; }
-  void FenceEverySend(std::string_view) override {}
-  void NoteStir() override {}
-};
-
 // The one thread's loop. It ends when the program has, and the gateway has all that the program did.
-class Supervisor {
+class Supervisor : private OpenWork {
  public:
   Supervisor(const Settings& settings, Poller& poller, Program& program, Commons& commons, int commons_file)
       : settings_(settings), poller_(poller), program_(program), commons_(commons), commons_file_(commons_file) {}
@@ -100,12 +91,13 @@ class Supervisor {
     std::unique_ptr<client::Client> client = client::Client::Open(settings_.gateway, error);
     if (!client) return error;
     const Counters earlier = stack_ ? stack_->counters() : Counters{};
-    stack_.emplace(settings_, program_, poller_, std::move(client), commons_, commons_file_, earlier);
+    stack_.emplace(settings_, program_, threads_, poller_, std::move(client), commons_, commons_file_, earlier);
+    if (!sees_effects_) stack_->commits().AssumeUnseenEffects();
     return {};
   }
 
   void Run(const std::string& library) {
-    for (Instant due = Now(); stack_->phase() != Stack::Phase::kLeft || program_.is_running(); due = stack_->Turn()) {
+    for (Instant due = Now(); !stack_->has_left() || program_.is_running(); due = stack_->Turn()) {
       due = std::min(due, fence_.Turn());
       Steer(library);
       if (Now() >= publish_at_) PublishCounters();
@@ -117,6 +109,19 @@ class Supervisor {
   }
 
  private:
+  // The fence outlasts a stack.
+  bool IsAllSafe() const override { return commons_.is_all_safe(); }
+  uint64_t Await(Urgency urgency) override {
+    NoteOrphans();  // What a wrapper does next says nothing of what its dead child had read.
+    return stack_->commits().Await(urgency);
+  }
+  Fate FateOf(uint64_t mark) const override { return stack_->FateOf(mark); }
+  void NoteStir() override { stack_->commits().OnStir(); }
+  void FenceEverySend(std::string_view why) override {
+    if (std::exchange(sees_effects_, false)) Log("Each of the program's sends waits for the pair, since {}.", why);
+    stack_->commits().AssumeUnseenEffects();
+  }
+
   void OnVisit(Visit visit) {
     program_.NoteCaller(visit.process);
     if (visit.request.call != Call::kSocket) return stack_->OnVisit(std::move(visit));
@@ -129,12 +134,13 @@ class Supervisor {
     if (stopping_ || orphaned_ || !stack_->IsOrphaned()) return;
     Log("The program's sockets have all gone with their processes. The associations wait for a successor.");
     orphaned_ = true;
-    stack_->OnProgramEnded();
+    const bool is_alone = !program_.HasHelpers() && !threads_.HasLivingMember();
+    stack_->ownership().OnProgramEnded(is_alone ? Parted::kDiedUnderWrapper : Parted::kLivesOn);
   }
 
   // Not before a socket is asked for, or we would keep the associations from a twin.
   void Reattach() {
-    if (early_visits_.empty() || stack_->phase() != Stack::Phase::kLeft) return;
+    if (early_visits_.empty() || !stack_->has_left()) return;
     if (const std::string error = stopping_ ? "" : Attach(); !error.empty()) Log("{}", error);
     orphaned_ = false;
     for (Visit& visit : std::exchange(early_visits_, {})) stack_->OnVisit(std::move(visit));
@@ -152,8 +158,8 @@ class Supervisor {
     if (!wanted && !stopping_ && program_.is_running()) Stop();
     if (fence_.must_end_program()) program_.Refuse();
     program_.EndFailedStart(settings_.claim_within / 2);  // A twin is left time for the associations.
-    if (program_.has_ended()) stack_->OnProgramEnded();
-    if (stack_->phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
+    if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
+    if (stack_->has_left() && std::exchange(owes_signal_, false)) {
       program_.Signal(SIGTERM);
       kill_at_ = std::min(kill_at_, Now() + settings_.stop_within);
     }
@@ -162,22 +168,25 @@ class Supervisor {
 
   // No successor gets what the gateway has lost. So all goes on for a while as if the stop had not been asked for.
   void Stop() {
-    if (stop_by_ == kNever && stack_->IsOnLastCopies()) Log("The program first reads what the gateway has lost.");
+    if (stop_by_ == kNever && stack_->ownership().IsOnLastCopies())
+      Log("The program first reads what the gateway has lost.");
     stop_by_ = std::min(stop_by_, Now() + settings_.claim_within / 2);
-    stack_->NoteStopAsked();
+    stack_->ownership().NoteStopAsked();
     StopIfDue();
   }
 
   // The program is told last, so that the peers see nothing of how it takes its leave.
   void StopIfDue() {
-    if (stop_by_ == kNever || (Now() < stop_by_ && stack_->IsOnLastCopies())) return;
+    if (stop_by_ == kNever || (Now() < stop_by_ && stack_->ownership().IsOnLastCopies())) return;
     stop_by_ = kNever;
     stopping_ = owes_signal_ = true;
-    stack_->HandOver();
+    stack_->ownership().HandOver();
   }
 
   void Dispatch(const epoll_event& event) {
     const uint32_t number = Poller::NumberOf(event);
+    // The program may have seemed at rest only because it was waiting for us.
+    if (Poller::SourceOf(event) != Poller::Source::kGateway) stack_->commits().OnStir();
     switch (Poller::SourceOf(event)) {
       case Poller::Source::kGateway:
         return stack_->OnGateway();
@@ -189,9 +198,11 @@ class Supervisor {
         return door_.OnRequest(static_cast<int>(number));
       case Poller::Source::kFence:
         return fence_.OnCalls();
+      case Poller::Source::kProcess:
+        return stack_->OnProcessDied(static_cast<pid_t>(number));
       case Poller::Source::kSignals:
         if (program_.OnSignals()) Stop();
-        if (program_.has_ended()) stack_->OnProgramEnded();
+        if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
     }
   }
 
@@ -207,8 +218,9 @@ class Supervisor {
   Commons& commons_;
   int commons_file_;
   Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
-  EverySendWaits work_;
-  Fence fence_{poller_, work_, commons_.fence, commons_file_};
+  Fence fence_{poller_, *this, commons_.fence, commons_file_};
+  Threads threads_{commons_, poller_};
+  bool sees_effects_ = true;
   std::optional<Stack> stack_;
   bool orphaned_ = false;
   std::vector<Visit> early_visits_;  // for the next stack
@@ -221,7 +233,8 @@ class Supervisor {
 
 int Run(Settings settings) {
   settings.gateway.per_association = true;
-  settings.gateway.report_acceptance = !settings.write_behind;  // It wakes us for the receipts.
+  settings.gateway.report_acceptance = true;  // It wakes us for the effects that wait.
+  if (settings.aside_file.empty()) settings.aside_file = DefaultAsideFile(settings.gateway.application);
   const std::optional<std::string> library = FindLibrary();
   if (!library) return Fail("libhitless-preload.so is missing.");
   if (const std::string why = WhyOutOfReach(settings.program.front()); !why.empty()) return Fail(why);
@@ -249,8 +262,13 @@ int Run(Settings settings) {
 }  // namespace hitless::exec
 
 int main(int count, char** arguments) {
+  if (count > 1 && arguments[1] == std::string_view("aside")) {
+    return hitless::exec::RunAsideCommand(count - 1, arguments + 1);
+  }
   CLI::App app("Run a program, unchanged, with its SCTP sockets served by a pair of gateways.", "hitless exec");
-  app.footer("SIGTERM hands the associations over to the next program. The exit status is the program's, or 125.");
+  app.footer(
+      "SIGTERM hands the associations over to the next program. The exit status is the program's, or 125.\n"
+      "`hitless exec aside` deals with the messages that have been set aside.");
   hitless::exec::Settings settings;
   hitless::exec::Declare(app, settings);
   try {

@@ -25,24 +25,13 @@ struct Room {
   Enclosure enclosure;
 };
 
-// Returns false if the sender has withdrawn the write.
-bool TakeReceipt(Commons& commons, const Room& room, const mmsghdr& record, std::shared_ptr<Receipt>& receipt) {
-  const Outbound& header = room.header;
-  if (record.msg_len < sizeof header || header.version != kChannelVersion || header.receipt == 0) return true;
-  const ReceiptUse slot(commons.receipts, header.receipt);
-  if (slot.Move(ReceiptSlot::kOffered, ReceiptSlot::kTaken)) receipt = std::make_shared<Receipt>(slot);
-  if (receipt || slot.Move(ReceiptSlot::kWaived, ReceiptSlot::kFree)) return true;
-  slot.Move(ReceiptSlot::kWithdrawn, ReceiptSlot::kFree);
-  return false;
-}
-
 std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
   const Descriptor file(Enclosure::Of(record.msg_hdr));
   const size_t size = room.header.size, inline_size = std::min(size, kMaxInline);
   if (record.msg_len < sizeof(Outbound) + inline_size || room.header.version != kChannelVersion || size > kMaxMessage) {
     return std::nullopt;
   }
-  Write write{room.header.info, {room.bytes.begin(), room.bytes.begin() + inline_size}};
+  Write write{room.header.info, {room.bytes.begin(), room.bytes.begin() + inline_size}, room.header.step};
   write.by_address = room.header.by_address != 0;
   write.payload.resize(size);
   const auto rest = static_cast<ssize_t>(size - inline_size);
@@ -71,16 +60,27 @@ bool Pipe::Prepare(SocketSlot& slot, bool writable, int programs_end) {
   return true;
 }
 
-bool Pipe::Feed() {
+Pipe::Fed Pipe::Feed(size_t most_messages, bool takes_suspects) {
+  Fed fed;
   for (; written_ < records_.size(); ++written_) {
     Record& record = records_[written_];
+    if (record.is_message() && (fed.messages == most_messages || (record.is_suspect && !takes_suspects))) break;
     if (record.role == Record::Role::kEnd) {
       shutdown(ours_.get(), SHUT_WR);
     } else if (record.role != Record::Role::kSilent && !Transmit(record)) {
-      return false;
+      fed.is_full = true;
+      break;
     }
+    fed.messages += record.is_message() ? 1 : 0;
   }
-  return true;
+  return fed;
+}
+
+// The program may have finished it since, and that must not hide it.
+const Record* Pipe::begun() const {
+  if (written_ == 0 || !records_.front().is_message()) return nullptr;
+  const bool is_begun = slot_->offset != 0 || slot_->peeked || records_.front().header.serial <= slot_->last_read;
+  return is_begun ? &records_.front() : nullptr;
 }
 
 void Pipe::FeedAhead(const std::function<bool(const Record&)>& which) {
@@ -174,7 +174,7 @@ void Pipe::Silence(const std::function<bool(const Record&)>& which) {
   }
 }
 
-Pipe::Reading Pipe::Read(Commons& commons, const std::function<void(Write)>& take) {
+Pipe::Reading Pipe::Read(const std::function<void(Write)>& take) {
   static std::array<Room, kReadsAtOnce> rooms;
   std::array<mmsghdr, kReadsAtOnce> records;
   for (size_t i = 0; i < kReadsAtOnce; ++i) {
@@ -190,15 +190,8 @@ Pipe::Reading Pipe::Read(Commons& commons, const std::function<void(Write)>& tak
   size_t done = 0;
   for (; done < static_cast<size_t>(count) && records[done].msg_len != 0; ++done) {
     std::optional<Write> write = Unwrap(rooms[done], records[done]);
-    std::shared_ptr<Receipt> receipt;
-    if (!TakeReceipt(commons, rooms[done], records[done], receipt)) continue;
-    garbled = garbled || (!write && !receipt);
-    if (!write || garbled) {
-      if (receipt) receipt->Fail(ENOBUFS);
-    } else if (!write->payload.empty() || write->info.sinfo_flags != 0) {
-      write->receipt = std::move(receipt);
-      take(*std::move(write));
-    }
+    garbled = garbled || !write;
+    if (!garbled && (!write->payload.empty() || write->info.sinfo_flags != 0)) take(*std::move(write));
   }
   return garbled ? Reading::kGarbled : done == kReadsAtOnce ? Reading::kMore : Reading::kDrained;
 }

@@ -23,10 +23,20 @@ struct Record {
   AssociationRef association;
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
   uint64_t ahead = 0;  // takes the place of `sequence` in an answer that has passed earlier events of its association
+  client::MessageName name;
+  std::string aside_name;   // if the operator has had it fed back
+  bool is_suspect = false;  // of having killed a predecessor
   bool maybe_seen = false;
   int error = 0;
 
   bool is_message() const { return role == Role::kLive && header.kind == Inbound::Kind::kMessage; }
+  client::Message CopyMessage() const { return MessageWith(payload); }
+  client::Message TakeMessage() { return MessageWith(std::move(payload)); }
+  client::Message MessageWith(Bytes bytes) const {
+    const sctp_sndrcvinfo& info = header.info;
+    const bool unordered = (info.sinfo_flags & SCTP_UNORDERED) != 0;
+    return {association->up.association, std::move(bytes), info.sinfo_stream, ntohl(info.sinfo_ppid), unordered, name};
+  }
 };
 
 // Our end of the Unix socket that stands for one SCTP socket. It keeps each record until the program has read it.
@@ -40,8 +50,15 @@ class Pipe {
   Pipe(SocketSlot& slot, Descriptor ours);
 
   void Push(Record record) { records_.push_back(std::move(record)); }
-  // Returns whether all is written. Otherwise call it again once the descriptor is writable.
-  bool Feed();
+  struct Fed {
+    size_t messages = 0;
+    bool is_full = false;  // Call it again once the descriptor is writable.
+  };
+  // Writes records up to the first message that would be too many. A suspect is written only if it is asked for.
+  Fed Feed(size_t most_messages, bool takes_suspects = false);
+  const Record* next_unwritten() const { return written_ < records_.size() ? &records_[written_] : nullptr; }
+  // The message of which the program has had a part, or a peek. Those that it has read must have been taken.
+  const Record* begun() const;
   // Writes only those records, ahead of the others. A silent one keeps the place of each that passes another.
   void FeedAhead(const std::function<bool(const Record&)>& which);
   // Has the messages that are in the socket count as unwritten again. Call it until it returns true, and write
@@ -58,7 +75,7 @@ class Pipe {
   void Withhold() { slot_->withheld_through = last_serial_; }
 
   // Hands over some of what the program has written.
-  Reading Read(Commons& commons, const std::function<void(Write)>& take);
+  Reading Read(const std::function<void(Write)>& take);
   bool IsHungUp() const;
   // For a listening socket, which has no other records.
   void Announce();
@@ -66,6 +83,7 @@ class Pipe {
 
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
+  uint64_t last_serial() const { return last_serial_; }
   bool has_unread() const { return written_ != 0; }
 
  private:

@@ -12,7 +12,7 @@ namespace hitless::exec {
 // One epoll for the whole sidecar. Each descriptor is known by its source and a number.
 class Poller {
  public:
-  enum class Source : uint32_t { kGateway, kSignals, kDoor, kCaller, kPipe, kFence };
+  enum class Source : uint32_t { kGateway, kSignals, kDoor, kCaller, kPipe, kFence, kProcess };
 
   static Source SourceOf(const epoll_event& event) { return static_cast<Source>(event.data.u64 >> 32); }
   static uint32_t NumberOf(const epoll_event& event) { return static_cast<uint32_t>(event.data.u64); }
@@ -26,8 +26,9 @@ class Poller {
   void Forget(int descriptor) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
 
   std::span<const epoll_event> Wait(Instant until) {
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(until - Now(), 0s, 1s));
-    const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), static_cast<int>(timeout.count()));
+    const Instant now = Now();
+    const timespec timeout{0, (std::clamp<Instant>(until, now, now + 999ms) - now) / 1ns};
+    const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &timeout, nullptr);
     return std::span(events_).first(std::max(count, 0));
   }
 

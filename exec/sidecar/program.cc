@@ -6,7 +6,6 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <cinttypes>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -18,7 +17,6 @@ struct ThreadStatus {
   char state = 'X';
   bool exiting = true;
   pid_t parent = 0;
-  std::filesystem::path path;
 };
 
 // proc(5). Threads and processes may end at any moment, and then count as dead.
@@ -33,15 +31,7 @@ ThreadStatus StatusOf(const std::filesystem::path& thread) {
   if (name_end == std::string::npos ||
       sscanf(&stat[name_end], ") %c %d %*d %*d %*d %*d %u", &state, &parent, &flags) != 3)
     return {};
-  return {state, (flags & kExiting) != 0, parent, thread};
-}
-
-uint64_t CountSleeps(const std::filesystem::path& thread) {
-  std::ifstream status(thread / "status");
-  for (std::string line; std::getline(status, line);) {
-    if (uint64_t count = 0; sscanf(line.c_str(), "voluntary_ctxt_switches: %" SCNu64, &count) == 1) return count;
-  }
-  return 0;
+  return {state, (flags & kExiting) != 0, parent};
 }
 
 std::set<pid_t> ChildrenOf(const std::filesystem::path& thread) {
@@ -49,7 +39,7 @@ std::set<pid_t> ChildrenOf(const std::filesystem::path& thread) {
   return {std::istream_iterator<pid_t>(children), {}};
 }
 
-// `test` is given the threads of each process.
+// `test` is given each process and its threads.
 bool AnyDescendant(const std::filesystem::path& thread, const auto& test) {
   for (const pid_t child : ChildrenOf(thread)) {
     std::vector<ThreadStatus> statuses;
@@ -59,7 +49,7 @@ bool AnyDescendant(const std::filesystem::path& thread, const auto& test) {
       statuses.push_back(StatusOf(threads->path()));
       if (AnyDescendant(threads->path(), test)) return true;
     }
-    if (test(statuses)) return true;
+    if (test(child, statuses)) return true;
   }
   return false;
 }
@@ -144,31 +134,21 @@ void Program::Signal(int number) const {
   for (const pid_t child : ChildrenOf(kOurThread)) kill(child, number);
 }
 
-// A thread may wake one that has been looked at already, and then sleep. So all have slept at one time only if the
-// same threads sleep at the second look, and none has gone to sleep anew since the first.
-bool Program::IsBusy() const {
-  std::map<std::filesystem::path, uint64_t> sleeps;
-  const auto is_busy = [&](const std::vector<ThreadStatus>& threads) {
-    return std::ranges::any_of(threads, [&](const ThreadStatus& each) {
-      if (each.state == 'R' || each.state == 'D') return true;
-      sleeps[each.path] = CountSleeps(each.path);
-      return false;
-    });
-  };
-  if (AnyDescendant(kOurThread, is_busy)) return true;
-  const auto before = std::exchange(sleeps, {});
-  return AnyDescendant(kOurThread, is_busy) || sleeps != before;
-}
-
 // A zombie that the program leaves unreaped does not count, or it would for ever.
 bool Program::IsDying() const {
-  const auto is_dying = [](const std::vector<ThreadStatus>& threads) {
+  const auto is_dying = [](pid_t, const std::vector<ThreadStatus>& threads) {
     return std::ranges::all_of(threads, &ThreadStatus::exiting) &&
            std::ranges::any_of(threads, [](ThreadStatus each) { return each.state != 'Z'; });
   };
   if (AnyDescendant(kOurThread, is_dying)) return true;
   siginfo_t ended{};
   return waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;
+}
+
+bool Program::HasHelpers() const {
+  return AnyDescendant(kOurThread, [&](pid_t process, const std::vector<ThreadStatus>& threads) {
+    return !callers_.contains(process) && !std::ranges::all_of(threads, &ThreadStatus::exiting);
+  });
 }
 
 bool Program::HasEnded(pid_t process) { return StatusOf(fmt::format("/proc/{}", process)).exiting; }

@@ -16,13 +16,11 @@ struct Settings {
   // For the program to take up an association, and again for its replay. Then the association is aborted.
   Duration claim_within = 10s;
   Duration stop_within = 1s;  // for a program that has handed over to end, since its successor may be waiting for that
-  // Before a handover: for the program to finish what it has read, and the silence after which it may have.
-  Duration finish_within = 1s;
-  Duration rest_for = 30ms;
-  // A send does not wait for the pair: osmo-stp relays 41,000 to 70,000 messages a second, against 1,600 to 2,300. Off
-  // because the last writes are lost, unseen, if the program's machine or the sidecar dies. Turn it on only if the
-  // program needs that rate and its protocol bears such a hole. See journal/bug-exec-last-writes.md.
-  bool write_behind = false;
+  Duration finish_within = 1s;  // before a handover, for the program to finish what it has read
+  // A send returns only once the pair has it, so that not even one that a timer has caused can be undone. Off because
+  // a thread then sends about 2,000 messages a second, against more than 100,000. Turn it on if the program has an
+  // effect that neither the filter nor the sidecar can see. See journal/exec-output-commit.md.
+  bool fence_every_send = false;
   // A twin's program starts only when its turn comes, so it cannot have given up a waiting `connect`: freeDiameterd
   // tries again only after 30 s. Off because a takeover then waits for the program's start, which was not measured.
   // Turn it on for a program that gives up so. See journal/exec.md.
@@ -32,6 +30,7 @@ struct Settings {
   // journal/bug-exec-lingering-wrapper.md.
   bool close_on_exit = false;
   std::string counters_file;
+  std::string aside_file;
 };
 
 }  // namespace hitless::exec

@@ -68,6 +68,7 @@ struct Socket {
 
   bool plugged = false;  // the pipe is not being read
   bool awaits_room = false;
+  bool awaits_feeding = false;
   bool has_no_more = false;  // the end of file is on its way
   bool discards = false;     // shut down for reading
   // Set once its last descriptor is gone. Unless the program has said why, it may be dying.

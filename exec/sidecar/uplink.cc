@@ -1,15 +1,12 @@
 #include "sidecar/uplink.h"
 
+#include "base/assert.h"
 #include "base/codec.h"
-#include "sidecar/socket.h"
 
 namespace hitless::exec {
 namespace {
 
 static_assert(Transcript::kMaxSize <= client::kMaxAssociationCheckpointSize);
-
-// A read waits this long for a write to be committed with, which would make the two one step.
-constexpr Duration kReadsWait = 5ms;
 
 client::Outgoing ToOutgoing(const Association& association, const Write& write) {
   return {.association = association.up.association,
@@ -20,39 +17,18 @@ client::Outgoing ToOutgoing(const Association& association, const Write& write) 
           .context = write.info.sinfo_context};
 }
 
-bool IsOwing(const Dues& dues) {
-  return !dues.writes.empty() || !dues.consumed.empty() || dues.transcript_changed || dues.ending != Ending::kNone;
-}
-
 Parting PartingOf(const Association& association) {
   const Parting& recorded = association.transcript.parting();
   if (association.dues.ending == Ending::kNone) return recorded;
   const bool closed =
-      association.state == Association::State::kDetached && association.unread == Association::Unread::kDiscarded;
+      association.state == Association::State::kDetached && association.unread < Association::Unread::kToBeLeft;
   return {std::max(recorded.ending, association.dues.ending), recorded.closed || closed};
 }
 
-// The checkpoint for a commit with that many of the writes, if it needs one. A request whose answer is not among them
-// stays unanswered in it, so a successor is given it again.
-std::optional<Transcript> TranscriptAfter(const Association& association, size_t writes) {
-  const Dues& dues = association.dues;
-  std::optional<Transcript> transcript;
-  const auto changed = [&]() -> Transcript& {
-    return transcript ? *transcript : transcript.emplace(association.transcript);
-  };
-  if (dues.transcript_changed) changed();
-  for (size_t i = 0; i < writes; ++i) {
-    const Write& write = dues.writes[i];
-    if (write.opening == Protocol::kNone) continue;
-    changed().Observe(write.opening, Party::kProgram, write.payload, ntohl(write.info.sinfo_ppid),
-                      write.info.sinfo_stream);
-  }
-  const bool lacks_writes =
-      std::ranges::any_of(dues.writes.begin() + static_cast<ptrdiff_t>(writes), dues.writes.end(), &Write::early);
-  if (lacks_writes != association.transcript.lacks_writes()) changed().SetLacksWrites(lacks_writes);
-  const bool ends_now = writes == dues.writes.size() || dues.ending == Ending::kAbort;
-  if (ends_now && PartingOf(association) != association.transcript.parting()) changed().Part(PartingOf(association));
-  return transcript;
+Bytes Save(Transcript transcript, ReadMark mark) {
+  Shorten(mark, (Transcript::kMaxSize - EncodedSize(transcript)) / ReadMark::kSpanSize);
+  transcript.read_mark() = std::move(mark);
+  return transcript.Save();
 }
 
 }  // namespace
@@ -61,8 +37,8 @@ void Uplink::Note(Association& association) {
   Dues& dues = association.dues;
   if (association.up.association == 0) return;       // They will go to the association that takes its place.
   if (association.lost && association.down) return;  // No gateway knows of it.
-  const bool pressing = !dues.writes.empty() || dues.ending != Ending::kNone;
-  urgent_ = urgent_ || (pressing && (full_.empty() || !full_.contains(association.shared_from_this())));
+  const bool is_full = !full_.empty() && full_.contains(association.shared_from_this());
+  has_output_ |= dues.ending == Ending::kAbort || (!is_full && (!dues.writes.empty() || dues.ending != Ending::kNone));
   if (!std::exchange(dues.listed, true)) listed_.push_back(association.shared_from_this());
 }
 
@@ -70,129 +46,223 @@ void Uplink::Retry() {
   for (const AssociationRef& association : std::exchange(full_, {})) Note(*association);
 }
 
-Instant Uplink::Flush(Instant now, const Will& will) {
-  Prune();
-  if (listed_.empty() && !has_answers_ && committed_will_ == will) return kNever;
-  waiting_since_ = std::min(waiting_since_, now);
-  if (!urgent_ && now < waiting_since_ + kReadsWait) return waiting_since_ + kReadsWait;
+std::vector<AssociationRef> Uplink::Unconsumed() const {
+  std::vector<AssociationRef> all(holding_.begin(), holding_.end());
+  for (const AssociationRef& association : listed_) {
+    if (!association->reads.empty() && !holding_.contains(association)) all.push_back(association);
+  }
+  return all;
+}
 
+size_t Uplink::CountWrites(Association& association, uint64_t step) const {
+  if (!full_.empty() && full_.contains(association.shared_from_this())) return 0;
+  const std::deque<Write>& writes = association.dues.writes;
+  return std::ranges::find_if(writes, [&](const Write& write) { return write.step > step; }) - writes.begin();
+}
+
+Uplink::Outcome Uplink::Commit(const Terms& terms) {
+  for (const AssociationRef& association : holding_) {
+    if (terms.is_clean && association->reads.has_fresh()) Note(*association);
+  }
   const std::vector<AssociationRef> due = std::exchange(listed_, {});
-  bool jammed = false;  // The library takes nothing at all.
-  if (!Commit(due, /*with_writes=*/true, will)) {
-    jammed = !Commit(due, /*with_writes=*/false, will);
-    for (const AssociationRef& association : due) {
-      if (jammed || association->dues.writes.empty()) continue;
-      if (!Commit({&association, 1}, /*with_writes=*/true, will)) Refuse(*association);
-    }
-  }
-  urgent_ = false;
-  waiting_since_ = kNever;
+  std::vector<Part> parts;
+  for (const AssociationRef& each : due) parts.push_back({each.get(), CountWrites(*each, terms.step)});
+  const bool borrows = has_output_ && !is_reserve_spent_;
+  if (borrows) client_->OpenReserve();
+  const bool is_clean = terms.is_clean && full_.empty();
+  const Attempt attempt = Submit(parts, is_clean ? Stage::kLastClean : Stage::kLastDoubtful);
+  const Outcome outcome = attempt != Attempt::kDone    ? CommitInParts(due, terms)
+                          : is_clean == terms.is_clean ? Outcome::kAsAsked
+                                                       : Outcome::kDoubtful;
+  if (borrows) client_->CloseReserve();
+
+  has_output_ = false;
   for (const AssociationRef& association : due) {
-    association->dues.listed = false;
-    End(*association);
-    if (IsOwing(association->dues) && (jammed || !full_.contains(association))) Note(*association);
-  }
-  urgent_ = urgent_ && !jammed;
-  return urgent_ ? now : jammed || !listed_.empty() ? now + kReadsWait : kNever;
-}
-
-// With writes, it is one commit: it returns false, having done nothing, if that is too much or some association's queue
-// is full. Without, it takes as many commits as are needed.
-bool Uplink::Commit(std::span<const AssociationRef> associations, bool with_writes, const Will& will) {
-  Batch batch;
-  for (const AssociationRef& association : associations) {
-    while (!Add(batch, *association, with_writes)) {
-      if (with_writes || !Submit(std::exchange(batch, {}), will)) return false;
+    Dues& dues = association->dues;
+    dues.listed = false;
+    if (outcome != Outcome::kJammed) End(*association);
+    const bool has_writes = !dues.writes.empty() || dues.ending != Ending::kNone;
+    const bool has_reads = association->reads.PlanFor({}).consumed != 0;
+    if (outcome == Outcome::kJammed || has_reads || (has_writes && !full_.contains(association))) Note(*association);
+    if (!association->reads.empty()) {
+      holding_.insert(association);
+    } else {
+      holding_.erase(association);
+      if (association->down) on_consumed_(*association);
     }
   }
-  return Submit(batch, will);
+  if (outcome == Outcome::kJammed) return outcome;
+  (unaccepted_.empty() ? accepted_step_ : unaccepted_.back().step) = terms.step;
+  return outcome;
 }
 
-// Returns false if something had to be left out that an empty batch would have room for.
-bool Uplink::Add(Batch& batch, Association& association, bool with_writes) const {
-  const Dues& dues = association.dues;
-  const bool full = !full_.empty() && full_.contains(association.shared_from_this());
-  Batch::Share share{&association};
-  size_t bytes = 0;
-  for (; with_writes && !full && share.writes < std::min(dues.writes.size(), client::kMaxSendsInCommit);
-       ++share.writes) {
-    if (bytes + dues.writes[share.writes].payload.size() > client::kMaxBytesInCommit - Transcript::kMaxSize) break;
-    bytes += dues.writes[share.writes].payload.size();
-  }
-  share.transcript = TranscriptAfter(association, share.writes);
-  bytes += share.transcript ? Transcript::kMaxSize : 0;
-  if (batch.sends.size() + share.writes > client::kMaxSendsInCommit ||
-      batch.bytes + bytes > client::kMaxBytesInCommit || batch.shares.size() == client::kMaxSendsInCommit) {
-    return false;
-  }
-  const size_t reads = dues.consumed.size();
-  share.reads = std::min(reads, client::kMaxUncommittedEvents - batch.reads);
-  batch.shares.push_back(share);
-  batch.bytes += bytes;
-  batch.reads += share.reads;
-  for (size_t i = 0; i < share.writes; ++i) batch.sends.push_back(ToOutgoing(association, dues.writes[i]));
-  if (share.reads == 0 && !share.transcript) return reads == 0;
-  client::Progress& progress = batch.progress.emplace_back(client::Progress{association.up.association});
-  if (share.reads != 0) progress.through = dues.consumed[share.reads - 1];
-  if (share.transcript) progress.checkpoint = batch.checkpoints.emplace_back(share.transcript->Save());
-  return share.reads == reads;
+void Uplink::PlaceOrders() {
+  for (const std::function<void()>& order : std::exchange(orders_, {})) order();
 }
 
-bool Uplink::Submit(const Batch& batch, const Will& will) {
-  std::optional<Bytes> checkpoint;
-  if (committed_will_ != will) Encoder{checkpoint.emplace()}(will);
-  if (batch.progress.empty() && batch.sends.empty() && !checkpoint && !has_answers_) return true;
-  const client::Result result = client_->CommitProgress(batch.progress, batch.sends, checkpoint);
-  if (!result) return false;
-  Unaccepted& commit = unaccepted_.emplace_back(Unaccepted{result.ticket, batch.sends.size()});
-  if (checkpoint) committed_will_ = will;
-  has_answers_ = false;
-  for (const Batch::Share& share : batch.shares) {
-    Association& association = *share.association;
-    Dues& dues = association.dues;
-    const size_t receipts_before = commit.receipts.size();
-    for (size_t count = share.writes; count > 0; --count, dues.writes.pop_front()) {
-      dues.charge -= dues.writes.front().charge();
-      unanswered_.OnWritten(dues.writes.front().errand);
-      association.unanswered.OnWritten(dues.writes.front().errand);
-      if (dues.writes.front().receipt) commit.receipts.push_back(dues.writes.front().receipt);
+// It is too large, or some send queue is full. Each prefix of its parts is a doubtful commit: first all marks, then the
+// writes in the order in which they were made, and last what is consumed and ended.
+Uplink::Outcome Uplink::CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms) {
+  std::vector<Part> parts;
+  for (const AssociationRef& each : due) parts.push_back({each.get()});
+  if (!SubmitWithoutWrites(parts, Stage::kEarly) || !SubmitWrites(due, terms.step)) return Outcome::kJammed;
+  const bool is_clean = terms.is_clean && full_.empty();
+  if (!SubmitWithoutWrites(parts, is_clean ? Stage::kLastClean : Stage::kLastDoubtful)) return Outcome::kJammed;
+  return is_clean == terms.is_clean ? Outcome::kAsAsked : Outcome::kDoubtful;
+}
+
+bool Uplink::SubmitWithoutWrites(std::span<const Part> parts, Stage stage) {
+  const Attempt attempt = Submit(parts, stage);
+  if (attempt != Attempt::kTooLarge) return attempt == Attempt::kDone;
+  HITLESS_ASSERT(parts.size() > 1);
+  const size_t half = parts.size() / 2;
+  return SubmitWithoutWrites(parts.first(half), stage) && SubmitWithoutWrites(parts.subspan(half), stage);
+}
+
+bool Uplink::SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step) {
+  using Turn = std::pair<uint64_t, Association*>;
+  std::deque<Turn> turns;
+  for (const AssociationRef& each : due) {
+    for (size_t count = CountWrites(*each, step), i = 0; i < count; ++i) {
+      turns.emplace_back(each->dues.writes[i].step, each.get());
     }
-    // A socket that polls writable must take the next write. But one full association does not fill a one-to-many one.
-    const bool alone = association.socket && association.socket->style != Socket::Style::kOneToMany;
-    if (alone && commit.receipts.size() > receipts_before && !client_->HasRoom(association.up.association)) {
-      on_congested_(association);
+  }
+  std::ranges::sort(turns);
+  for (size_t most = client::kMaxSendsInCommit; !turns.empty();) {
+    const auto end = turns.begin() + static_cast<ptrdiff_t>(std::min(most, turns.size()));
+    std::map<Association*, size_t> counts;
+    for (auto turn = turns.begin(); turn != end; ++turn) ++counts[turn->second];
+    std::vector<Part> parts;
+    for (const auto& [association, count] : counts) parts.push_back({association, count});
+    switch (Submit(parts, Stage::kEarly)) {
+      case Attempt::kDone:
+        turns.erase(turns.begin(), end);
+        break;
+      case Attempt::kTooLarge:
+        most = std::min(most, turns.size()) / 2;
+        HITLESS_ASSERT(most != 0);
+        break;
+      case Attempt::kRefused:
+        std::erase_if(turns, [&](const Turn& turn) { return full_.contains(turn.second->shared_from_this()); });
+        break;
+      case Attempt::kJammed:
+        return false;
     }
-    dues.consumed.erase(dues.consumed.begin(), dues.consumed.begin() + static_cast<ptrdiff_t>(share.reads));
-    if (share.transcript) association.transcript = *share.transcript;
-    dues.transcript_changed = false;
   }
   return true;
 }
 
-// The gateway has no room. A sender that still waits takes its write back, and the other writes wait here.
-void Uplink::Refuse(Association& association) {
-  Dues& dues = association.dues;
-  const auto is_awaited = [](const Write& write) {
-    return write.receipt && (write.info.sinfo_flags & SCTP_SENDALL) == 0;
+// The transcript with those writes, if it changes. A request whose answer is not among them stays unanswered in it, so
+// a successor is given it again.
+std::optional<Transcript> Uplink::TranscriptAfter(const Part& part, Stage stage) const {
+  Association& association = *part.association;
+  const Dues& dues = association.dues;
+  std::optional<Transcript> transcript;
+  const auto changed = [&]() -> Transcript& {
+    return transcript ? *transcript : transcript.emplace(association.transcript);
   };
-  if (std::ranges::any_of(dues.writes, is_awaited)) on_congested_(association);
-  counters_.messages_written -= std::erase_if(dues.writes, [&](const Write& write) {
-    if (!is_awaited(write)) return false;
-    write.Fail(EAGAIN);
-    dues.charge -= write.charge();
-    return true;
-  });
-  if (!dues.writes.empty()) full_.insert(association.shared_from_this());
+  if (dues.transcript_changed) changed();
+  for (size_t i = 0; i < part.writes; ++i) {
+    const Write& write = dues.writes[i];
+    if (write.opening == Protocol::kNone) continue;
+    changed().Observe(write.opening, Party::kProgram, write.payload, ntohl(write.info.sinfo_ppid),
+                      write.info.sinfo_stream);
+  }
+  // An effect does not wait for a handshake or for a peer's room, so it may show that these sends have returned.
+  const auto left_out = dues.writes.begin() + static_cast<ptrdiff_t>(part.writes);
+  const bool has_all = left_out == dues.writes.end();
+  const bool lacks_writes = !has_all && (full_.contains(association.shared_from_this()) ||
+                                         std::ranges::any_of(left_out, dues.writes.end(), &Write::early));
+  if (lacks_writes != association.transcript.lacks_writes()) changed().SetLacksWrites(lacks_writes);
+  const bool ends_now = stage != Stage::kEarly && (has_all || dues.ending == Ending::kAbort);
+  if (ends_now && PartingOf(association) != association.transcript.parting()) changed().Part(PartingOf(association));
+  return transcript;
+}
+
+// One commit of the gateway's. Unless it is done, nothing has changed but the list of the full.
+Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
+  struct Change {
+    Reads::Terms terms;
+    Reads::Plan plan;
+    std::optional<Transcript> transcript;
+    std::optional<Bytes> checkpoint;
+  };
+  std::vector<Change> changes(parts.size());
+  std::vector<client::Progress> progress;
+  std::vector<client::Outgoing> sends;
+  size_t bytes = 0, consumed = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const Part& part = parts[index];
+    const Association& association = *part.association;
+    Change& change = changes[index];
+    change.terms = {stage == Stage::kLastClean, UINT64_MAX, client::kMaxUncommittedEvents};
+    for (size_t i = part.writes; i < association.dues.writes.size(); ++i) {
+      change.terms.written_through = std::min(change.terms.written_through, association.dues.writes[i].step - 1);
+    }
+    change.plan = association.reads.PlanFor(change.terms);
+    change.transcript = TranscriptAfter(part, stage);
+    if (change.transcript || change.plan.mark) {
+      change.checkpoint = Save(change.transcript.value_or(association.transcript),
+                               change.plan.mark.value_or(association.reads.committed_mark()));
+      bytes += change.checkpoint->size();
+    }
+    if (change.plan.consumed != 0 || change.checkpoint) {
+      progress.push_back({association.up.association, change.plan.through, change.checkpoint});
+    }
+    consumed += change.plan.consumed;
+    for (size_t i = 0; i < part.writes; ++i) {
+      bytes += sends.emplace_back(ToOutgoing(association, association.dues.writes[i])).payload.size();
+    }
+    if (std::max(sends.size(), progress.size()) > client::kMaxSendsInCommit || bytes > client::kMaxBytesInCommit ||
+        consumed > client::kMaxUncommittedEvents) {
+      return Attempt::kTooLarge;
+    }
+  }
+
+  std::optional<Bytes> checkpoint;
+  if (committed_checkpoint_ != checkpoint_) Encoder{checkpoint.emplace()}(checkpoint_);
+  if (!progress.empty() || !sends.empty() || checkpoint || has_answers_) {
+    const client::Result result = client_->CommitProgress(progress, sends, checkpoint);
+    if (result.status == client::Status::kQueueFull && !sends.empty()) {
+      for (const Part& part : parts) {
+        const bool is_meant = result.full == 0 || result.full == part.association->up.association;
+        if (is_meant && part.writes != 0) full_.insert(part.association->shared_from_this());
+      }
+      return Attempt::kRefused;
+    }
+    if (!result) return Attempt::kJammed;
+    unaccepted_.push_back({result.ticket, sends.size()});
+  }
+  if (checkpoint) committed_checkpoint_ = checkpoint_;
+  has_answers_ = false;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    Association& association = *parts[index].association;
+    Dues& dues = association.dues;
+    Change& change = changes[index];
+    for (size_t count = parts[index].writes; count > 0; --count, dues.writes.pop_front()) {
+      dues.charge -= dues.writes.front().charge();
+    }
+    association.reads.OnCommitted(change.terms, change.plan);
+    if (change.plan.consumed != 0) association.up_sequence = 0;
+    if (change.transcript) association.transcript = *std::move(change.transcript);
+    if (change.checkpoint) association.up.checkpoint = *std::move(change.checkpoint);
+    dues.transcript_changed = false;
+  }
+  return Attempt::kDone;
+}
+
+void Uplink::SpendReserve() {
+  is_reserve_spent_ = true;
+  client_->OpenReserve();
 }
 
 void Uplink::AbortFull() {
   for (const AssociationRef& association : std::exchange(full_, {})) {
     Dues& dues = association->dues;
     if (dues.writes.empty()) continue;
-    Log("{} port {} has not taken the program's last {} writes. Aborting the association.",
-        association->peers.front().ToString(), association->up.peer_port, dues.writes.size());
-    counters_.sends_failed += dues.writes.size();
-    for (const Write& write : std::exchange(dues.writes, {})) write.Fail(ECONNABORTED);
+    Log("{} has not taken the program's last {} writes. Aborting the association.", association->Describe(),
+        dues.writes.size());
+    counters_.sends_failed += std::exchange(dues.writes, {}).size();
     dues.charge = 0;
     dues.ending = Ending::kAbort;
     Note(*association);
@@ -211,44 +281,27 @@ void Uplink::End(Association& association) {
   if (result) unaccepted_.push_back({result.ticket});
 }
 
-void Uplink::Unaccepted::Fail() const {
-  for (const std::shared_ptr<Receipt>& receipt : receipts) receipt->Fail(ECONNRESET);
-}
-
-void Uplink::Prune() {
+// When the pair has lost its state, the sends come back as failed and the reads go to nobody else. Nothing is undone.
+uint64_t Uplink::PollAccepted() {
   for (; !unaccepted_.empty(); unaccepted_.pop_front()) {
-    Unaccepted& oldest = unaccepted_.front();
-    const client::Status status = client_->AwaitAcceptance(oldest.ticket, 0s);
-    if (status == client::Status::kOk) continue;
-    if (status == client::Status::kTimedOut) return;
-    oldest.Fail();  // It stays to be written off, but its senders need not wait for that.
-    return oldest.receipts.clear();
+    const client::Status status = client_->AwaitAcceptance(unaccepted_.front().ticket, 0s);
+    if (status != client::Status::kOk && status != client::Status::kStateLost) break;
+    accepted_step_ = std::max(accepted_step_, unaccepted_.front().step);
   }
-}
-
-bool Uplink::has_senders_waiting() const {
-  return std::ranges::any_of(unaccepted_, [](const Unaccepted& commit) { return !commit.receipts.empty(); });
-}
-
-bool Uplink::is_settled(const Will& will) {
-  Prune();
-  return listed_.empty() && full_.empty() && committed_will_ == will && unaccepted_.empty();
+  return accepted_step_;
 }
 
 void Uplink::WriteOff() {
-  Prune();
+  PollAccepted();
   Retry();
-  for (const Unaccepted& commit : std::exchange(unaccepted_, {})) {
-    counters_.writes_lost += commit.writes;
-    commit.Fail();
-  }
+  for (const Unaccepted& commit : std::exchange(unaccepted_, {})) counters_.writes_lost += commit.writes;
   for (const AssociationRef& association : std::exchange(listed_, {})) {
-    counters_.writes_lost += association->dues.writes.size();
-    for (const Write& write : std::exchange(association->dues, {}).writes) write.Fail(ECONNRESET);
+    counters_.writes_lost += std::exchange(association->dues, {}).writes.size();
   }
-  committed_will_.reset();
-  unanswered_ = {};
-  urgent_ = has_answers_ = false;
+  holding_.clear();
+  orders_.clear();
+  committed_checkpoint_.reset();
+  has_output_ = has_answers_ = is_reserve_spent_ = false;
 }
 
 }  // namespace hitless::exec

@@ -6,88 +6,111 @@
 #include "hitless/client.h"
 #include "sidecar/association.h"
 #include "sidecar/counters.h"
-#include "sidecar/unanswered.h"
 
 namespace hitless::exec {
 
-// What one sidecar leaves to the next, in the application's checkpoint.
-struct Will {
-  bool settled = true;          // its last commit had every read that the program made
-  uint32_t last_reads = 0;      // on which the program may not have acted
+// What one sidecar leaves to the next.
+struct ApplicationCheckpoint {
+  bool settled = true;          // it has left in good order
+  uint32_t unanswered = 0;      // finished reads for which the program had written nothing
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
+  bool sees_effects = false;    // so no unmarked read has had one
 
-  friend bool operator==(const Will&, const Will&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.settled, self.last_reads, self.ports); }
+  friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.settled, self.unanswered, self.ports, Appended(self.sees_effects));
+  }
 };
 
-// Commits the associations' dues.
+// Turns the associations' reads and dues into commits.
 //
-// A write is never accepted before the reads that came before it. So whatever a successor reads again has had no effect
-// that a peer could see.
+// A write is never accepted before the reads that came before it are consumed or marked, nor before an earlier write
+// that the gateway has room for. An ending or an order comes behind all of those.
 class Uplink {
  public:
-  // `on_congested` is called before the sender of that association's last write is answered.
-  Uplink(std::unique_ptr<client::Client> client, Counters& counters, std::function<void(Association&)> on_congested)
-      : client_(std::move(client)), counters_(counters), on_congested_(std::move(on_congested)) {}
+  struct Terms {
+    bool is_clean = false;
+    uint64_t step = 0;  // Later writes wait for the next commit.
+  };
+  enum class Outcome {
+    kAsAsked,
+    kDoubtful,  // The gateway has no room for some writes, so no read counts as finished.
+    kJammed,    // The library takes nothing at present.
+  };
+
+  // `on_consumed` is called for an association that has ended, when it has no unconsumed reads left.
+  Uplink(std::unique_ptr<client::Client> client, Counters& counters, std::function<void(Association&)> on_consumed)
+      : client_(std::move(client)), counters_(counters), on_consumed_(std::move(on_consumed)) {}
 
   client::Client& client() { return *client_; }
-  Unanswered& unanswered() { return unanswered_; }  // A write counts once it is committed.
+  ApplicationCheckpoint& checkpoint() { return checkpoint_; }
 
-  void Note(Association& association);  // its dues have grown
+  void Note(Association& association);  // its reads or dues have changed
   void NoteAnswer() { has_answers_ = true; }
-  // Commits at once if there are writes, and reads a little later. Returns when it is next due.
-  Instant Flush(Instant now, const Will& will);
+  void OrderAfterCommit(std::function<void()> order) { orders_.push_back(std::move(order)); }
   void Retry();  // those whose send queue was full
 
-  bool has_senders_waiting() const;
-  bool is_settled(const Will& will);  // everything has been accepted
+  bool has_output() const { return has_output_ || !orders_.empty(); }
+  bool has_dues() const { return !listed_.empty() || has_answers_ || committed_checkpoint_ != checkpoint_; }
+  bool has_writes_left_out() const { return !full_.empty(); }
+  // All with reads that are unconsumed.
+  std::vector<AssociationRef> Unconsumed() const;
+
+  Outcome Commit(const Terms& terms);
+  void PlaceOrders();  // after a commit
+  // Takes note of what has been accepted. Returns the step of the last such commit.
+  uint64_t PollAccepted();
+  bool has_unaccepted() const { return !unaccepted_.empty(); }
+  bool is_settled() const { return !has_dues() && !has_output() && full_.empty() && unaccepted_.empty(); }
+
+  // A commit may always use the reserve, for sends that had credit. After this, credit is given for the reserve too.
+  void SpendReserve();
+  bool is_reserve_spent() const { return is_reserve_spent_; }
   // Aborts the associations whose writes still wait for room, so that their peers see no stream with a hole.
   void AbortFull();
+  void DropOrders() { orders_.clear(); }
   // Forgets all that is not accepted, and counts it.
   void WriteOff();
 
  private:
-  struct Batch {
-    struct Share {
-      Association* association;
-      size_t writes = 0;
-      size_t reads = 0;
-      std::optional<Transcript> transcript;  // if it changes
-    };
-    std::vector<Share> shares;
-    std::vector<client::Progress> progress;
-    std::vector<client::Outgoing> sends;
-    std::deque<Bytes> checkpoints;
-    size_t reads = 0;
-    size_t bytes = 0;
+  struct Part {
+    Association* association = nullptr;
+    size_t writes = 0;  // its first so many
   };
-
+  enum class Stage {
+    kEarly,  // More of this commit follows.
+    kLastDoubtful,
+    kLastClean,
+  };
+  enum class Attempt { kDone, kTooLarge, kRefused, kJammed };
   struct Unaccepted {
     client::Ticket ticket = 0;
     size_t writes = 0;
-    std::vector<std::shared_ptr<Receipt>> receipts;
-
-    void Fail() const;
+    uint64_t step = 0;  // that is safe with it, or zero
   };
 
-  bool Add(Batch& batch, Association& association, bool with_writes) const;
-  bool Commit(std::span<const AssociationRef> associations, bool with_writes, const Will& will);
-  bool Submit(const Batch& batch, const Will& will);
+  size_t CountWrites(Association& association, uint64_t step) const;
+  Outcome CommitInParts(const std::vector<AssociationRef>& due, const Terms& terms);
+  bool SubmitWrites(const std::vector<AssociationRef>& due, uint64_t step);
+  bool SubmitWithoutWrites(std::span<const Part> parts, Stage stage);
+  Attempt Submit(std::span<const Part> parts, Stage stage);
+  std::optional<Transcript> TranscriptAfter(const Part& part, Stage stage) const;
   void End(Association& association);
-  void Refuse(Association& association);
-  void Prune();
 
   std::unique_ptr<client::Client> client_;
   Counters& counters_;
-  std::function<void(Association&)> on_congested_;
-  Unanswered unanswered_;
+  std::function<void(Association&)> on_consumed_;
+  ApplicationCheckpoint checkpoint_;
+  std::optional<ApplicationCheckpoint> committed_checkpoint_;
   std::vector<AssociationRef> listed_;
+  std::set<AssociationRef> holding_;  // reads that were left unconsumed
   std::set<AssociationRef> full_;
-  bool urgent_ = false;
-  bool has_answers_ = false;
-  Instant waiting_since_ = kNever;
-  std::optional<Will> committed_will_;
+  std::vector<std::function<void()>> orders_;
   std::deque<Unaccepted> unaccepted_;
+  uint64_t accepted_step_ = 0;
+  bool has_output_ = false;
+  bool has_answers_ = false;
+  bool is_reserve_spent_ = false;
 };
 
 }  // namespace hitless::exec

@@ -93,7 +93,6 @@ async def measure(setting, where):
         setting.path("asps.toml").write_text(configuration.toml_text(own))
         far.start(Program("gateway", [setting.hitless(), "run", setting.path("asps.toml")], setting.log("gateway")))
         options = ["-a", configuration.APPLICATION, "-g", setting.scratch("asps") / "application.sock"]
-        options += ["--write-behind"]  # The generator must not be the limit.
         log = setting.log("asps")
         far.start(Program("ASPs", [setting.hitless(), "exec", *options, "--", *asps], log))
     await until(lambda: "done" in log.read_text() or "Error" in log.read_text(), 120)

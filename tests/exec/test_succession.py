@@ -60,10 +60,10 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
         for text in (b"one", b"two", b"three"):
             peer.send(text)
     assert texts(read, 2) == ["one", "two"]
-    assert stalled.receive(2) == ("on",)
     read.send(b"last write")
-    crash(first)
     assert peers[0].receive() == ("last write", END)
+    assert stalled.receive(2) == ("on",)
+    crash(first)
     late = visit(linux, port)
     late.send(b"while nobody was there")
 
@@ -78,7 +78,7 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     second.terminate()
     before, after = first.counters(), second.counters()
     assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
-    assert before["unread_handed_over"] <= 7 and after["reads_maybe_lost"] <= 2
+    assert before["unread_handed_over"] <= 7 and after["reads_unanswered"] + after["messages_set_aside"] <= 2
     assert (after["associations_inherited"], after["sudden_successions"], after["reads_maybe_repeated"]) == (3, 0, 0)
 
 
@@ -96,7 +96,7 @@ def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
 
 
 def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_broken(linux, program):
-    first, port = program("--write-behind"), next(_ports)
+    first, port = program(), next(_ports)
     door = listen(first, port)
     peer, ours = visit(linux, port), door.accept()
     second = program()
@@ -117,7 +117,10 @@ def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_brok
     first.terminate()
     assert first.counters()["writes_lost"] == 1
     second.terminate()
-    assert (second.counters()["sudden_successions"], second.counters()["reads_maybe_repeated"]) == (1, 1)
+    assert (second.counters()["sudden_successions"], second.counters()["reads_maybe_repeated"]) == (
+        1,
+        0,
+    )  # Its effects would have waited.
 
 
 def set_up_ng(asker, answerer, answer=NG_SETUP_RESPONSE):
@@ -281,7 +284,7 @@ def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
 
 
 def test_writes_that_meet_the_end_of_their_association_all_come_back(linux, program):
-    process, port = program("--write-behind"), next(_ports)
+    process, port = program(), next(_ports)
     ours = listen(process, port, "many", events=["association", "send_failed"])
     peer = visit(linux, port)
     assert ours.receive()[0] == "up"

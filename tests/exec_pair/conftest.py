@@ -4,7 +4,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from lab import Lab, Peer, Program
+from lab import Aside, Lab, Peer, Program
 from listing_peer import ListingPeer
 
 _names = (f"app{number}" for number in itertools.count())
@@ -64,12 +64,17 @@ def gateway(lab):
 
 
 @pytest.fixture
-def run(lab, gateway, port, name):
+def aside(lab, name):
+    return Aside(lab.folder / f"{name}.sqlite")
+
+
+@pytest.fixture
+def run(lab, gateway, port, name, aside):
     """Starts programs under `hitless exec`, all as one application."""
     started = []
 
     def start(text, *options):
-        options = ["-a", name, *gateway, *options]
+        options = ["-a", name, "--aside", aside.file, *gateway, *options]
         started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}"))
         return started[-1]
 

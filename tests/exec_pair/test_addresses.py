@@ -172,7 +172,7 @@ except OSError:
     pass
 ours.sendto(b"by address", PEER); time.sleep(100)
 """
-    program = run(text, "--finish-within", 100, "--rest-for", 100)
+    program = run(text, "--finish-within", 100)
     earlier = peer.connect(port, local_port=port)
     peer.send(earlier, b"request")
     program.await_saying("working")

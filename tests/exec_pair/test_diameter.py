@@ -9,7 +9,7 @@ import pytest
 from lab import TIMEOUT_S, eventually
 from test_reads import DIAMETER_READER, TWO_WAY_RELAY, diameter
 
-REQUEST, ANSWER = 0xC0, 0x40
+REQUEST, REPEATED_REQUEST, ANSWER = 0xC0, 0xD0, 0x40
 DISCONNECT_ANSWER = struct.pack("!5I", 1 << 24 | 20, 282, 0, 9, 9)
 
 
@@ -78,7 +78,9 @@ def test_each_answer_is_read_once_though_the_successor_replays_otherwise(
     first.crash()
     second = run(DIAMETER_READER % "SOCK_STREAM", *replay(later))
     eventually(lambda: sent[3].hex() in second.said("read"))
-    assert sorted(first.said("read")[1:] + second.said("read")) == sorted(each.hex() for each in sent)
+    repeat, *reads = second.said("read")
+    assert repeat == diameter(REPEATED_REQUEST, 0).hex()
+    assert sorted(first.said("read")[1:] + reads) == sorted(each.hex() for each in sent)
 
 
 def test_a_request_is_not_lost_if_the_program_closes_on_the_answer_that_has_passed_it(start, peer, port):
@@ -251,7 +253,6 @@ threading.Thread(target=fill).start()
     assert client.await_messages(1) == [diameter(ANSWER, 0)]
 
 
-@pytest.mark.xfail(reason="A restart can neither wait for ever, nor keep any number of requests to get at an answer.")
 @pytest.mark.parametrize("why", ["late", "behind a full window"])
 def test_a_planned_restart_loses_no_answer_that_is_held_up(start, new_peer, port, why):
     text = TWO_WAY_RELAY.replace("recv(100)", "recv(200000)[:20]")
@@ -277,13 +278,37 @@ def test_a_planned_restart_loses_no_answer_that_is_held_up(start, new_peer, port
     assert diameter(ANSWER, 0) in client.await_last(diameter(REQUEST, 1000))
 
 
-def test_every_open_request_of_a_program_that_dies_is_counted_however_long_ago_it_was_read(start, peer, port):
-    first, association = start(DIAMETER_READER % "SOCK_STREAM"), peer.connect(port)
-    for number in range(3):
-        time.sleep(0.2)
+@pytest.mark.parametrize("how", ["crash", "kill", "stop"])
+def test_the_open_requests_and_no_others_reach_the_successor_marked_as_repeats(start, peer, port, how):
+    first, association = start(DIAMETER_READER % "SOCK_STREAM", 0.2), peer.connect(port)
+    for number in range(4):
         peer.send(association, diameter(REQUEST, number))
-        first.await_saying("read", number + 1)
+    first.await_saying("read", 4)
+    for count, number in enumerate((2, 0), 1):
+        first.stdin.write(diameter(ANSWER, number).hex().encode() + b"\n")
+        peer.await_messages(count)
+    getattr(first, how)()
+    peer.send(association, diameter(REQUEST, 4))
+    expected = [diameter(REPEATED_REQUEST, 1), diameter(REPEATED_REQUEST, 3), diameter(REQUEST, 4)]
+    assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read", 3) == [each.hex() for each in expected]
+
+
+def test_a_request_that_was_open_during_an_effect_is_set_aside(start, peer, port, aside, tmp_path):
+    text = f"""
+ours, ledger = listening().accept()[0], open("{tmp_path}/ledger", "ab", 0)
+message = ours.recv(100)
+say("read")
+select.select([ours, sys.stdin], [], [])
+ledger.write(message)
+say("entered")
+ours.recv(100)
+"""
+    first, association = start(text), peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0))
+    first.await_saying("read")
+    first.tell()
+    first.await_saying("entered")
     first.crash()
-    second = start(DIAMETER_READER % "SOCK_STREAM")
-    eventually(lambda: "may not have acted" in second.log())
-    assert "on its last 3 reads" in second.log()
+    peer.send(association, diameter(REQUEST, 1))
+    assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read") == [diameter(REQUEST, 1).hex()]
+    assert aside.await_payloads(1) == [diameter(REQUEST, 0)]

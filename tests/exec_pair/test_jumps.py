@@ -3,7 +3,6 @@
 import os
 import platform
 import signal
-import struct
 from pathlib import Path
 
 import hitless
@@ -38,20 +37,10 @@ int main(int count, char** words) {
   getchar(), close(ours), sleep(100);
 }
 """
-RECEIPTS, LAST_RECEIPT_AT = 1 << 16, 16396  # in exec/channel.h
 
 
 def descriptors_of(program):
     return sorted(os.listdir(f"/proc/{program.child()}/fd"))
-
-
-def count_busy_receipts(program):
-    files = Path(f"/proc/{program.pid}/fd").iterdir()
-    with open(next(each for each in files if "memfd:hitless-exec" in os.readlink(each)), "rb") as commons:
-        commons.seek(LAST_RECEIPT_AT)
-        last, *states = struct.unpack(f"{1 + RECEIPTS}I", commons.read(4 + 4 * RECEIPTS))
-    assert last != 0, "The layout has changed."
-    return RECEIPTS - states.count(0)
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="Only there does the library see where a jump lands.")
@@ -63,7 +52,6 @@ def test_jumps_out_of_a_call_leak_nothing(run, peer, port, tmp_path, call):
     program.tell()
     peer.await_last(b"last")
     assert descriptors_of(program) == before
-    eventually(lambda: count_busy_receipts(program) == 0)
 
 
 def test_a_socket_is_closed_wherever_jumps_have_left_its_calls(run, peer, port, tmp_path):

@@ -11,6 +11,7 @@ import pytest
 from lab import eventually
 
 ADDRESS, COUNT = "192.0.2.30", 600  # more messages than a socket holds
+BACKLOG = [b"%d" % number for number in range(COUNT)]
 # It reads on its second port at once, and on the first only when it is told to.
 READER = """
 door, other = listening(kind=socket.%s), listening(PORT + 1, socket.SOCK_SEQPACKET)
@@ -105,13 +106,14 @@ ours = listening(); say("read", [int(each.recv(2000)) for each in [ours.accept()
 
 
 @pytest.mark.parametrize("accepts", [True, False], ids=["accepted", "not yet accepted"])
-def test_a_backlog_that_no_successor_can_get_is_counted_as_discarded(lab, run, peer, port, accepts):
-    program = run(READER % ("SOCK_STREAM", accepts, COUNT))
+def test_a_backlog_that_no_successor_can_get_is_set_aside(lab, run, peer, port, accepts, aside):
+    program = run(READER % ("SOCK_STREAM", accepts, COUNT), "--claim-within", 2)
     leave_behind(lab, program, peer, port)
     start_afresh(lab)
     program.await_turn(2)
     program.stop()
-    assert f"unread_discarded={COUNT}" in program.log() and "unread_handed_over" not in program.log()
+    assert "unread_" not in program.log()
+    assert [each for each in aside.payloads("state_lost") if each != b"mark"] == BACKLOG
 
 
 @pytest.mark.parametrize(
@@ -157,16 +159,28 @@ other.close()
     assert successor.await_saying("first") == ["anew"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-exec-drops-the-last-copy.md")
-def test_a_successor_gets_the_backlog_that_the_gateway_has_lost(lab, run, peer, port):
+@pytest.mark.parametrize("how", ["crash", "kill"])
+def test_a_successor_can_be_fed_the_backlog_that_the_gateway_has_lost(lab, run, peer, port, aside, how):
     program = run(READER % ("SOCK_SEQPACKET", False, COUNT))
     leave_behind(lab, program, peer, port)
     start_afresh(lab)
     program.await_turn(2)
-    program.stop()
-    successor = run("ours = listening(kind=socket.SOCK_SEQPACKET); say('first', ours.recv(10).decode())")
-    peer.send(peer.connect(port), b"anew")
-    assert successor.await_saying("first") == ["0"]
+    getattr(program, how)()
+    successor = run("ours = listening(kind=socket.SOCK_SEQPACKET)\nwhile True: say('read', ours.recv(10).decode())")
+    peer.connect(port)
+    aside.command("feed", "--all")
+    assert [each.encode() for each in successor.await_saying("read", COUNT)] == BACKLOG
+    eventually(lambda: set(aside.payloads()) <= {b"mark"})  # which was for the other port
+
+
+def test_the_last_copies_leave_the_store_once_the_program_has_finished_them(lab, run, peer, port, aside):
+    program = run(READER % ("SOCK_STREAM", True, COUNT))
+    leave_behind(lab, program, peer, port)
+    start_afresh(lab)
+    aside.await_payloads(COUNT)
+    program.tell()
+    program.await_saying("read")
+    eventually(lambda: aside.payloads() == [])
 
 
 @pytest.mark.parametrize("accepts", [True, False], ids=["accepted", "not yet accepted"])

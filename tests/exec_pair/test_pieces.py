@@ -4,7 +4,6 @@ import hitless
 import pytest
 from lab import MODES
 
-REPEATED = pytest.mark.xfail(strict=True, reason="journal/bug-exec-pieces-repeated.md")
 PIECES = [b"%04d" % number for number in range(4)]
 RELAY = """
 ours = listening().accept()[0]
@@ -21,10 +20,9 @@ time.sleep(100)
 """
 
 
-@REPEATED
 @MODES
 @pytest.mark.parametrize("how", ["crash", "stop"])
-def test_a_relay_forwards_no_piece_twice(run, peer, port, how, mode):
+def test_a_relay_forwards_no_piece_twice(run, peer, port, how, mode, aside):
     first = run(RELAY % PIECES[1], "--finish-within", 0.1, *mode)
     association = peer.connect(port)
     peer.send(association, b"".join(PIECES))
@@ -32,11 +30,11 @@ def test_a_relay_forwards_no_piece_twice(run, peer, port, how, mode):
     peer.send(association, b"next")
     getattr(first, how)()
     run(RELAY % None)
-    assert peer.await_last(b"next") == [*PIECES, b"next"]
+    assert peer.await_last(b"next") == [*PIECES[:2], b"next"]
+    assert aside.await_payloads(1) == [b"".join(PIECES)]
 
 
-@REPEATED
-def test_a_relay_whose_sidecar_is_killed_forwards_no_piece_twice(run, peer, port):
+def test_a_relay_whose_sidecar_is_killed_forwards_no_piece_twice(run, peer, port, aside):
     first = run(RELAY % PIECES[1])
     association = peer.connect(port)
     peer.send(association, b"".join(PIECES))
@@ -44,12 +42,12 @@ def test_a_relay_whose_sidecar_is_killed_forwards_no_piece_twice(run, peer, port
     first.kill()
     peer.send(association, b"next")
     run(RELAY % None)
-    assert peer.await_last(b"next") == [*PIECES, b"next"]
+    assert peer.await_last(b"next") == [*PIECES[:2], b"next"]
+    assert aside.await_payloads(1) == [b"".join(PIECES)]
 
 
-@REPEATED
 @pytest.mark.parametrize("mark", [b"", b"#"], ids=["as-it-is", "rewritten"])
-def test_a_relay_forwards_no_piece_to_another_association_twice(run, new_peer, port, mark):
+def test_a_relay_forwards_no_piece_to_another_association_twice(run, new_peer, port, mark, aside):
     text = """
 source, sink = listening(), listening(PORT + 1)
 source, sink = source.accept()[0], sink.accept()[0]
@@ -65,27 +63,42 @@ while piece := source.recv(4):
     first.crash()
     source.send(association, b"next")
     run(text % (mark, None))
-    assert sink.await_last(mark + b"next") == [mark + each for each in (*PIECES, b"next")]
+    assert sink.await_last(mark + b"next") == [mark + each for each in (*PIECES[:2], b"next")]
+    assert aside.await_payloads(1) == [b"".join(PIECES)]
 
 
-@pytest.mark.parametrize(
-    "then, protocol",
-    [("", 0), ("ours.send(b'unrelated');", 0), ("ours.send(b'unrelated');", 18)],
-    ids=["no-write", "unrelated-write", "signaling-protocol"],
-)
-def test_a_message_whose_beginning_has_had_no_effect_reaches_the_successor_whole(run, peer, port, then, protocol):
-    first = run(HEADER_FIRST % (then + "say('begun'); time.sleep(100)"))
-    peer.send(peer.connect(port), b"head and body", payload_protocol=protocol)
-    first.await_saying("begun")
+def test_a_message_that_was_answered_on_a_peek_is_not_answered_again(run, peer, port, aside):
+    first = run("ours = listening().accept()[0]; ours.send(ours.recv(100, socket.MSG_PEEK)); time.sleep(100)")
+    association = peer.connect(port)
+    peer.send(association, b"seen")
+    peer.await_messages(1)
     first.crash()
+    peer.send(association, b"next")
+    run(RELAY % None)
+    assert peer.await_last(b"next") == [b"seen", b"next"]
+    assert aside.await_payloads(1) == [b"seen"]
+
+
+@pytest.mark.parametrize("how", ["crash", "stop"])
+def test_a_message_whose_beginning_has_had_no_effect_reaches_the_successor_whole(run, peer, port, how):
+    first = run(HEADER_FIRST % "say('begun'); time.sleep(100)", "--finish-within", 0.1)
+    peer.send(peer.connect(port), b"head and body")
+    first.await_saying("begun")
+    getattr(first, how)()
     assert run(HEADER_FIRST % "").await_saying("read") == ["head and body"]
 
 
-def test_a_planned_restart_leaves_a_begun_message_and_its_association_to_the_successor(run, peer, port):
-    first = run(HEADER_FIRST % "say('begun')\nwhile True: ours.send(b'beat'); select.select([], [], [], 0.4)")
-    peer.send(peer.connect(port), b"head and body")
-    first.await_saying("begun")
-    first.stop()
-    assert run(HEADER_FIRST % "ours.send(b'second')").await_saying("read") == ["head and body"]
+@pytest.mark.parametrize("protocol", [0, 18], ids=["any-protocol", "signaling-protocol"])
+@pytest.mark.parametrize("how", ["crash", "stop"])
+def test_a_begun_message_that_a_write_has_followed_is_kept_whole(run, peer, port, aside, how, protocol):
+    """The program makes the same calls as a relay of pieces, so only the operator can know that it is none."""
+    first = run(HEADER_FIRST % "while True: ours.send(b'beat'); select.select([], [], [], 0.4)")
+    peer.send(peer.connect(port), b"head and body", payload_protocol=protocol)
+    peer.await_messages(1)
+    getattr(first, how)()
+    second = run(HEADER_FIRST % "ours.send(b'second')")
+    assert aside.await_payloads(1) == [b"head and body"]
+    aside.command("feed", "--all")
+    assert second.await_saying("read") == ["head and body"]
     peer.await_last(b"second")
     assert not peer.of(hitless.Down)

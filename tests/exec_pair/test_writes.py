@@ -61,19 +61,27 @@ def test_the_last_writes_reach_a_slow_peer(run, peer, port, mode, how):
     assert numbers(peer.await_last(b"the end")[:-1]) == list(range(int(written)))
 
 
-def test_writes_behind_that_even_the_reserve_has_no_room_for_abort_their_association(run, peer, port):
+def test_no_send_returns_that_even_the_reserve_has_no_room_for(run, peer, port):
+    text = """
+ours, count = listening().accept()[0], 0
+try:
+    while select.select([], [ours], [], 0.3)[1]:
+        ours.send(b"%d " % count + bytes(200000), socket.MSG_DONTWAIT)
+        count += 1
+except BlockingIOError:
+    pass
+say("written", count)
+time.sleep(100)
+"""
     written = []
-    for life in range(10):
-        program = run(FLOOD.replace("bytes(4000)", "bytes(200000)"), "--write-behind")
+    for life in range(4):
+        program = run(text)
         if life == 0:
             peer.connect(port)
         written += range(int(program.await_saying("written")[0]))
         program.stop()
-        if "Aborting the association" in program.log():
-            break
-    eventually(lambda: peer.of(hitless.Down) or len(peer.got()) == len(written))
-    assert [each.reason for each in peer.of(hitless.Down)] == [hitless.CloseReason.PEER_ABORTED]
-    assert numbers(peer.got()) == written[: len(peer.got())]
+    run(LAST_WORD)
+    assert numbers(peer.await_last(b"the end")[:-1]) == written
 
 
 def test_no_write_dies_with_the_machine(run, peer, port):
@@ -359,10 +367,10 @@ sys.stdin.readline()
 try:
     ours.send(b"of the deposed")
 except ConnectionResetError:
-    say("refused")
+    say_unfenced("refused")
 time.sleep(100)
 """
-    first = run(text)
+    first = run(text, "--fence-every-send")
     association = peer.connect(port)
     first.await_saying("accepted")
     first.send_signal(signal.SIGSTOP)

@@ -95,7 +95,7 @@ class SingleGateway(Subject):
         prelude = f"umount --lazy --quiet {disks}; "
         prelude += 'mount -t tmpfs settings /proc/sys/net && mkdir /proc/sys/net/sctp && exec "$@"'
         command = ["unshare", "--mount", "sh", "-c", prelude, "sh", setting.hitless(), "exec"]
-        command += ["--write-behind"]  # One thread sends at the workload's rate, and no fault is aimed at it.
+        command += ["--aside", setting.path("aside.sqlite")]
         command += ["-a", configuration.APPLICATION, "--key-file", configuration.key_file(setting, "application")]
         command += ["--gateway", ",".join(self.endpoints(host)), "--", setting.tool("hitless-socket-peer")]
         command += peers.stack_options(setting, "linux", [setting.network.service["a"]], setting.network.udp_port)

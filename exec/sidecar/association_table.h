@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "sidecar/address_claims.h"
+#include "sidecar/aftermath.h"
+#include "sidecar/socket.h"
+
+namespace hitless::exec {
+
+// The gateway's associations and the program's attempts to connect, and which of them a socket may take up.
+class AssociationTable {
+ public:
+  explicit AssociationTable(Commons& commons) : commons_(commons) {}
+
+  AssociationRef Add(const client::Up& up);
+  AssociationRef Find(client::Association id) const;
+  Association& FindOrInvent(client::Association id);  // A send may come back after its association has ended.
+  // Once its Down has been consumed, and all behind that.
+  void RemoveIfSpent(const Association& association);
+  std::vector<AssociationRef> OldestFirst() const;
+  bool IsFull() const { return all.size() - unclaimed.size() + connecting.size() >= Commons::kSlots - 1; }
+
+  // Gives it a name that the program can use, if it has none.
+  void Attach(Association& association, Socket& socket);
+  uint16_t RankOf(const Association& attempt) const;
+  // The unclaimed associations of which one is to take the place of that attempt, the chosen one first. If that has
+  // ended, the others wait until the program has connected again.
+  std::vector<AssociationRef> ChooseFor(const Association& attempt);
+  void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
+
+  absl::flat_hash_map<client::Association, AssociationRef> all;
+  std::map<client::Association, AssociationRef> unclaimed;
+  std::map<uint64_t, AssociationRef> connecting;  // by the context of the order
+  absl::flat_hash_set<Association*> awaited;      // inherited ones for which data waits
+  Aftermath aftermath;
+  AddressClaims address_claims;
+
+ private:
+  bool AreRanksTelling(const Association& attempt) const;
+
+  Commons& commons_;
+  sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
+};
+
+// Whether the program, which connects to a peer, can be given an association that there is to that peer already.
+bool Fits(const Association& attempt, const Association& candidate);
+
+}  // namespace hitless::exec

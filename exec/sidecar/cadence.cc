@@ -1,0 +1,138 @@
+#include "sidecar/cadence.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+
+namespace hitless::exec {
+namespace {
+
+constexpr Duration kFeedFor = 500us;
+// Output and input wait so long for a thread that sleeps in the middle of a message, and so long for one that runs.
+constexpr Duration kForSleepers = 2ms, kForRunners = 100ms;
+// A program that has not rested is fed without pause for the first time, and then held for at most the second.
+constexpr Duration kRestlessFor = 100ms, kRetryFor = 5ms;
+constexpr size_t kRestlessBatch = 256;
+constexpr Duration kLongestQuickStep = 20ms;  // The batch grows no further, since peers wait for the whole of it.
+// The longer the program has been quiet without resting, the more seldom it is looked at.
+constexpr Duration kQuickestLook = 20us, kSlowestLook = 50ms;
+constexpr Duration kToBeginReading = 200us;
+
+}  // namespace
+
+void Cadence::OnStir(Instant now) {
+  stirred_ = now;
+  next_look_ = std::min(next_look_, now + kQuickestLook);
+  rest_seen_ = false;
+}
+
+void Cadence::OnRead(Instant now) {
+  Open(now);
+  OnStir(now);
+}
+
+void Cadence::OnFed(Instant now, size_t messages, bool more_waits) {
+  OnRead(now);
+  fed_ += messages;
+  was_limited_ |= more_waits && fed_ >= batch_;
+}
+
+void Cadence::Hold(Instant now) {
+  if (state_ == State::kFeeding) Enter(State::kHolding, now);
+}
+
+void Cadence::Open(Instant now) {
+  if (state_ != State::kClear) return;
+  Enter(State::kFeeding, now);
+  opened_ = now;
+  next_look_ = now + kQuickestLook;
+}
+
+void Cadence::Enter(State state, Instant now) {
+  state_ = state;
+  entered_ = now;
+  was_restless_ |= state == State::kRestless;
+}
+
+size_t Cadence::Allowance(Instant now) const {
+  if (rest_seen_) return 0;
+  switch (state_) {
+    case State::kClear:
+      return batch_;
+    case State::kFeeding:
+      return now < entered_ + kFeedFor ? batch_ - std::min(fed_, batch_) : 0;
+    case State::kHolding:
+      return 0;
+    case State::kRestless:
+      return std::max(batch_, kRestlessBatch);
+  }
+  return 0;
+}
+
+bool Cadence::IsOutOfPatience(Instant now, Activity activity) const {
+  if (now >= entered_ + (was_restless_ ? kRetryFor : kForRunners)) return true;
+  const bool could_take_input = activity == Activity::kSomeAtWork || activity == Activity::kAtRest;
+  return now >= stirred_ + kForSleepers && (could_take_input || was_restless_);
+}
+
+Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer& program) {
+  const bool is_overdue = now >= pending.deadline;
+  // Without reads there is nothing to doubt, and nothing for output to wait for.
+  if (state_ == State::kClear)
+    return {pending.has_output || is_overdue ? Commit::kClean : Commit::kNone, pending.deadline};
+  if (rest_seen_ && pending.may_rest) return {Commit::kClean};
+  rest_seen_ = false;
+  output_since_ = pending.has_output ? std::min(output_since_, now) : kNever;
+  if (is_overdue || (pending.has_output && was_restless_)) return {Commit::kDoubtful, now + kQuickestLook};
+  if (state_ == State::kFeeding && Allowance(now) == 0) Enter(State::kHolding, now);
+  if (state_ == State::kRestless && now >= entered_ + kRestlessFor) Enter(State::kHolding, now);
+  if (pending.awaits_pair) {  // The wait is not the program's.
+    stirred_ = now;
+    if (state_ == State::kHolding) entered_ = now;
+    return {pending.has_output ? Commit::kDoubtful : Commit::kNone, pending.deadline};
+  }
+  if (now < next_look_) return {Commit::kNone, std::min(next_look_, pending.deadline)};
+
+  // A look is dear, so it is saved while the answer is plain or would change nothing.
+  const Duration quiet = now - stirred_;
+  const bool is_early = quiet < kForSleepers;
+  const bool is_busy = (pending.has_unread && quiet < kToBeginReading) ||
+                       ((is_early || was_restless_) && (!pending.may_rest || program.HasThreadAtWork()));
+  const Activity activity = is_busy ? Activity::kRunning : program.Look();
+  if (activity == Activity::kAtRest && pending.may_rest) {
+    rest_seen_ = true;
+    return {Commit::kNone, now};
+  }
+  const Duration slowest = state_ == State::kRestless ? kSlowestLook : kForSleepers / 2;
+  next_look_ = now + std::clamp<Duration>(quiet / 4, kQuickestLook, slowest);
+  const Instant due = std::min(next_look_, pending.deadline);
+  if (activity == Activity::kDying) return {Commit::kNone, due};  // What it has done may yet be undone.
+
+  if (state_ == State::kHolding && IsOutOfPatience(now, activity)) Enter(State::kRestless, now);
+  const bool sleeps = activity != Activity::kRunning && !is_early;
+  const bool releases = pending.has_output && (sleeps || was_restless_ || now >= output_since_ + kForRunners);
+  return {releases ? Commit::kDoubtful : Commit::kNone, due};
+}
+
+void Cadence::OnCommitted(Commit commit) {
+  HITLESS_ASSERT(commit != Commit::kNone);
+  output_since_ = kNever;
+  if (commit == Commit::kDoubtful) {
+    was_doubtful_ = state_ != State::kClear;
+    rest_seen_ = false;
+    return;
+  }
+  if (state_ == State::kClear) return;
+  HITLESS_ASSERT(rest_seen_);
+  if (was_doubtful_) {
+    batch_ = std::max(batch_ / 2, kSmallestBatch);
+  } else if (was_limited_ && stirred_ < opened_ + kLongestQuickStep) {
+    batch_ = std::min(batch_ * 2, kLargestBatch);
+  }
+  state_ = State::kClear;
+  opened_ = kNever;
+  fed_ = 0;
+  rest_seen_ = was_limited_ = was_doubtful_ = was_restless_ = false;
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,359 @@
+#include "sidecar/commits.h"
+
+#include <fmt/format.h>
+
+#include "base/assert.h"
+#include "sidecar/context.h"
+
+namespace hitless::exec {
+namespace {
+
+using Kind = Cadence::Commit;
+
+constexpr Duration kOutputWaits = 100ms;
+// What nobody waits for goes with the next commit. It gets one of its own after the first time, or if that would put
+// reads in doubt after the second.
+constexpr Duration kDuesWait = 5ms, kDuesWaitForRest = 1s;
+// A program that has had an effect, and has written less than it has read, may be waiting for a database.
+constexpr Duration kForAnswers = 1s;
+// When one of its processes dies, the others have this long to follow. Then it is not the death of the program.
+constexpr Duration kDeathSpreadsWithin = 50ms;
+constexpr Duration kRetryAfter = 1ms;
+constexpr Duration kStalledAfter = 20ms;
+
+void ListUndone(const Association& association, size_t reads, std::span<const Write> writes, size_t& lines_left) {
+  constexpr size_t kBytesShown = 16;
+  if ((reads == 0 && writes.empty()) || lines_left == 0) return;
+  --lines_left;
+  std::string list;
+  for (const Write& write : writes) {
+    const ByteView head = ByteView(write.payload).first(std::min(write.payload.size(), kBytesShown));
+    list += fmt::format("; stream {}, {} bytes, {:02x}", write.info.sinfo_stream, write.payload.size(),
+                        fmt::join(head, ""));
+  }
+  Log("Undone for {}: {} reads, {} writes{}.", association.Describe(), reads, writes.size(), list);
+}
+
+}  // namespace
+
+Commits::Commits(Context& context)
+    : context_(context), collected_(context.commons.steps), committed_(collected_), safe_(collected_), exposed_(safe_) {
+  context.commons.safe_steps = safe_;
+  context.commons.fences_sends = context.settings.fence_every_send;
+}
+
+Commits::Mark Commits::Await(Urgency urgency) {
+  is_effect_due_ |= urgency == Urgency::kEffect;
+  if (urgency == Urgency::kEffect) return Hurry();
+  const Mark mark = context_.commons.steps;
+  if (mark > committed_) output_since_ = std::min(output_since_, context_.now);
+  return mark;
+}
+
+// It takes a step of its own, since an effect exposes open requests even if the program has done nothing else.
+Commits::Mark Commits::Hurry() {
+  deadline_ = context_.now;
+  awaited_since_ = std::min(awaited_since_, context_.now);
+  OnStir();
+  return awaited_ = ++context_.commons.steps;
+}
+
+Commits::Fate Commits::FateOf(Mark mark) const {
+  if (mark > void_.first && mark <= void_.second) return Fate::kVoid;
+  return mark <= safe_ ? Fate::kSafe : Fate::kOpen;
+}
+
+void Commits::OnFence(Caller caller) { senders_.emplace_back(Hurry(), std::move(caller)); }
+
+void Commits::AssumeUnseenEffects() {
+  sees_effects_ = false;
+  context_.commons.fences_sends = true;
+}
+
+void Commits::OnStir() {
+  last_stir_ = context_.now;
+  cadence_.OnStir(context_.now);
+}
+
+void Commits::OnRead(const Association& association, bool is_message, Errand errand) {
+  last_stir_ = context_.now;
+  cadence_.OnRead(context_.now);
+  if (!is_message) return;
+  ++balance_;
+  if (context_.succession.is_owner()) unanswered_.OnRead(errand);
+  has_uncommitted_reads_ |= !association.forgotten && !association.lost;
+  if (association.forgotten && !association.lost) VoidUntilRest();  // It is a successor's.
+  if (!sees_effects_) deadline_ = std::min(deadline_, context_.now + kDuesWait);
+}
+
+void Commits::OnWritten(Errand errand) {
+  --balance_;
+  uncounted_writes_.push_back(errand);
+}
+
+// Its parent learns that it has exited, and so that its sends have returned.
+void Commits::OnExit(bool has_finished) { exit_ = std::max(exit_, has_finished ? Exit::kFinished : Exit::kUnfinished); }
+
+void Commits::OnProcessDied() {
+  died_at_ = std::min(died_at_, context_.now);
+  OnStir();
+}
+
+bool Commits::is_pair_stalled() const { return awaited_since_ < context_.now - kStalledAfter; }
+
+bool Commits::has_news() const {
+  return cadence_.is_clear() && context_.can_commit() && context_.uplink->has_output() && context_.now >= retry_at_;
+}
+
+// The writes before the reads: whatever the program had read when it wrote is then in the same commit.
+void Commits::Collect() {
+  collected_ = context_.commons.steps;
+  context_.outflow.CollectWrites();
+  const uint32_t late_sends = context_.commons.late_sends.exchange(0);
+  context_.inflow.CollectReads();
+  for (const Errand errand : uncounted_writes_) unanswered_.OnWritten(errand);
+  uncounted_writes_.clear();
+  if (late_sends == 0) return;
+  uint64_t still_owed = 0;
+  for (const auto& [id, each] : context_.associations.all) {
+    const bool takes_writes = each->socket && each->is_up() && !each->shut_down_here && !each->cut_off;
+    still_owed += takes_writes ? each->unanswered.opaque() : 0;
+  }
+  unanswered_.OnLateSends(late_sends, still_owed);
+}
+
+bool Commits::MayRest() const {
+  const auto holds_work = [](const auto& entry) {
+    return entry.second->for_work || !entry.second->dues.writes.empty();
+  };
+  const bool awaits_answers =
+      has_had_effect_ && expects_answers_ && balance_ > 0 && cadence_.opened() > context_.now - kForAnswers;
+  return !awaits_answers && context_.sockets.backed_up.empty() &&
+         !(context_.uplink && context_.uplink->has_writes_left_out()) &&
+         std::ranges::none_of(context_.associations.connecting, holds_work);
+}
+
+Instant Commits::Turn() {
+  const Instant now = context_.now;
+  const bool awaits_pair = awaited_ > safe_;
+  Collect();
+  Instant due = kNever;
+  if (died_at_ != kNever) {
+    due = died_at_ + kDeathSpreadsWithin;
+    if (now >= due || cadence_.is_clear() || now >= deadline_) SetFreshReadsAside();
+  }
+  if (now < retry_at_) {
+    due = retry_at_;
+  } else if (died_at_ == kNever) {
+    const bool has_dues = context_.can_commit() && context_.uplink->has_dues();
+    dues_since_ = has_dues ? std::min(dues_since_, now) : kNever;
+    const bool is_over = context_.succession.Is<Settling>();
+    const Duration wait = is_over ? 0s : cadence_.is_clear() ? kDuesWait : kDuesWaitForRest;
+    Instant deadline = has_dues ? std::min(deadline_, dues_since_ + wait) : deadline_;
+    if (output_since_ != kNever)
+      deadline = std::min(deadline, output_since_ + (cadence_.is_clear() ? 0s : kOutputWaits));
+    const Cadence::Pending pending{.has_output = context_.can_commit() && context_.uplink->has_output(),
+                                   .has_unread = !context_.sockets.unread.empty(),
+                                   .may_rest = !is_over && MayRest(),
+                                   .awaits_pair = awaits_pair,
+                                   .deadline = deadline};
+    const Cadence::Decision decision = cadence_.Decide(now, pending, context_.threads);
+    due = decision.commit == Kind::kNone ? decision.due : now;
+    if (decision.commit != Kind::kNone) Commit(is_over ? Kind::kDoubtful : decision.commit);
+  }
+  PollSafety();
+  // The thread that has waited is not at rest, though it may not have been woken yet.
+  if (awaits_pair && awaited_ <= safe_) OnStir();
+  return awaits_pair && awaited_ <= safe_ ? now : due;
+}
+
+void Commits::CommitNow() {
+  Collect();
+  Commit(Kind::kDoubtful);
+}
+
+// Marks what a successor would otherwise be given again. Returns whether nothing of the kind is left.
+bool Commits::Expose(bool has_effect) {
+  bool is_all = true;
+  for (const Socket* const socket : context_.sockets.unread) {
+    const Record* const begun = socket->pipe.begun();
+    if (!begun || begun->sequence == 0 || begun->association->forgotten) continue;
+    if (!has_effect && !context_.uplink->has_output()) {
+      is_all = false;
+    } else if (begun->association->reads.OnBegun(begun->sequence)) {
+      context_.uplink->Note(*begun->association);
+    }
+  }
+  if (!has_effect && !unanswered_.has_requests()) return is_all;
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+    if (has_effect && association->reads.OnEffect()) context_.uplink->Note(*association);
+    is_all = is_all && !association->reads.HasRepeatable();
+  }
+  return is_all;
+}
+
+void Commits::Commit(Kind kind) {
+  const bool has_rested = kind == Kind::kClean && !cadence_.is_clear();
+  has_had_effect_ |= is_effect_due_ && !cadence_.is_clear();
+  context_.aside.Save();  // before those messages are consumed
+  bool is_exposed = true;
+  if (context_.can_commit()) {
+    Uplink& uplink = *context_.uplink;
+    if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
+    uplink.checkpoint().sees_effects = sees_effects_;
+    if (kind == Kind::kClean) uplink.checkpoint().unanswered = std::min<uint64_t>(unanswered_.opaque(), UINT32_MAX);
+    const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
+    if (outcome == Uplink::Outcome::kJammed) {
+      retry_at_ = context_.now + kRetryAfter;
+      return cadence_.OnStir(context_.now);
+    }
+    if (outcome == Uplink::Outcome::kDoubtful) kind = Kind::kDoubtful;
+    context_.counters.clean_commits += has_rested && kind == Kind::kClean ? 1 : 0;
+    context_.counters.doubtful_commits += has_uncommitted_reads_ && kind == Kind::kDoubtful ? 1 : 0;
+  }
+  committed_ = collected_;
+  if (is_exposed) exposed_ = collected_;
+  deadline_ = awaited_ > committed_ ? context_.now : kNever;
+  dues_since_ = output_since_ = kNever;
+  is_effect_due_ = has_uncommitted_reads_ = false;
+  cadence_.OnCommitted(kind);
+  if (kind == Kind::kClean) {
+    // A program that leaves messages unanswered for good is not waited for, until it has answered a whole step again.
+    if (has_had_effect_) expects_answers_ = balance_ <= 0;
+    if (has_rested) exit_ = Exit::kNone;
+    has_had_effect_ = false;
+    balance_ = 0;
+    context_.aside.OnFinished(committed_);
+  }
+  if (context_.can_commit()) context_.uplink->PlaceOrders();
+}
+
+void Commits::PollSafety() {
+  const Mark before = safe_;
+  safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
+  if (void_.second != UINT64_MAX && exposed_ >= safe_) context_.commons.safe_steps = safe_;
+  if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
+  for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
+    senders_.front().second.Finish(FateOf(senders_.front().first) == Fate::kSafe ? 0 : ECONNRESET);
+  }
+}
+
+void Commits::Tick() {
+  // A program that has come to rest will do nothing more about what was undone.
+  if (void_.second == UINT64_MAX && context_.threads.Look() == Activity::kAtRest) {
+    void_.second = context_.commons.steps++;
+  }
+  if (!context_.can_commit() || context_.succession.is_over()) return;
+  const std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+    const bool is_at_work = association->socket && std::ranges::count(at_work, association->socket->index) != 0;
+    const size_t count = association->reads.WriteOff(context_.now, is_at_work);
+    if (count == 0) continue;
+    context_.counters.reads_written_off += count;
+    context_.complaints.Add(
+        "The program has been slow to come to rest or to answer, so older reads count as finished. If it still holds "
+        "one when it dies, that is lost. See reads_written_off.");
+    context_.uplink->Note(*association);
+    deadline_ = context_.now;
+  }
+}
+
+// Nothing says which of the program's processes had them.
+void Commits::SetFreshReadsAside() {
+  died_at_ = kNever;
+  if (!context_.can_commit() || context_.succession.is_over()) return;
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+    association->reads.TakeFresh(
+        [&](const client::Message& message) { context_.aside.Add(*association, message, Reason::kInDoubt); });
+    context_.uplink->Note(*association);
+  }
+}
+
+// A program that lives on may yet have an effect, so only a dead one's reads can be undone.
+void Commits::Conclude(Parted parted) {
+  const bool has_ended = parted != Parted::kLivesOn;
+  HITLESS_ASSERT(context_.commons.muted);
+  Collect();
+  const bool has_finished = has_ended && exit_ == Exit::kFinished && !context_.threads.has_members() &&
+                            died_at_ == kNever && !context_.uplink->has_writes_left_out();
+  died_at_ = kNever;
+  if (!context_.can_commit()) return;
+  const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit;
+  if (undoes && has_uncommitted_reads_) {
+    Undo();
+    void_ = {committed_, parted == Parted::kDied ? UINT64_MAX : context_.commons.steps++};
+  } else if (has_finished) {
+    for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+      association->reads.TakeFresh([](const client::Message&) {});
+      context_.uplink->Note(*association);
+    }
+    context_.aside.OnFinished(collected_);
+  } else if (context_.settings.close_on_exit) {
+    SetFreshReadsAside();  // There may never be a successor.
+  }
+  if (!undoes) Expose(/*has_effect=*/!sees_effects_);
+}
+
+void Commits::Undo() {
+  constexpr size_t kMostLines = 4096;
+  size_t lines_left = kMostLines;
+  const std::vector<AssociationRef> unconsumed = context_.uplink->Unconsumed();
+  const auto has_undone = [](const AssociationRef& each) { return each->reads.CountUndone() != 0; };
+  const bool is_one = std::ranges::count_if(unconsumed, has_undone) == 1;
+  const Counters before = context_.counters;
+  const auto undo = [&](Association& association) {
+    Dues& dues = association.dues;
+    const auto first = std::ranges::find_if(dues.writes, [&](const Write& write) { return write.step > committed_; });
+    const std::vector<Write> writes(std::make_move_iterator(first), std::make_move_iterator(dues.writes.end()));
+    dues.writes.erase(first, dues.writes.end());
+    for (const Write& write : writes) dues.charge -= write.charge();
+    if (dues.writes.empty()) dues.ending = association.down ? Ending::kNone : association.transcript.parting().ending;
+    const size_t reads = association.reads.CountUndone();
+    context_.counters.reads_undone += reads;
+    context_.counters.writes_undone += writes.size();
+    ListUndone(association, reads, writes, lines_left);
+    if (association.up.association == 0) return;
+
+    association.reads =
+        Reads(reads != 0 ? association.reads.MarkAfterDeath(is_one) : association.reads.committed_mark());
+    association.transcript = Transcript::Restore(association.up.checkpoint);
+    association.transcript.read_mark() = {};
+    association.unread = Association::Unread::kLeft;
+    dues.transcript_changed = reads != 0;
+    // Its checkpoint reaches a successor only if its Up is consumed. But one that the program has connected must not
+    // begin without the first writes.
+    if (association.up_sequence != 0 && association.up.context == 0)
+      association.reads.OnPassed(association.up_sequence);
+    context_.uplink->Note(association);
+  };
+  for (const AssociationRef& association : context_.associations.OldestFirst()) undo(*association);
+  for (const auto& [context, attempt] : context_.associations.connecting) {
+    undo(*attempt);
+    attempt->for_work = false;
+  }
+  context_.uplink->DropOrders();
+  Log("The program's last {} reads and {} writes are undone. Its successor makes those reads again.",
+      context_.counters.reads_undone - before.reads_undone, context_.counters.writes_undone - before.writes_undone);
+  has_uncommitted_reads_ = false;
+}
+
+void Commits::VoidUntilRest() {
+  if (void_.second != UINT64_MAX) void_ = {safe_, UINT64_MAX};
+}
+
+void Commits::WriteOff(bool is_undone) {
+  if (!context_.uplink) return;
+  Collect();
+  PollSafety();
+  const bool is_open = has_uncommitted_reads_ || context_.uplink->has_output() || committed_ > safe_;
+  if (is_undone && is_open) VoidUntilRest();
+  context_.uplink->WriteOff();
+  committed_ = collected_ = context_.commons.steps;
+  safe_ = std::max(safe_, committed_);
+  has_uncommitted_reads_ = false;
+  unanswered_ = {};
+  awaited_since_ = kNever;
+  for (auto& [mark, sender] : std::exchange(senders_, {})) sender.Finish(ECONNRESET);
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,107 @@
+#pragma once
+
+#include "fence/open_work.h"
+#include "sidecar/association.h"
+#include "sidecar/cadence.h"
+#include "sidecar/caller.h"
+#include "sidecar/unanswered.h"
+
+namespace hitless::exec {
+
+struct Context;
+
+// What is left of a program whose associations pass on.
+enum class Parted {
+  kLivesOn,           // It, or a process that it may have told of its reads, can still have effects.
+  kDied,              // What remains of it is about to be killed.
+  kDiedUnderWrapper,  // Only its ancestors remain.
+};
+
+// Output commit: nobody outside learns of what the program has done until that can no longer be undone.
+//
+// What the program has read and written since the last commit is undone at its death, and its successor reads those
+// messages again. So each outside effect first waits for a commit. A *mark* is a value of Commons::steps, and stands
+// for all that the program had done by then.
+class Commits {
+ public:
+  using Mark = uint64_t;
+  using Fate = OpenWork::Fate;
+  using Urgency = OpenWork::Urgency;
+
+  explicit Commits(Context& context);
+
+  // Returns the mark that must be safe first.
+  Mark Await(Urgency urgency);
+  Fate FateOf(Mark mark) const;
+  void OnFence(Caller caller);
+  // For a program that may have effects which nobody sees. Each send then waits, and no read is undone.
+  void AssumeUnseenEffects();
+
+  void OnStir();  // The program has done something, or has been woken.
+  void OnRead(const Association& association, bool is_message, Errand errand);
+  void OnWritten(Errand errand);
+  void OnExit(bool has_finished);
+  void OnProcessDied();
+
+  // Takes in all that the program has done, and commits it if it is time. Returns when it is next due.
+  Instant Turn();
+  void Tick();
+  void CommitNow();
+
+  // The last commit of a program that has handed over, or is gone. It must be muted.
+  void Conclude(Parted parted);
+  // Whatever is not accepted never will be.
+  void WriteOff(bool is_undone);
+
+  Cadence& cadence() { return cadence_; }
+  Unanswered& unanswered() { return unanswered_; }
+  Instant last_stir() const { return last_stir_; }
+  bool is_pair_stalled() const;
+  // Output has come since the last turn, which that could not take into account.
+  bool has_news() const;
+
+ private:
+  enum class Exit { kNone, kFinished, kUnfinished };
+
+  Mark Hurry();
+  void Collect();
+  bool MayRest() const;
+  void Commit(Cadence::Commit kind);
+  bool Expose(bool has_effect);
+  void PollSafety();
+  void SetFreshReadsAside();
+  void Undo();
+  void VoidUntilRest();
+
+  Context& context_;
+  Cadence cadence_;
+  Unanswered unanswered_;
+  std::vector<Errand> uncounted_writes_;  // until the reads before them have been collected
+  Instant last_stir_ = kLongAgo;
+
+  Mark collected_;
+  Mark committed_;
+  Mark safe_;
+  Mark exposed_;  // The program may have any effect up to here without asking.
+  Mark awaited_ = 0;
+  // Marks after the first and up to the second are void. That is open-ended while the program holds such work.
+  std::pair<Mark, Mark> void_{0, 0};
+  std::deque<std::pair<Mark, Caller>> senders_;
+  Instant awaited_since_ = kNever;
+  Instant deadline_ = kNever;
+  Instant output_since_ = kNever;  // a line of the log has been waiting
+  Instant dues_since_ = kNever;
+  Instant retry_at_ = kLongAgo;
+  Instant died_at_ = kNever;  // a process of several
+
+  bool sees_effects_ = true;
+  bool expects_answers_ = true;
+  bool is_effect_due_ = false;
+  bool has_uncommitted_reads_ = false;
+  // Since the last rest:
+  bool has_had_effect_ = false;
+  int64_t balance_ = 0;  // reads, less writes
+  Exit exit_ = Exit::kNone;
+};
+
+}  // namespace hitless::exec

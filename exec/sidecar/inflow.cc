@@ -1,0 +1,293 @@
+#include "sidecar/inflow.h"
+
+#include "sidecar/context.h"
+
+namespace hitless::exec {
+namespace {
+
+// The program does not say when it has read, so we look this often while it has something to read.
+constexpr Duration kLookForReads = 2ms;
+constexpr Duration kLookForHunger = 100us;  // while more waits for a program that is given only what it keeps up with
+
+}  // namespace
+
+void Inflow::OnEvent(client::Association id, client::Event event) {
+  const AssociationRef association = context_.associations.FindOrInvent(id).shared_from_this();
+  const bool down = event.As<client::Down>() != nullptr;
+  association->last_sequence = std::max(association->last_sequence, event.sequence);
+  if (const auto* const message = event.As<client::Message>()) {
+    const Protocol protocol =
+        association->ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
+    association->carries_diameter |= protocol == Protocol::kDiameter;
+  }
+  association->waiting.push_back(std::move(event));
+  if (down) context_.lifecycle.OnDown(*association);
+  Pump(*association);
+}
+
+void Inflow::Pump(Association& association, bool at_once) {
+  const AssociationRef keep = association.shared_from_this();
+  const auto may_go = [&] {
+    if (association.state == Association::State::kDetached) return true;
+    // A program that waits for its turn is muted, so it cannot play its part in a replay.
+    const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
+                     (context_.succession.Is<Waiting>() && association.lost);
+    return association.state == Association::State::kOpen && !association.is_next && (due || at_once);
+  };
+  while (!association.waiting.empty() && may_go()) {
+    client::Event event = std::move(association.waiting.front());
+    association.waiting.pop_front();
+    Deliver(association, event);
+  }
+}
+
+// What a predecessor has done with a message decides what becomes of it.
+bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::Message& message) {
+  if (sequence <= association.transcript.answers_read_through() && IsAnswer(message.payload)) return false;
+  switch (association.reads.InheritedFateOf(sequence)) {
+    case ReadMark::Fate::kUnread:
+      return true;
+    case ReadMark::Fate::kFinished:
+      return false;
+    case ReadMark::Fate::kOpen:
+      ++context_.counters.requests_repeated;
+      MarkAsRepeated(message.payload);
+      return true;
+    case ReadMark::Fate::kDeadly:
+      context_.aside.Add(association, message, Reason::kDeadly);
+      return false;
+    default:
+      context_.aside.Add(association, message, Reason::kInDoubt);
+      return false;
+  }
+}
+
+void Inflow::Deliver(Association& association, client::Event& event) {
+  Socket* const socket = association.socket;
+  auto* message = std::get_if<client::Message>(&event.what);
+  if (message && !IsForProgram(association, event.sequence, *message)) message = nullptr;
+  if (socket) context_.replays.BeforeDelivery(association, event);
+  if (const auto* const failed = event.As<client::SendFailed>()) {
+    const client::Message& sent = failed->message;
+    const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
+                               .sinfo_flags = static_cast<uint16_t>(sent.unordered ? SCTP_UNORDERED : 0),
+                               .sinfo_ppid = htonl(sent.payload_protocol),
+                               .sinfo_context = static_cast<uint32_t>(failed->context)};
+    context_.outflow.FailWrite(association, {info, sent.payload}, failed->outcome != client::SendOutcome::kNeverSent,
+                               event.sequence);
+  } else if (!socket) {
+    if (message) GiveUp(association, *message);
+    Skip(association, event.sequence);
+  } else if (const auto* const down = event.As<client::Down>()) {
+    context_.lifecycle.End(association, *down, event.sequence);
+  } else if (const auto* const path = event.As<client::PathChanged>()) {
+    const IpAddress address = IpAddress::Parse(path->peer_address).value();
+    association.unreachable.erase(address);
+    if (!path->up) association.unreachable.insert(address);
+    Record record =
+        AddressChange(*socket, association, address, path->up ? SCTP_ADDR_AVAILABLE : SCTP_ADDR_UNREACHABLE);
+    record.sequence = event.sequence;
+    context_.sockets.Give(*socket, std::move(record));
+  } else if (message && !socket->discards) {
+    if (association.replay) association.replay->OnArriving(message->payload);
+    Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
+    Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
+    record.header.info.sinfo_tsn = static_cast<uint32_t>(message->name.tsn);
+    record.sequence = event.sequence;
+    record.name = message->name;
+    record.is_suspect = association.reads.IsSuspect(event.sequence);
+    record.maybe_seen = event.maybe_seen;
+    association.last_used = context_.now;
+    context_.sockets.Give(*socket, std::move(record));
+  } else {
+    context_.counters.unread_discarded += message ? 1 : 0;
+    context_.sockets.Give(
+        *socket,
+        {.role = Record::Role::kSilent, .association = association.shared_from_this(), .sequence = event.sequence});
+  }
+}
+
+// The sockets take turns, each with an equal share of the allowance. Replays and notifications need none.
+Instant Inflow::Feed() {
+  SocketTable& sockets = context_.sockets;
+  Cadence& cadence = context_.commits.cadence();
+  const bool feeds = !context_.succession.Is<Draining, Settling>();
+  size_t allowance = feeds ? cadence.Allowance(context_.now) : 0;
+  bool goes_on = allowance != 0 || (feeds && !context_.succession.Is<Serving>());
+  while (std::exchange(goes_on, false) && sockets.waiting_for_feeding() != 0) {
+    const size_t share = std::max<size_t>(allowance / sockets.waiting_for_feeding(), 1);
+    for (size_t turns = sockets.waiting_for_feeding(); turns > 0; --turns) {
+      Socket& socket = *sockets.TakeNextToFeed();
+      if (sockets.held.contains(&socket)) continue;
+      const Record* const next = socket.pipe.next_unwritten();
+      if (!next) continue;
+      if (next->is_message() && next->is_suspect && allowance != 0)
+        return FeedSuspect(socket) ? context_.now : context_.now + kLookForHunger;
+      // A backlog in the socket would keep a restless program from ever resting.
+      const bool is_behind = cadence.is_restless() && socket.pipe.has_unread();
+      const size_t most = is_behind ? 0 : std::min(share, allowance);
+      if (most != 0 || !next->is_message()) context_.commits.OnStir();
+      const size_t fed = sockets.Feed(socket, most);
+      if (fed == 0) continue;
+      allowance -= fed;
+      cadence.OnFed(context_.now, fed, sockets.waiting_for_feeding() != 0);
+      goes_on = allowance != 0;
+      if (!goes_on && context_.succession.Is<Serving>()) break;
+    }
+  }
+  const bool has_more = feeds && cadence.is_restless() && sockets.waiting_for_feeding() != 0;
+  const Duration wait =
+      has_more ? std::clamp<Duration>(context_.now - context_.commits.last_stir(), kLookForHunger, kLookForReads)
+               : kLookForReads;
+  return std::min(sockets.unread.empty() && !has_more ? kNever : context_.now + wait, cadence.next_look());
+}
+
+// It is the only input of its step, and all else waits for it. Returns whether it has had its turn.
+bool Inflow::FeedSuspect(Socket& socket) {
+  Cadence& cadence = context_.commits.cadence();
+  if (!cadence.is_clear() && !(cadence.is_restless() && context_.sockets.unread.empty())) {
+    context_.sockets.QueueForFeeding(socket, /*first=*/true);
+    return false;
+  }
+  cadence.OnFed(context_.now, context_.sockets.Feed(socket, 1, /*takes_suspects=*/true), /*more_waits=*/false);
+  cadence.Hold(context_.now);
+  return true;
+}
+
+void Inflow::FeedNow(Socket& socket, size_t most_messages) {
+  if (context_.succession.Is<Draining, Settling>() || context_.sockets.held.contains(&socket)) return;
+  context_.commits.OnStir();
+  if (const size_t fed = context_.sockets.Feed(socket, most_messages); fed != 0) {
+    context_.commits.cadence().OnFed(context_.now, fed, /*more_waits=*/false);
+  }
+}
+
+// A relay cannot finish its requests without their answers, and its successor would drop those. The answers pass the
+// requests that lie before them, each of which would need an answer in its turn. RFC 6733, 2.1.1 expects no order, but
+// warns of a disconnect that passes a message: the program would close its socket on that.
+void Inflow::PassAnswers() {
+  std::vector<AssociationRef> answering;
+  for (const auto& [id, association] : context_.associations.all) {
+    const bool is_read = association->socket && !association->socket->discards;
+    if (is_read && association->carries_diameter && !association->waiting.empty() && !association->is_replaying()) {
+      answering.push_back(association);
+    }
+  }
+  for (const AssociationRef& association : answering) {
+    const std::deque<client::Event>& waiting = association->waiting;
+    const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [](const auto& event) { return IsAnswer(event); });
+    for (auto count = waiting.rend() - last; count > 0 && association->state == Association::State::kOpen; --count) {
+      client::Event event = std::move(association->waiting.front());
+      association->waiting.pop_front();
+      Deliver(*association, event);
+    }
+  }
+  const auto is_answer = [](const Record& record) {
+    return record.is_message() && record.association->carries_diameter && IsAnswer(record.payload);
+  };
+  const auto disconnects = [&](const Record& record) {
+    return is_answer(record) && ClassifyDiameter(record.payload).effect == Move::Effect::kClose;
+  };
+  for (Socket& socket : context_.sockets.all()) {
+    if (!socket.pipe.TakeBackBacklog([&] { CollectReads(socket); })) continue;
+    const uint64_t written_before = socket.pipe.last_serial();
+    if (std::ranges::any_of(socket.pipe.records(), disconnects)) {
+      context_.sockets.Feed(socket, SIZE_MAX, /*takes_suspects=*/true);
+    } else {
+      socket.pipe.FeedAhead(is_answer);
+    }
+    if (socket.pipe.last_serial() != written_before) context_.commits.OnStir();
+    if (socket.pipe.has_unread()) context_.sockets.unread.insert(&socket);
+  }
+}
+
+void Inflow::CollectReads() {
+  for (Socket* const socket : std::vector(context_.sockets.unread.begin(), context_.sockets.unread.end()))
+    CollectReads(*socket);
+}
+
+void Inflow::CollectReads(Socket& socket) {
+  if (context_.succession.Is<Settling>()) return;  // It can no longer act on what it reads, so that is the successor's.
+  while (std::optional<Record> record = socket.pipe.TakeRead()) OnRead(*record);
+  if (!socket.pipe.has_unread()) context_.sockets.unread.erase(&socket);
+}
+
+void Inflow::Drop(Record& record) {
+  if (record.is_message() && context_.succession.is_owner()) GiveUp(*record.association, record.CopyMessage());
+  record.role = Record::Role::kSilent;
+  OnRead(record);
+}
+
+void Inflow::OnRead(Record& record) {
+  if (!record.association) return;
+  Association& association = *record.association;
+  if (record.is_message()) {
+    OnMessageRead(record);
+  } else {
+    if (record.role == Record::Role::kReplayed) context_.commits.OnStir();
+    if (record.role == Record::Role::kLive) context_.commits.OnRead(association, /*is_message=*/false, Errand::kOpaque);
+    if (MayConsume(association, record.sequence)) association.reads.OnPassed(record.sequence);
+  }
+  if (--association.records != 0) return;
+  for (const uint64_t sequence : std::exchange(association.overtaking, {})) Skip(association, sequence);
+}
+
+void Inflow::OnMessageRead(Record& record) {
+  Association& association = *record.association;
+  const sctp_sndrcvinfo& info = record.header.info;
+  const Protocol protocol = association.ProtocolOf(context_.settings.replay, record.payload, ntohl(info.sinfo_ppid));
+  const Errand errand = ErrandOf(protocol, record.payload);
+  ++context_.counters.messages_read;
+  context_.counters.reads_maybe_repeated += record.maybe_seen && context_.ownership.may_repeat_effects() ? 1 : 0;
+  context_.commits.OnRead(association, /*is_message=*/true, errand);
+  association.unanswered.OnRead(errand);
+  association.dues.transcript_changed |=
+      association.transcript.Observe(protocol, Party::kPeer, record.payload, ntohl(info.sinfo_ppid), info.sinfo_stream);
+  if (!record.aside_name.empty()) {
+    context_.aside.OnRead(std::move(record.aside_name));
+  } else if (association.lost) {
+    context_.aside.OnLastCopyRead(record.name);
+    last_copy_read_ = context_.now;
+  }
+  if (record.ahead != 0 && !association.forgotten) {
+    ++context_.counters.answers_read_early;
+    association.transcript.SetAnswersReadThrough(record.ahead);
+    association.dues.transcript_changed = true;
+    context_.uplink->Note(association);
+  }
+  if (!MayConsume(association, record.sequence)) return;
+  const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
+  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request);
+}
+
+// For a message that this program will not read. One that the gateway has lost has been set aside already.
+void Inflow::GiveUp(Association& association, const client::Message& message) {
+  if (association.lost) return;
+  if (association.unread == Association::Unread::kDiscarded) {
+    ++context_.counters.unread_discarded;
+  } else if (association.unread == Association::Unread::kSetAside) {
+    context_.aside.Add(association, message, Reason::kUnread);
+  } else {
+    association.unread = Association::Unread::kLeft;
+    ++context_.counters.unread_handed_over;
+    left_ += sizeof association + message.payload.size();
+  }
+}
+
+void Inflow::Skip(Association& association, uint64_t sequence) {
+  if (association.records != 0) return association.overtaking.push_back(sequence);
+  if (MayConsume(association, sequence)) association.reads.OnPassed(sequence);
+}
+
+// Returns whether the event is to go into the association's Reads.
+bool Inflow::MayConsume(Association& association, uint64_t sequence) {
+  if (association.forgotten || association.unread == Association::Unread::kLeft || sequence == 0) return false;
+  association.had_through = sequence;
+  if (association.down && sequence == association.last_sequence)
+    context_.associations.address_claims.Remove(association);
+  if (association.lost) return false;
+  context_.uplink->Note(association);
+  return true;
+}
+
+}  // namespace hitless::exec

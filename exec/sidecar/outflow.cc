@@ -1,0 +1,226 @@
+#include "sidecar/outflow.h"
+
+#include "sidecar/context.h"
+
+namespace hitless::exec {
+namespace {
+
+// An association is given this much credit at a time, while the gateway has room. The writes that it has then made
+// and that are not committed stay below the second, and the gateway's reserve takes those.
+constexpr int32_t kCredit = 64 * kKiB;
+constexpr size_t kMostUncommitted = 256 * kKiB;
+
+// The association that takes a write in place of an ended one, if any does.
+Association* LaterFor(const Association& association, const Write& write) {
+  Association* later = write.by_address ? association.next.get() : nullptr;
+  while (later && !later->socket) later = later->next.get();
+  return later;
+}
+
+}  // namespace
+
+// The library says which sockets it has written to, so no write that has returned is missed. One that is full is read
+// only for such a write, since it must keep its plug.
+void Outflow::CollectWrites() {
+  SocketTable& sockets = context_.sockets;
+  absl::erase_if(sockets.readable, [&](Socket* socket) { return sockets.backed_up.contains(socket); });
+  for (uint32_t first = 0; first < sockets.slots(); first += 64) {
+    for (uint64_t bits = context_.commons.WrittenWord(first); bits != 0; bits &= bits - 1) {
+      if (Socket* const socket = sockets.Find(first + std::countr_zero(bits))) sockets.readable.insert(socket);
+    }
+  }
+  const std::vector due(sockets.readable.begin(), sockets.readable.end());
+  for (Socket* const socket : due) {
+    sockets.readable.erase(socket);
+    if (!socket->plugged) Drain(*socket);
+  }
+}
+
+// A program that goes on writing cannot hold us here: this is more than its socket holds.
+void Outflow::Drain(Socket& socket) {
+  constexpr int kMostRounds = 32;
+  context_.commons.WrittenWord(socket.index) &= ~Commons::WrittenBit(socket.index);
+  for (int round = 1; ReadWrites(socket); ++round) {
+    if (round < kMostRounds) continue;
+    context_.sockets.readable.insert(&socket);
+    break;
+  }
+  context_.inflow.CollectReads(socket);
+}
+
+// Returns whether there may be more.
+bool Outflow::ReadWrites(Socket& socket) {
+  const Pipe::Reading reading = socket.pipe.Read([&](Write write) {
+    context_.inflow.CollectReads(socket);
+    context_.commits.OnStir();
+    Route(socket, std::move(write));
+  });
+  if (reading == Pipe::Reading::kGarbled) {
+    context_.complaints.Add(
+        "The program wrote to a socket by a way that we do not see, such as stdio. That is an abort.");
+    for (const auto& [id, association] : socket.associations) {
+      association->dues.ending = Ending::kAbort;
+      if (context_.succession.is_owner()) context_.uplink->Note(*association);
+    }
+  }
+  return reading != Pipe::Reading::kDrained;
+}
+
+void Outflow::Route(Socket& socket, Write write) {
+  if (!context_.succession.is_over()) {
+    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) {
+      for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
+      return;
+    }
+    const sctp_assoc_t id = write.info.sinfo_assoc_id;
+    // Another thread may have peeled it off meanwhile.
+    Socket* const holder = context_.sockets.Find(context_.commons.SlotOf(id).socket);
+    if (holder && holder->associations.contains(id)) {
+      return OnWrite(*holder, *AssociationRef(holder->associations.at(id)), std::move(write));
+    }
+    if (write.payload.empty()) return;
+    if (const AssociationRef ended = context_.associations.aftermath.FindByProgramsId(id); ended && !ended->forgotten) {
+      if (Association* const later = LaterFor(*ended, write)) return OnWrite(*later->socket, *later, std::move(write));
+      return FailWrite(*ended, write, /*sent=*/false);
+    }
+  }
+  context_.counters.writes_lost += write.payload.empty() ? 0 : 1;
+}
+
+void Outflow::OnWrite(Socket& socket, Association& association, Write write) {
+  const int flags = write.info.sinfo_flags;
+  Dues& dues = association.dues;
+  if (context_.commons.SlotOf(association.id).credit < kCredit / 2 &&
+      !(context_.uplink && context_.uplink->is_reserve_spent()) && !Grant(association) &&
+      dues.charge >= 2 * kMostUncommitted) {
+    Congest(socket, association);  // The program has written without credit.
+  }
+  if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
+    context_.complaints.Add("A message's lifetime is not honoured: every message is reliable.");
+  }
+  if ((flags & (SCTP_ADDR_OVER | SCTP_SACK_IMMEDIATELY)) != 0) {
+    context_.complaints.Add("SCTP_ADDR_OVER and SCTP_SACK_IMMEDIATELY are not honoured: the gateway decides.");
+  }
+  if ((flags & (SCTP_ABORT | SCTP_EOF)) != 0) {
+    association.shut_down_here = true;
+    dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
+  } else if (context_.replays.Swallow(association, write)) {
+    return;
+  } else if (Association* const later = LaterFor(association, write)) {
+    return OnWrite(*later->socket, *later, std::move(write));
+  } else if (association.down || association.failed_replay || association.cut_off ||
+             write.info.sinfo_stream >= association.up.outbound_streams) {
+    return FailWrite(association, write, /*sent=*/false);
+  } else {
+    Queue(association, std::move(write));
+  }
+  if (context_.succession.is_owner()) context_.uplink->Note(association);
+}
+
+void Outflow::Queue(Association& association, Write write) {
+  const uint32_t identifier = ntohl(write.info.sinfo_ppid);
+  const Protocol protocol = association.ProtocolOf(context_.settings.replay, write.payload, identifier);
+  const Errand errand = ErrandOf(protocol, write.payload);
+  if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
+    ++context_.counters.messages_written;
+    context_.commits.OnWritten(errand);
+  }
+  association.unanswered.OnWritten(errand);
+  if (errand == Errand::kAnswer) association.reads.OnAnswer(write.payload, write.step);
+  const bool stands_alone =
+      protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
+  if (!stands_alone) NotePart(association);
+  association.last_used = context_.now;
+  write.early |= association.state == Association::State::kConnecting;
+  write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
+  association.dues.charge += association.dues.writes.emplace_back(std::move(write)).charge();
+}
+
+void Outflow::NotePart(Association& association) {
+  last_part_ = context_.now;
+  if (const Draining* const draining = context_.succession.As<Draining>(); draining && draining->is_late()) {
+    association.has_streamed |= draining->IsStream(context_.now, ++association.late_parts);
+  }
+}
+
+bool Outflow::SendOwn(Association& association, Letter letter, bool unordered) {
+  if (letter.stream >= association.up.outbound_streams) return false;
+  const sctp_sndrcvinfo info{.sinfo_stream = letter.stream,
+                             .sinfo_flags = static_cast<uint16_t>(unordered ? SCTP_UNORDERED : 0),
+                             .sinfo_ppid = htonl(letter.payload_protocol)};
+  OnWrite(*association.socket, association, {info, std::move(letter.payload), ++context_.commons.steps});
+  return true;
+}
+
+void Outflow::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
+  ++context_.counters.sends_failed;
+  if (!context_.sockets.LastOf(association)) return context_.inflow.Skip(association, sequence);
+  if (sequence == 0) ++context_.commons.late_sends;  // It was never committed, and its sender is given no error.
+  Socket& socket = *context_.sockets.LastOf(association);
+  context_.sockets.Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
+  Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
+  record.sequence = sequence;
+  context_.sockets.Give(socket, std::move(record));
+}
+
+bool Outflow::HasRoom(const Association& association) {
+  if (association.cut_off || association.down || context_.succession.is_over()) return true;
+  return association.dues.charge < kMostUncommitted &&
+         (association.up.association == 0 || context_.uplink->client().HasRoom(association.up.association));
+}
+
+// Once the reserve is being spent, nothing is left for a second write. Nor is it for a replay, whose writes need no
+// room.
+bool Outflow::Grant(Association& association) {
+  const bool has_room = HasRoom(association);
+  const bool is_in_replay = association.is_replaying() || (association.replay && context_.succession.Is<Replaying>());
+  if (!has_room && !(is_in_replay && association.dues.writes.empty())) return false;
+  const bool is_last = !has_room || (context_.uplink && context_.uplink->is_reserve_spent() && !association.cut_off);
+  context_.commons.SlotOf(association.id).credit = is_last ? 1 : kCredit;
+  return true;
+}
+
+int Outflow::MakeRoom(Socket& socket, sctp_assoc_t id, uint16_t stream) {
+  if (!socket.plugged) Drain(socket);
+  std::vector<AssociationRef> meant;
+  if (const auto one = socket.associations.find(id); one != socket.associations.end()) meant.push_back(one->second);
+  if (id == 0) {
+    for (const auto& [each_id, each] : socket.associations) meant.push_back(each);
+  }
+  const auto lacks_stream = [&](const AssociationRef& each) {
+    return !each->down && stream >= each->up.outbound_streams;
+  };
+  if (id == 0 && std::ranges::any_of(meant, lacks_stream)) return EINVAL;
+  const auto needs_commit = [&](const AssociationRef& each) {
+    return each->is_up() && each->dues.charge >= (context_.uplink->is_reserve_spent() ? 1 : kMostUncommitted);
+  };
+  if (context_.uplink && std::ranges::any_of(meant, needs_commit)) context_.commits.CommitNow();
+  for (const AssociationRef& each : meant) {
+    if (each->socket && !Grant(*each)) Congest(socket, *each);
+  }
+  return 0;
+}
+
+void Outflow::Congest(Socket& socket, Association& association) {
+  association.dues.congested = true;
+  socket.slot.full = true;
+  context_.sockets.backed_up.insert(&socket);
+}
+
+void Outflow::ReleaseFull() {
+  absl::erase_if(context_.sockets.backed_up, [&](Socket* socket) {
+    bool is_full = false;
+    for (const auto& [id, association] : socket->associations) {
+      bool& congested = association->dues.congested;
+      congested = congested && !Grant(*association);
+      is_full |= congested;
+    }
+    if (is_full) return false;
+    socket->slot.full = false;
+    context_.sockets.readable.insert(socket);
+    context_.commits.OnStir();
+    return true;
+  });
+}
+
+}  // namespace hitless::exec

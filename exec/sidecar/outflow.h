@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sidecar/socket.h"
+
+namespace hitless::exec {
+
+struct Context;
+
+// The program's writes on their way to an association's dues, and the credit for them.
+class Outflow {
+ public:
+  explicit Outflow(Context& context) : context_(context) {}
+
+  void CollectWrites();
+  void Drain(Socket& socket);  // of its writes, and then of its reads
+  void Route(Socket& socket, Write write);
+  void OnWrite(Socket& socket, Association& association, Write write);
+  // A message of the sidecar's own. Returns whether the association takes it.
+  bool SendOwn(Association& association, Letter letter, bool unordered = false);
+  void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
+
+  // Afterwards the association has credit, or the socket is full. Zero stands for all of the socket's.
+  // Returns an errno, or zero.
+  int MakeRoom(Socket& socket, sctp_assoc_t id, uint16_t stream);
+  bool Grant(Association& association);
+  void ReleaseFull();
+
+  // When the program last wrote what may be a part of an answer. Each message of a signaling protocol stands alone.
+  Instant last_part() const { return last_part_; }
+
+ private:
+  bool ReadWrites(Socket& socket);
+  void Queue(Association& association, Write write);
+  void NotePart(Association& association);
+  bool HasRoom(const Association& association);
+  void Congest(Socket& socket, Association& association);
+
+  Context& context_;
+  Instant last_part_ = kLongAgo;
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,279 @@
+#include "sidecar/ownership.h"
+
+#include "base/codec.h"
+#include "sidecar/context.h"
+
+namespace hitless::exec {
+namespace {
+
+// Resumed follows Lost at once, unless a twin owns the next lineage. Nothing tells us of that.
+constexpr Duration kResumedWithin = 3s;
+constexpr Duration kStepEvery = 1ms;  // of a handover
+
+}  // namespace
+
+void Ownership::OnResumed(const client::Resumed& resumed) {
+  if (context_.succession.is_leaving()) return Leave();
+  if (context_.succession.is_owner()) StepDown(Backlog::kKept);
+  ApplicationCheckpoint predecessors;
+  if (!resumed.checkpoint.empty()) Decoder{resumed.checkpoint}(predecessors);
+  may_repeat_effects_ = !predecessors.settled && !predecessors.sees_effects;
+  context_.counters.sudden_successions += predecessors.settled ? 0 : 1;
+  context_.counters.reads_unanswered += predecessors.unanswered;
+  context_.counters.associations_inherited += resumed.associations.size();
+  Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
+      predecessors.settled ? "" : " Its predecessor vanished.");
+  if (predecessors.unanswered != 0) {
+    Log("Its predecessor had written nothing for {} of its reads. Any that it still held are lost.",
+        predecessors.unanswered);
+  }
+
+  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports};
+  stale_ports_end_ = kNever;
+  context_.succession.Enter(Replaying(context_.settings.claim_within));
+  context_.replays.OnResumed();
+  context_.commons.muted = false;
+  for (const client::Up& up : resumed.associations) context_.lifecycle.OnUp(up, 0, /*inherited=*/true);
+  context_.lifecycle.CatchUp([this] {
+    is_caught_up_ = true;
+    const Instant deadline = stale_ports_end_ = Now() + context_.settings.claim_within;
+    for (const auto& [id, each] : context_.associations.all) {
+      if (each->state == Association::State::kUnclaimed || each->is_replaying()) each->deadline = deadline;
+    }
+    context_.lifecycle.OrderAll();
+    context_.waiters.WakeAll(Waiter::For::kTurn, 0);
+  });
+  context_.calls.OrderAllListening();
+  context_.lifecycle.OfferAllToListeners();
+}
+
+void Ownership::OnDeposed() {
+  if (context_.succession.is_leaving()) return Leave();
+  Log("A twin has taken over. This program loses its associations, and waits.");
+  StepDown(Backlog::kWithheld);
+}
+
+// The failed sends and the ends of the associations follow, so we step down only after those.
+void Ownership::OnLost() {
+  Log("The gateway has lost its state, and with it all associations.");
+  context_.inflow.CollectReads();
+  context_.aside.SaveLastCopies();
+  for (const auto& [id, association] : context_.associations.all) association->lost = true;
+  resumed_by_ = context_.now + kResumedWithin;
+}
+
+void Ownership::OnNotResumed() {
+  Log("This program has not been given the new state, and waits.");
+  if (context_.succession.is_leaving()) return Leave();
+  StepDown(Backlog::kKept);
+  for (const AssociationRef& association : context_.associations.OldestFirst()) context_.inflow.Pump(*association);
+}
+
+// The associations are no longer ours, and the program keeps no write for its next turn.
+void Ownership::GiveUpPlace(auto phase, Backlog backlog) {
+  context_.commons.muted = true;
+  context_.commits.WriteOff(/*is_undone=*/context_.can_commit());
+  context_.succession.Enter(phase);
+  resumed_by_ = kNever;
+  Disown(backlog);
+}
+
+void Ownership::StepDown(Backlog backlog) {
+  GiveUpPlace(Waiting{}, backlog);
+  BreakDisowned();
+}
+
+void Ownership::Disown(Backlog backlog) {
+  context_.calls.ForgetOrders();
+  context_.inflow.OnDisowned();
+  context_.associations.awaited.clear();
+  context_.associations.address_claims = {};
+  for (const auto& [id, association] : std::exchange(context_.associations.all, {})) {
+    association->dues = {};
+    if (backlog == Backlog::kKept && association->has_messages()) {
+      context_.associations.all.emplace(id, association);
+      continue;
+    }
+    association->forgotten = association->down = true;
+    association->waiting.clear();
+    disowned_.push_back(association);
+  }
+  const auto is_gone = [&](const AssociationRef& each) {
+    return !context_.associations.all.contains(each->up.association);
+  };
+  std::erase_if(context_.associations.unclaimed, [&](const auto& entry) { return is_gone(entry.second); });
+  for (Socket& socket : context_.sockets.all()) {
+    std::erase_if(socket.arrivals, is_gone);
+    if (backlog == Backlog::kWithheld) socket.pipe.Withhold();
+    if (backlog != Backlog::kKept) SilenceDisowned(socket);
+  }
+  context_.waiters.WakeAll(Waiter::For::kEnd, 0);
+  context_.waiters.WakeAll(Waiter::For::kTurn, ENETDOWN);
+  for (const auto& [context, connecting] : std::map(context_.associations.connecting))
+    context_.lifecycle.FailConnect(*connecting, ENETDOWN);
+  context_.lifecycle.GiveUpCatchingUp();
+  is_caught_up_ = false;
+}
+
+// An association that has ended well has not done so for a program that is not given all of it.
+void Ownership::SilenceDisowned(Socket& socket) {
+  std::set<AssociationRef> ended;
+  socket.pipe.Silence([&](const Record& record) {
+    if (record.role != Record::Role::kLive || !record.association->forgotten) return false;
+    if (record.is_message()) socket.slot.cut_short = true;
+    if (record.header.ends_gracefully) ended.insert(record.association);
+    return record.is_message() || record.header.ends_gracefully;
+  });
+  if (socket.style != Socket::Style::kOneToMany) return;
+  for (const AssociationRef& each : ended) context_.sockets.Give(socket, AssociationLost(socket, *each, {}));
+}
+
+void Ownership::BreakDisowned() {
+  context_.commons.paused = false;
+  for (const AssociationRef& association : std::exchange(disowned_, {})) {
+    if (association->socket) context_.lifecycle.End(*association, {.reason = client::CloseReason::kGatewayFailed}, 0);
+  }
+}
+
+void Ownership::Pause() {
+  context_.commons.paused = true;
+  for (Socket& socket : context_.sockets.all()) socket.pipe.Withhold();
+}
+
+bool Ownership::IsOnLastCopies() const {
+  if (context_.succession.is_leaving()) return false;
+  const auto keeps_one = [](const auto& entry) { return entry.second->lost && entry.second->has_messages(); };
+  const auto is_one = [](const Record& record) { return record.is_message() && record.association->lost; };
+  const auto holds_one = [&](const Socket& socket) { return std::ranges::any_of(socket.pipe.records(), is_one); };
+  return context_.now < context_.inflow.last_copy_read() + context_.settings.finish_within ||
+         std::ranges::any_of(context_.associations.all, keeps_one) || context_.sockets.AnyOf(holds_one);
+}
+
+void Ownership::HandOver() {
+  if (context_.succession.is_leaving()) return;
+  if (!context_.succession.is_owner()) return Leave();
+  Log("Handing over, once the program has finished what it has read.");
+  context_.succession.Enter(Draining(context_.now, context_.settings.finish_within));
+}
+
+void Ownership::StepDraining(Draining& draining) {
+  using enum Draining::Stage;
+  Commits& commits = context_.commits;
+  const bool has_read = context_.counters.messages_read != 0;
+  passes_answers_ |= commits.unanswered().has_requests();
+  if (draining.stage() == kBacklog && passes_answers_) context_.inflow.PassAnswers();
+  const Draining::Facts facts{.is_clear = commits.cadence().is_clear(),
+                              .sender_waits = !context_.sockets.backed_up.empty(),
+                              .has_unanswered = commits.unanswered().has_any(),
+                              .has_open_requests = commits.unanswered().has_requests(),
+                              .is_pair_stalled = commits.is_pair_stalled(),
+                              .has_input = !context_.sockets.unread.empty(),
+                              .last_stir = commits.last_stir(),
+                              .last_part = has_read ? context_.outflow.last_part() : kLongAgo};
+  const Draining::Stage stage = draining.Step(context_.now, facts, context_.threads);
+  if (stage != kBacklog && !context_.commons.paused) Pause();
+  if (facts.sender_waits && !context_.uplink->is_reserve_spent()) context_.uplink->SpendReserve();
+  if (stage == kLastCall && has_read) {
+    for (const auto& [id, association] : context_.associations.all) {
+      const bool is_stuck =
+          association->dues.congested && association->is_up() && !context_.uplink->client().HasRoom(id);
+      if (is_stuck) CutOff(*association, "leaves no room for what the program has to write");
+    }
+  }
+  if (stage == kOutOfTime && has_read) CutOffUnfinished(draining);
+  if (stage == kFinished || stage == kOutOfTime) BeginSettling(Parted::kLivesOn);
+}
+
+// The rest of an answer has nowhere to wait, so the peer gets what was accepted and then the end, and no stream with a
+// hole. The program is not told: it might close its socket, and with that discard what is its successor's.
+void Ownership::CutOff(Association& association, std::string_view why) {
+  if (!association.is_up() || std::exchange(association.cut_off, true)) return;
+  Log("{} {}. Shutting the association down.", association.Describe(), why);
+  association.dues.ending = std::max(association.dues.ending, Ending::kShutdown);
+  context_.uplink->Note(association);
+  context_.commits.OnStir();
+}
+
+// The program may be in the middle of an answer. Unless a thread is at work, parts that come seldom are more likely a
+// heartbeat, so that is only reported.
+void Ownership::CutOffUnfinished(const Draining& draining) {
+  const bool at_work = context_.threads.HasThreadAtWork();
+  const bool has_stopped = draining.is_silent() && !at_work;
+  for (const auto& [id, association] : context_.associations.all) {
+    if (association->late_parts == 0 || !association->is_up() || association->cut_off || has_stopped) continue;
+    if (at_work || association->has_streamed) {
+      CutOff(*association, "may lack the end of an answer");
+    } else {
+      ++context_.counters.answers_maybe_cut;
+      Log("The program was still writing to {}. If that was an answer, its end is lost.", association->Describe());
+    }
+  }
+}
+
+void Ownership::OnProgramEnded(Parted parted) {
+  if (context_.succession.is_over()) return;
+  if (!context_.succession.is_owner()) return Leave();
+  for (Socket& socket : context_.sockets.all()) {
+    if (context_.settings.close_on_exit) context_.calls.Close(socket);
+  }
+  BeginSettling(parted);
+}
+
+void Ownership::BeginSettling(Parted parted) {
+  Pause();
+  context_.commons.muted = true;
+  for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
+  context_.commits.Conclude(parted);
+  context_.succession.Enter(Settling(context_.now));
+  context_.lifecycle.OrderAll();
+  context_.uplink->SpendReserve();
+  context_.uplink->Retry();
+  context_.uplink->checkpoint().settled = true;
+}
+
+void Ownership::StepSettling(const Settling& settling) {
+  if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
+  const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
+  const bool is_settled = has_lost_state() || (context_.uplink->is_settled() &&
+                                               std::ranges::none_of(context_.associations.connecting, has_writes));
+  if (is_settled || context_.now >= settling.deadline) Leave();
+}
+
+void Ownership::Leave() {
+  const auto is_handed_over = [](const Record& record) { return record.is_message() && !record.association->lost; };
+  for (const auto& [id, association] : context_.associations.all) {
+    if (!association->lost) context_.counters.unread_handed_over += association->count_messages();
+  }
+  for (const Socket& socket : context_.sockets.all()) {
+    context_.counters.unread_handed_over += std::ranges::count_if(socket.pipe.records(), is_handed_over);
+  }
+  GiveUpPlace(Left(context_.now), context_.succession.is_owner() ? Backlog::kWithheld : Backlog::kCutShort);
+  context_.aside.Save();
+  context_.uplink.reset();
+}
+
+Instant Ownership::Turn() {
+  Succession& succession = context_.succession;
+  if (Draining* const draining = succession.As<Draining>()) {
+    StepDraining(*draining);
+  } else if (const Settling* const settling = succession.As<Settling>()) {
+    StepSettling(*settling);
+  } else if (const Left* const left = succession.As<Left>()) {
+    if (context_.now < left->goodbyes_until) return left->goodbyes_until;
+    BreakDisowned();
+    return kNever;
+  } else {
+    return kNever;
+  }
+  return succession.Is<Left>() ? context_.now : context_.now + kStepEvery;
+}
+
+// Stops what a predecessor had listened on, if this program has had its time and does not.
+void Ownership::Tick() {
+  if (context_.now >= resumed_by_) return OnNotResumed();
+  if (context_.now < stale_ports_end_ || context_.succession.is_leaving()) return;
+  stale_ports_end_ = kNever;
+  for (const uint16_t port : std::vector(context_.uplink->checkpoint().ports)) context_.calls.ReleasePort(port);
+}
+
+}  // namespace hitless::exec

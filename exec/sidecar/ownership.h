@@ -1,0 +1,66 @@
+#pragma once
+
+#include "sidecar/commits.h"
+#include "sidecar/socket.h"
+#include "sidecar/succession.h"
+
+namespace hitless::exec {
+
+struct Context;
+
+// How the associations pass to this program, and from it: it carries out what the phases of the Succession decide.
+class Ownership {
+ public:
+  explicit Ownership(Context& context) : context_(context) {}
+
+  void OnResumed(const client::Resumed& resumed);
+  void OnDeposed();
+  void OnLost();
+  // Either leads to Left, with the associations up for a successor.
+  void HandOver();
+  void OnProgramEnded(Parted parted);
+  void NoteStopAsked() { is_stop_asked_ = true; }
+
+  Instant Turn();
+  void Tick();
+
+  // The program has yet to read messages that the gateway has lost, or may still be acting on one.
+  bool IsOnLastCopies() const;
+  bool is_stop_asked() const { return is_stop_asked_; }  // though the handover may have been put off
+  bool is_caught_up() const { return is_caught_up_; }    // so we know which of the inherited associations have ended
+  bool has_lost_state() const { return resumed_by_ != kNever; }
+  bool may_repeat_effects() const { return may_repeat_effects_; }
+
+ private:
+  // What becomes of the messages that the program has not read when it loses its place.
+  enum class Backlog {
+    kWithheld,  // They are its successor's.
+    kCutShort,  // It may still read those that are in its sockets.
+    kKept,      // The gateway has lost them, so ours may be the last copy.
+  };
+
+  void OnNotResumed();
+  void StepDown(Backlog backlog);
+  void GiveUpPlace(auto phase, Backlog backlog);
+  void Disown(Backlog backlog);
+  void SilenceDisowned(Socket& socket);
+  void BreakDisowned();  // tells the program that they are lost
+  void Pause();
+  void StepDraining(Draining& draining);
+  void CutOff(Association& association, std::string_view why);
+  void CutOffUnfinished(const Draining& draining);
+  void BeginSettling(Parted parted);
+  void StepSettling(const Settling& settling);
+  void Leave();
+
+  Context& context_;
+  std::vector<AssociationRef> disowned_;
+  Instant resumed_by_ = kNever;  // after Lost
+  Instant stale_ports_end_ = kNever;
+  bool is_caught_up_ = false;
+  bool is_stop_asked_ = false;
+  bool passes_answers_ = false;      // Draining has seen an open Diameter request
+  bool may_repeat_effects_ = false;  // The predecessor has vanished, and could not see its program's.
+};
+
+}  // namespace hitless::exec

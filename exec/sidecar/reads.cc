@@ -1,0 +1,198 @@
+#include "sidecar/reads.h"
+
+#include "base/assert.h"
+#include "replay/protocol.h"
+
+namespace hitless::exec {
+namespace {
+
+using Fate = ReadMark::Fate;
+using Standing = Reads::Entry::State;
+
+// A message that has been among the last reads of so many programs is given alone to the next. If that dies too, the
+// message has killed two successors in a row.
+constexpr uint8_t kDeathsBeforeSuspicion = 2;
+
+// An unfinished message is written off at the first age, or at the second if it holds up so much that a small receive
+// window may be full, or at once if it holds up half of the default window.
+struct Patience {
+  Duration longest;
+  Duration under_pressure;
+};
+constexpr Patience kForFresh{1s, 100ms};
+constexpr Patience kForRequests{30s, 2s};  // RFC 3539's watchdog, and twice what a Diameter router waits for an answer
+constexpr size_t kPressure = 32 * kKiB, kMostCharge = kMiB;
+
+size_t ChargeOf(const Reads::Entry& entry) { return entry.message.payload.size() + sizeof entry; }
+bool IsOpen(const Reads::Entry& entry) { return entry.state == Standing::kOpen || entry.state == Standing::kExposed; }
+bool IsUndone(const Reads::Entry& entry) { return !entry.is_committed && !entry.message.payload.empty(); }
+
+Fate FateOf(const Reads::Entry& entry, const Reads::Terms& terms) {
+  switch (entry.state) {
+    case Standing::kFresh:
+      return terms.is_clean ? Fate::kFinished : Fate::kInDoubt;
+    case Standing::kOpen:
+      return Fate::kOpen;
+    case Standing::kExposed:
+      return Fate::kInDoubt;
+    case Standing::kAnswered:
+      if (entry.answered_in <= terms.written_through) return Fate::kFinished;
+      return entry.was_exposed ? Fate::kInDoubt : Fate::kOpen;
+    default:
+      return Fate::kFinished;
+  }
+}
+
+}  // namespace
+
+bool Reads::IsSuspect(uint64_t sequence) const {
+  return inherited_.deaths >= kDeathsBeforeSuspicion && sequence <= inherited_.suspects_through;
+}
+
+void Reads::OnPassed(uint64_t sequence) {
+  charge_ += ChargeOf(entries_.emplace_back(Entry{.sequence = sequence}));
+  last_sequence_ = std::max(last_sequence_, sequence);
+}
+
+void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request) {
+  const bool has_had_effect = begun_ == sequence;
+  const Standing state = !is_request ? Standing::kFresh : has_had_effect ? Standing::kExposed : Standing::kOpen;
+  fresh_ += state == Standing::kFresh ? 1 : 0;
+  entries_.push_back({.sequence = sequence, .state = state, .read_at = now, .message = std::move(message)});
+  charge_ += ChargeOf(entries_.back());
+  last_sequence_ = std::max(last_sequence_, sequence);
+}
+
+bool Reads::OnBegun(uint64_t sequence) { return std::exchange(begun_, sequence) != sequence; }
+
+void Reads::OnAnswer(ByteView answer, uint64_t step) {
+  const auto request = std::ranges::find_if(
+      entries_, [&](const Entry& entry) { return IsOpen(entry) && IsDiameterAnswerTo(entry.message.payload, answer); });
+  if (request == entries_.end()) return;
+  request->was_exposed = std::exchange(request->state, Standing::kAnswered) == Standing::kExposed;
+  request->answered_in = step;
+}
+
+bool Reads::OnEffect() {
+  bool changed = false;
+  for (Entry& entry : entries_) {
+    entry.was_exposed = true;
+    if (entry.state != Standing::kOpen) continue;
+    entry.state = Standing::kExposed;
+    changed = true;
+  }
+  return changed;
+}
+
+bool Reads::OnUnanswerable() {
+  const size_t before = fresh_;
+  for (Entry& entry : entries_) {
+    if (!IsOpen(entry) && entry.state != Standing::kAnswered) continue;
+    entry.state = Standing::kFresh;
+    ++fresh_;
+  }
+  return fresh_ != before;
+}
+
+bool Reads::HasRepeatable() const {
+  return std::ranges::any_of(entries_, [](const Entry& entry) { return entry.state == Standing::kOpen; });
+}
+
+Reads::Plan Reads::PlanFor(const Terms& terms) const {
+  Plan plan;
+  for (const Entry& entry : entries_) {
+    if (FateOf(entry, terms) != Fate::kFinished) break;
+    if (plan.consumed == terms.most) {
+      plan.is_whole = false;
+      break;
+    }
+    ++plan.consumed;
+    plan.through = entry.sequence;
+  }
+  // A mark that names only consumed messages misleads nobody, and may stay.
+  if (plan.consumed == entries_.size() && begun_ <= last_sequence_) return plan;
+  if (ReadMark mark = MarkFor(terms, plan.consumed); mark != committed_) plan.mark = std::move(mark);
+  return plan;
+}
+
+// What a predecessor has said of the messages that this program has not reached still holds.
+ReadMark Reads::MarkFor(const Terms& terms, size_t consumed) const {
+  ReadMark mark = inherited_;
+  mark.through = std::max(mark.through, last_sequence_);
+  mark.spans.clear();
+  Fate previous = Fate::kFinished;
+  for (size_t i = consumed; i < entries_.size(); ++i) {
+    const Entry& entry = entries_[i];
+    const Fate fate = FateOf(entry, terms);
+    if (fate != Fate::kFinished && fate != previous) mark.spans.push_back({entry.sequence, entry.sequence, fate});
+    if (fate != Fate::kFinished) mark.spans.back().last = entry.sequence;
+    previous = fate;
+  }
+  if (begun_ > last_sequence_) mark.spans.push_back({begun_, begun_, Fate::kInDoubt});
+  for (const ReadMark::Span& span : inherited_.spans) {
+    if (span.last <= last_sequence_) continue;
+    mark.spans.push_back({std::max(span.first, last_sequence_ + 1), span.last, span.fate});
+  }
+  return mark;
+}
+
+void Reads::OnCommitted(const Terms& terms, const Plan& plan) {
+  HITLESS_ASSERT(plan.consumed <= entries_.size());
+  for (Entry& entry : entries_) {
+    entry.is_committed = true;
+    if (FateOf(entry, terms) == Fate::kFinished) Finish(entry);
+  }
+  for (size_t count = plan.consumed; count > 0; --count, entries_.pop_front()) charge_ -= ChargeOf(entries_.front());
+  if (plan.mark) committed_ = *plan.mark;
+  HITLESS_ASSERT(!terms.is_clean || fresh_ == 0);
+}
+
+void Reads::Finish(Entry& entry) {
+  fresh_ -= entry.state == Standing::kFresh ? 1 : 0;
+  if (entry.state != Standing::kNoMessage) entry.state = Standing::kFinished;
+}
+
+size_t Reads::WriteOff(Instant now, bool keeps_last) {
+  size_t count = 0, held_up = charge_;
+  for (Entry& entry : entries_) {
+    if (entry.state == Standing::kFresh || IsOpen(entry)) {
+      const Patience& patience = IsOpen(entry) ? kForRequests : kForFresh;
+      const Duration allowed = held_up > kMostCharge ? 0s
+                               : held_up > kPressure ? patience.under_pressure
+                                                     : patience.longest;
+      if (now < entry.read_at + allowed || (keeps_last && &entry == &entries_.back())) break;
+      Finish(entry);
+      ++count;
+    }
+    held_up -= ChargeOf(entry);
+  }
+  return count;
+}
+
+size_t Reads::CountUndone() const { return std::ranges::count_if(entries_, IsUndone); }
+
+ReadMark Reads::MarkAfterDeath(bool is_alone) const {
+  const auto first = std::ranges::find_if(entries_, IsUndone);
+  HITLESS_ASSERT(first != entries_.end());
+  ReadMark mark = committed_;
+  if (is_alone && CountUndone() == 1 && IsSuspect(first->sequence)) {
+    mark.spans.insert(mark.spans.begin(), {first->sequence, first->sequence, Fate::kDeadly});
+    return mark;
+  }
+  const bool again = first->sequence <= mark.suspects_through;
+  mark.deaths = again ? std::min<uint8_t>(mark.deaths + 1, kDeathsBeforeSuspicion) : 1;
+  mark.suspects_through = last_sequence_;
+  return mark;
+}
+
+void Shorten(ReadMark& mark, size_t most_spans) {
+  HITLESS_ASSERT(most_spans != 0);
+  if (mark.spans.size() <= most_spans) return;
+  const auto merged = mark.spans.begin() + static_cast<ptrdiff_t>(most_spans) - 1;
+  for (auto each = merged; each != mark.spans.end(); ++each) {
+    *merged = {std::min(merged->first, each->first), std::max(merged->last, each->last), Fate::kInDoubt};
+  }
+  mark.spans.resize(most_spans);
+}
+
+}  // namespace hitless::exec

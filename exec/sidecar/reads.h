@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "hitless/types.h"
+#include "replay/read_mark.h"
+
+namespace hitless::exec {
+
+// The events of one association that the program has had, and that the gateway has not been told to consume.
+//
+// A message is finished once the program has come to rest after reading it; a Diameter request, once it is answered.
+// Events are consumed in their order, up to the first unfinished message. A commit that leaves any unconsumed carries a
+// ReadMark, so that a successor neither repeats an effect nor drops a message.
+class Reads {
+ public:
+  struct Terms {
+    bool is_clean = false;         // The program is at rest, and all its writes are in this commit or an earlier one.
+    uint64_t written_through = 0;  // The step of the last write to this association that is.
+    size_t most = SIZE_MAX;        // events to consume
+  };
+  struct Plan {
+    size_t consumed = 0;
+    uint64_t through = 0;          // the sequence number of the last of those
+    std::optional<ReadMark> mark;  // if a successor would need another than it has
+    bool is_whole = true;          // `most` has left nothing out
+  };
+  struct Entry {
+    enum class State : uint8_t {
+      kNoMessage,
+      kFinished,
+      kFresh,     // read since the program's last rest
+      kOpen,      // a Diameter request, which has had no effect but SCTP messages
+      kExposed,   // one that may have had another
+      kAnswered,  // by a write that may not be committed yet
+    };
+    uint64_t sequence = 0;
+    State state = State::kNoMessage;
+    bool is_committed = false;  // A successor would know that it has been read.
+    bool was_exposed = false;   // while kAnswered
+    Instant read_at;
+    uint64_t answered_in = 0;  // the step of that write
+    client::Message message;   // unless it was finished from the start
+  };
+
+  Reads() = default;
+  explicit Reads(ReadMark inherited) : inherited_(inherited), committed_(std::move(inherited)) {}
+
+  ReadMark::Fate InheritedFateOf(uint64_t sequence) const { return inherited_.FateOf(sequence); }
+  // It is to be given alone, so that another death shows whether it is the cause.
+  bool IsSuspect(uint64_t sequence) const;
+
+  // These three take the events in their order.
+  void OnPassed(uint64_t sequence);  // It is no message, or one that the program will not act on.
+  void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request);
+  // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
+  bool OnBegun(uint64_t sequence);
+
+  void OnAnswer(ByteView answer, uint64_t step);
+  // Each of these returns whether the next commit has more to say.
+  bool OnEffect();
+  bool OnUnanswerable();  // The association has ended.
+  bool HasRepeatable() const;
+  bool has_fresh() const { return fresh_ != 0; }
+
+  Plan PlanFor(const Terms& terms) const;
+  void OnCommitted(const Terms& terms, const Plan& plan);
+  // Unconsumed messages fill the receive window, so none may stay unfinished for ever. `keeps_last`: a thread is still
+  // at work on the association. Returns how many now count as finished.
+  size_t WriteOff(Instant now, bool keeps_last);
+  // Has the fresh messages count as finished, and hands each to `take`.
+  void TakeFresh(auto&& take) {
+    for (Entry& entry : entries_) {
+      if (entry.state != Entry::State::kFresh) continue;
+      take(entry.message);
+      Finish(entry);
+    }
+  }
+
+  // After the program's death, with nothing of its last step committed.
+  size_t CountUndone() const;
+  // `is_alone`: no other association has an undone read.
+  ReadMark MarkAfterDeath(bool is_alone) const;
+
+  bool empty() const { return entries_.empty(); }
+  const std::deque<Entry>& entries() const { return entries_; }
+  const ReadMark& committed_mark() const { return committed_; }
+
+ private:
+  void Finish(Entry& entry);
+  ReadMark MarkFor(const Terms& terms, size_t consumed) const;
+
+  ReadMark inherited_;
+  ReadMark committed_;
+  std::deque<Entry> entries_;
+  uint64_t last_sequence_ = 0;
+  uint64_t begun_ = 0;
+  size_t fresh_ = 0;   // entries in that state
+  size_t charge_ = 0;  // about what the entries take of the receive window
+};
+
+// Makes a mark fit into so many spans. What is merged is in doubt, so that it is neither repeated nor dropped.
+void Shorten(ReadMark& mark, size_t most_spans);
+
+}  // namespace hitless::exec

@@ -1,0 +1,170 @@
+#include "sidecar/replays.h"
+
+#include "sidecar/context.h"
+
+namespace hitless::exec {
+namespace {
+
+constexpr Duration kQuickestReply = 1ms, kSlowestReply = 20ms;
+// Replies that are slow may add up, and a look at thousands of threads is slow too. The rest are then the quickest.
+constexpr Duration kForSlowReplies = 250ms;
+constexpr Duration kAnnouncementsFollowWithin = 100ms;
+
+}  // namespace
+
+void Replays::OnResumed() {
+  claims_.reset();
+  held_for_ = 0s;
+}
+
+// What passes between a call and its claim is our wait, and not the program's.
+void Replays::NoteClaimed(const Socket& socket) {
+  if (context_.associations.awaited.empty()) return;
+  if (!claims_) claims_ = {context_.now, context_.now};
+  claims_->second = std::max(claims_->second, socket.asked_at);
+}
+
+void Replays::Begin(Association& association) {
+  if (!association.inherited || (association.down && !association.has_messages())) return;
+  if (association.transcript.overflowed()) return Fail(association, "cannot be given so long an exchange");
+  if (!association.transcript.steps().empty()) {
+    association.replay.emplace(association.transcript);
+    association.deadline = context_.now + context_.settings.claim_within;
+  }
+  Step(association);
+}
+
+void Replays::GiveDue(Association& association) {
+  for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
+    Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
+    record.role = Record::Role::kReplayed;
+    context_.sockets.Give(*association.socket, std::move(record));
+  }
+}
+
+void Replays::Step(Association& association) {
+  last_step_ = context_.now;
+  context_.commits.OnStir();
+  if (Replaying* const replaying = context_.succession.As<Replaying>())
+    replaying->OnReplayStep(association.replay.has_value());
+  GiveDue(association);
+  if (association.is_replaying()) return;
+  context_.counters.replays_done += association.replay ? 1 : 0;
+  // While others are still being replayed, its announcements may be about those.
+  association.deadline = context_.succession.Is<Replaying>() ? kNever : context_.now + kAnnouncementsFollowWithin;
+  context_.associations.awaited.erase(&association);
+  context_.inflow.Pump(association);
+}
+
+bool Replays::Swallow(Association& association, const Write& write) {
+  if (!association.replay) return false;
+  const bool was_replaying = association.is_replaying();
+  const Replay::Verdict verdict =
+      association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
+  if (verdict == Replay::Verdict::kPass) return false;
+  ++context_.counters.answers_withheld;
+  if (verdict == Replay::Verdict::kFailed) {
+    Fail(association, "has rejected what its predecessor accepted");
+  } else if (was_replaying) {
+    if (context_.sockets.held.empty()) held_since_ = Now();
+    context_.sockets.held.insert(association.socket);
+    Step(association);
+  } else {
+    GiveDue(association);
+  }
+  return true;
+}
+
+// No peer replies in the instant in which `send` returns, and programs have races that rely on that.
+Instant Replays::ReleaseHeld() {
+  if (context_.sockets.held.empty()) return kNever;
+  const Duration age = context_.now - held_since_;
+  const bool patient = age < kSlowestReply && held_for_ < kForSlowReplies;
+  if (age < kQuickestReply || (patient && context_.threads.Look() == Activity::kRunning))
+    return context_.now + kQuickestReply;
+  held_for_ += Now() - held_since_;
+  for (Socket* const socket : std::exchange(context_.sockets.held, {})) context_.sockets.QueueForFeeding(*socket);
+  return kNever;
+}
+
+// The peer will open a new association, and begin again. The program may still make something of the messages.
+void Replays::Fail(Association& association, std::string_view why) {
+  ++context_.counters.replays_failed;
+  association.replay.reset();
+  association.deadline = kNever;
+  context_.associations.awaited.erase(&association);
+  if (association.down) return context_.inflow.Pump(association);
+  Log("The program {}. Aborting the association with {}.", why, association.Describe());
+  association.failed_replay = true;
+  association.dues.ending = Ending::kAbort;
+  context_.uplink->Note(association);
+}
+
+// A replay is not late while the program is working through the others, or may be waiting in a connect.
+void Replays::OnDeadline(Association& association) {
+  if (association.is_replaying() &&
+      (!context_.ownership.is_caught_up() || context_.now < last_step_ + context_.settings.claim_within))
+    return;
+  association.deadline = kNever;
+  if (association.is_replaying()) return Fail(association, "has not played its part in time");
+  if (association.replay) EndQuiet(association);
+}
+
+Instant Replays::Turn() {
+  const Instant release_due = ReleaseHeld();
+  Replaying* const replaying = context_.succession.As<Replaying>();
+  if (!replaying) return release_due;
+  const auto is_offered = [](const Association* each) { return each->state == Association::State::kArriving; };
+  const Replaying::Facts facts{.is_caught_up = context_.ownership.is_caught_up(),
+                               .awaited = context_.associations.awaited.size(),
+                               .are_all_offered = std::ranges::all_of(context_.associations.awaited, is_offered),
+                               .last_stir = context_.commits.last_stir(),
+                               .has_input = !context_.sockets.unread.empty() || !context_.sockets.held.empty()};
+  const Replaying::Decision decision = replaying->Step(context_.now, facts, context_.threads);
+  if (decision.serves) BeginServing();
+  return decision.serves ? release_due : std::min(release_due, decision.due);
+}
+
+void Replays::Tick() {
+  if (context_.now >= quiet_ends_) EndQuiet();
+}
+
+void Replays::BeginServing() {
+  if (!context_.associations.awaited.empty())
+    Log("{} inherited associations are not ready yet. Data flows on the others.", context_.associations.awaited.size());
+  context_.associations.awaited.clear();
+  if (claims_) {
+    Log("Data has waited {} ms for the program, from the first association that it took up until it asked for the "
+        "last.",
+        (claims_->second - claims_->first) / 1ms);
+  }
+  context_.succession.Enter(Serving{});
+  quiet_ends_ = context_.now + kAnnouncementsFollowWithin;
+  for (const AssociationRef& association : context_.associations.OldestFirst()) context_.inflow.Pump(*association);
+}
+
+// The program may announce a change of state to any of its peers.
+void Replays::BeforeDelivery(const Association& association, const client::Event& event) {
+  if (quiet_ends_ == kNever) return;
+  const auto* const message = event.As<client::Message>();
+  if (!message) return event.As<client::Down>() ? EndQuiet() : void();
+  const Protocol protocol =
+      association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
+  const Move::Kind kind = Classify(protocol, message->payload).kind;
+  if (kind == Move::Kind::kRequest || kind == Move::Kind::kAcceptance) EndQuiet();
+}
+
+void Replays::EndQuiet() {
+  quiet_ends_ = kNever;
+  for (const auto& [id, association] : context_.associations.all) {
+    if (association->replay && association->replay->done()) EndQuiet(*association);
+  }
+}
+
+void Replays::EndQuiet(Association& association) {
+  association.replay->EndQuiet();
+  if (!association.socket || !association.is_up() || association.is_ending() || context_.succession.is_over()) return;
+  for (Letter& letter : association.replay->TakeNews()) context_.outflow.SendOwn(association, std::move(letter));
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sidecar/socket.h"
+
+namespace hitless::exec {
+
+struct Context;
+
+// Takes a successor through the opening exchanges of what it has inherited, and holds data back until it has them all.
+class Replays {
+ public:
+  explicit Replays(Context& context) : context_(context) {}
+
+  void OnResumed();
+  void NoteClaimed(const Socket& socket);
+  void Begin(Association& association);
+  // Returns whether the write is part of a replay, and so not for the peer.
+  bool Swallow(Association& association, const Write& write);
+  void BeforeDelivery(const Association& association, const client::Event& event);
+  void OnDeadline(Association& association);
+
+  Instant Turn();
+  void Tick();
+
+ private:
+  void GiveDue(Association& association);
+  void Step(Association& association);
+  void Fail(Association& association, std::string_view why);
+  Instant ReleaseHeld();
+  void BeginServing();
+  void EndQuiet();  // on all associations
+  void EndQuiet(Association& association);
+
+  Context& context_;
+  std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last
+  Instant last_step_ = kLongAgo;
+  Instant quiet_ends_ = kNever;
+  Instant held_since_;
+  Duration held_for_{};  // in all, in this turn as the owner
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,156 @@
+#include "sidecar/threads.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "sidecar/program.h"
+
+namespace hitless::exec {
+namespace {
+
+// A process that starts another by a way that the library does not see is found by the next list, which is made at
+// least this long after the last, and seldom enough to take a hundredth of our time.
+constexpr Duration kListEvery = 200ms;
+constexpr unsigned long kExiting = 0x4, kSignaled = 0x400;  // PF_EXITING, PF_SIGNALED
+
+struct Stat {
+  char state = 0;  // zero if the thread has gone
+  unsigned long flags = 0;
+  size_t threads = 0;
+};
+
+// proc(5).
+Stat ReadStat(const Descriptor& file) {
+  constexpr int kStateField = 3, kFlagsField = 9, kThreadsField = 20;
+  std::array<char, 512> text;
+  const ssize_t size = pread(file.get(), text.data(), text.size() - 1, 0);
+  text[std::max<ssize_t>(size, 0)] = 0;
+  Stat stat;
+  const char* field = strrchr(text.data(), ')');
+  for (int number = kStateField; number <= kThreadsField; ++number) {
+    if (!field || !(field = strchr(field + 1, ' '))) return {};
+    if (number == kStateField) stat.state = field[1];
+    if (number == kFlagsField) stat.flags = strtoul(field, nullptr, 10);
+    if (number == kThreadsField) stat.threads = strtoul(field, nullptr, 10);
+  }
+  return stat;
+}
+
+std::vector<pid_t> ThreadsOf(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code error;
+  std::filesystem::directory_iterator each(fmt::format("/proc/{}/task", process), error);
+  for (; each != std::filesystem::directory_iterator(); each.increment(error)) {
+    threads.push_back(std::stoi(each->path().filename()));
+  }
+  return threads;
+}
+
+}  // namespace
+
+bool Threads::Join(pid_t process) {
+  if (members_.contains(process)) return true;  // It has run another program since.
+  Descriptor end(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  if (!end) return errno != ESRCH;
+  poller_.Watch(end.get(), Poller::Source::kProcess, process);
+  members_.emplace(process, std::move(end));
+  if (!processes_.contains(process)) list_due_ = kLongAgo;
+  return true;
+}
+
+void Threads::Leave(pid_t process) {
+  if (const auto member = members_.extract(process)) poller_.Forget(member.mapped().get());
+}
+
+bool Threads::HasLivingMember() const {
+  return std::ranges::any_of(members_, [](const auto& member) { return !Program::HasEnded(member.first); });
+}
+
+void Threads::ListProcesses() {
+  const Instant began = Now();
+  forks_seen_ = commons_.forks;
+  processes_.clear();
+  for (std::vector<pid_t> parents{getpid()}; !parents.empty();) {
+    const pid_t parent = parents.back();
+    parents.pop_back();
+    for (const pid_t thread : ThreadsOf(parent)) {
+      std::ifstream children(fmt::format("/proc/{}/task/{}/children", parent, thread));
+      for (pid_t child = 0; children >> child;) {
+        if (processes_.emplace(child, 0).second) parents.push_back(child);
+      }
+    }
+  }
+  ListThreads();
+  list_due_ = Now() + std::max<Duration>(kListEvery, 100 * (Now() - began));
+}
+
+void Threads::ListThreads() {
+  std::map<pid_t, Thread> known = std::exchange(threads_, {});
+  std::erase_if(processes_, [&](auto& entry) {
+    const std::vector<pid_t> threads = ThreadsOf(entry.first);
+    for (const pid_t thread : threads) {
+      if (threads_.insert(known.extract(thread)).inserted) continue;
+      const std::string path = fmt::format("/proc/{}/task/{}/stat", entry.first, thread);
+      threads_.emplace(thread, Thread{entry.first, Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC))});
+    }
+    processes_[entry.first] = threads.size();
+    return threads.empty();
+  });
+}
+
+int64_t Threads::CpuTime() const {
+  int64_t sum = 0;
+  for (const auto& [process, count] : processes_) {
+    timespec time{};
+    clock_gettime(static_cast<clockid_t>(~static_cast<unsigned>(process) << 3 | 2), &time);  // clock_getcpuclockid
+    sum += time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  }
+  return sum;
+}
+
+// A thread may wake one that has been looked at already, and then sleep. That shows in its process's CPU time.
+Activity Threads::Look() {
+  if (Now() >= list_due_ || forks_seen_ != commons_.forks) ListProcesses();
+  const bool is_alone = threads_.size() <= 1;
+  const int64_t time_before = is_alone ? 0 : CpuTime();
+  auto each = threads_.lower_bound(last_busy_);
+  size_t alive = 0;
+  for (size_t left = threads_.size(); left > 0; --left, ++each) {
+    if (each == threads_.end()) each = threads_.begin();
+    last_busy_ = each->first;
+    const pid_t process = each->second.process;
+    const Stat stat = ReadStat(each->second.stat);
+    if (stat.state == 0 || stat.threads != processes_[process]) {
+      if (stat.state == 0 && each->first == process) list_due_ = kLongAgo;  // Its children have another parent now.
+      if (stat.state == 0) threads_.erase(each);
+      ListThreads();
+      return Activity::kRunning;
+    }
+    if (stat.state == 'Z') continue;
+    if ((stat.flags & kSignaled) != 0 && members_.contains(process)) return Activity::kDying;
+    if (stat.state != 'S' || (stat.flags & kExiting) != 0) return Activity::kRunning;
+    ++alive;
+  }
+  if ((!is_alone && CpuTime() != time_before) || forks_seen_ != commons_.forks) return Activity::kRunning;
+  // A thread that sleeps may be waiting for us. It says so before it sleeps, so we look at that last.
+  if (const uint32_t waits = commons_.waits; std::exchange(waits_seen_, waits) != waits) return Activity::kRunning;
+  const size_t at_work = SocketsAtWork().size();
+  return at_work == 0 ? Activity::kAtRest : at_work < alive ? Activity::kSomeAtWork : Activity::kAllAtWork;
+}
+
+// A thread may end without coming back to wait.
+std::vector<uint32_t> Threads::SocketsAtWork() {
+  std::vector<uint32_t> sockets;
+  for (std::atomic<Work>& entry : std::span(commons_.at_work).first(commons_.at_work_used)) {
+    Work work = entry;
+    if (work.thread == 0) continue;
+    if (kill(work.thread, 0) != 0 && errno == ESRCH && entry.compare_exchange_strong(work, {})) continue;
+    sockets.push_back(work.socket);
+  }
+  return sockets;
+}
+
+}  // namespace hitless::exec

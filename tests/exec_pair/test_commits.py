@@ -1,0 +1,189 @@
+"""What a program has done since it last rested is undone at its death, or else set aside."""
+
+import json
+import os
+import signal
+
+import hitless
+import pytest
+from lab import TIMEOUT_S, eventually
+
+ECHO = """
+ours = listening().accept()[0]
+while message := ours.recv(2000):
+    %s
+    ours.send(message)
+"""
+DIE = "os.kill(os.getpid(), signal.SIGKILL)"
+
+
+def run_until_it_dies(run, text, *options):
+    program = run(text, *options)
+    program.wait(TIMEOUT_S)
+    return program
+
+
+def answers_of_a_successor(run, peer, association):
+    run(ECHO % "")
+    peer.send(association, b"the end")
+    return peer.await_last(b"the end")[:-1]
+
+
+@pytest.mark.parametrize(
+    "output",
+    ["ours.send(b'half')", "ours.close()", "ours.shutdown(socket.SHUT_WR)", "far.connect_ex(PEER)"],
+    ids=["send", "close", "shutdown", "connect"],
+)
+def test_no_peer_sees_the_output_of_a_step_that_the_program_does_not_finish(run, peer, port, aside, output):
+    peer.listen(port)
+    first = run("far = sctp(); far.setblocking(False)" + ECHO % f"{output}; {DIE}")
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.wait(TIMEOUT_S)
+    if "doubtful_commits" in first.log():
+        pytest.skip("the host held the program up for so long that its output could not wait")
+    assert answers_of_a_successor(run, peer, association) == [b"request"]
+    assert (len(peer.of(hitless.Up)), peer.of(hitless.Down), aside.payloads()) == (1, [], [])
+    assert "Undone for 192.0.2.10" in first.log()
+    assert (b"half".hex() in first.log()) == ("send" in output)
+
+
+@pytest.mark.parametrize("leave, set_aside", [("os._exit(0)", []), ("sys.exit()", []), ("os._exit(1)", [b"request"])])
+def test_an_exit_commits_the_sends_and_a_failure_leaves_the_reads_in_doubt(run, peer, port, aside, leave, set_aside):
+    first = run(ECHO % f"ours.send(b'last'); ours.detach(); {leave}")
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) == [b"last"]
+    assert aside.payloads() == set_aside
+
+
+def test_a_message_that_has_had_an_effect_is_set_aside_and_can_be_fed_back(run, peer, port, aside, tmp_path):
+    first = run(f"ledger = open('{tmp_path}/ledger', 'ab', 0)" + ECHO % f"ledger.write(message); {DIE}")
+    association = peer.connect(port)
+    peer.send(association, b"request", stream=3, payload_protocol=77)
+    first.wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) == []
+    (item,) = aside.items()
+    assert (item["reason"], item["stream"], item["payload_protocol"], item["local_port"]) == ("in_doubt", 3, 77, port)
+    assert item["name"] in aside.command("list")
+
+    aside.command("drop", item["name"])
+    aside.command("import", input=json.dumps(item | {"payload": b"mended".hex()}))
+    aside.command("feed", item["name"])
+    assert peer.await_last(b"mended") == [b"the end", b"mended"]
+    eventually(lambda: aside.items() == [])
+
+
+def test_a_message_is_logged_whole_if_it_cannot_be_stored(run, peer, port, aside):
+    first = run(ECHO % "say('read'); time.sleep(100)")
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("read")
+    first.crash()
+    aside.file.mkdir()
+    second = run(ECHO % "")
+    peer.send(association, b"the end")
+    assert peer.await_last(b"the end") == [b"the end"]
+    assert f'"payload":"{b"request".hex()}"' in second.log()
+
+
+def test_a_message_that_kills_two_successors_is_set_aside_and_no_other(run, peer, port, aside):
+    text = ECHO % f"if message == b'deadly': {DIE}"
+    idle = run("door = listening(); time.sleep(100)")
+    association = peer.connect(port)
+    messages = [b"%d" % number for number in range(20)]
+    for each in *messages[:10], b"deadly", *messages[10:]:
+        peer.send(association, each)
+    idle.stop()
+    lives = [run_until_it_dies(run, text) for _ in range(3)]
+    if any("doubtful_commits" in each.log() for each in lives):
+        pytest.skip("the host held a program up for so long that its output could not wait")
+    run(text)
+    assert peer.await_last(messages[-1]) == messages
+    assert aside.payloads("deadly") == aside.payloads() == [b"deadly"]
+
+
+def test_what_one_of_several_processes_has_read_or_left_unread_is_set_aside_when_it_dies(run, peer, port, aside):
+    text = f"""
+door = listening()
+if os.fork() == 0:
+    ours = door.accept()[0]
+    sys.stdin.readline()
+    ours.recv(100)
+    select.select([ours], [], [])
+    ours.recv(100)
+    {DIE}
+os.wait()
+door.accept()
+"""
+    program, association = run(text), peer.connect(port)
+    for each in b"first", b"second", b"unread":
+        peer.client.await_acceptance(peer.send(association, each))
+    peer.client.shutdown(association)
+    eventually(lambda: peer.of(hitless.Down))
+    program.tell()
+    assert aside.await_payloads(1, "unread") == [b"unread"]
+    assert b"second" in aside.payloads("in_doubt")
+
+
+@pytest.mark.parametrize("count, size", [(20000, 10), (12, 1 << 19)], ids=["many", "large"])
+def test_a_step_that_is_too_large_for_one_commit_arrives_whole_and_in_order(run, new_peer, port, count, size):
+    text = f"""
+door = listening()
+links = [door.accept()[0] for _ in range(12)]
+links[0].recv(100)
+for number in range({count}):
+    links[number % 12].send((b"%d" % number).ljust({size}))
+links[0].recv(100)
+"""
+    run(text)
+    peer = new_peer()
+    links = [peer.connect(port) for _ in range(12)]
+    peer.send(links[0], b"request")
+    peer.await_messages(count)
+    for first, link in enumerate(links):
+        assert [int(each) for each in peer.got(link)] == list(range(first, count, 12))
+
+
+def test_a_program_that_never_rests_is_served_beyond_a_receive_window(run, peer, port):
+    spinner = "if os.fork() == 0:\n    os.nice(19)\n    while os.getppid() == parent: pass\n    os._exit(0)\n"
+    program = run("parent = os.getpid()\n" + spinner + ECHO.replace("2000", "20000") % "message = message[:8]")
+    association = peer.connect(port)
+    for number in range(300):
+        peer.send(association, (b"%d" % number).ljust(20000))
+    assert [int(each) for each in peer.await_messages(300)] == list(range(300))
+    assert "older reads count as finished" in program.log()
+
+
+def test_an_effect_does_not_wait_for_a_stuck_peer(run, peer, port, tmp_path):
+    text = f"""
+ours, count = listening().accept()[0], 0
+while select.select([], [ours], [], 0.3)[1]:
+    ours.send(b"%d " % count + bytes(4000))
+    count += 1
+open("{tmp_path}/count", "w").write(str(count))
+time.sleep(100)
+"""
+    first, _ = run(text), peer.connect(port)
+    count = int(eventually(lambda: (tmp_path / "count").exists() and (tmp_path / "count").read_text()))
+    first.kill()
+    run("ours = listening().accept()[0]; ours.send(b'the end'); time.sleep(100)")
+    assert [int(each.split()[0]) for each in peer.await_last(b"the end")[:-1]] == list(range(count))
+
+
+def test_a_deposed_program_is_ended_before_it_acts_on_what_its_twin_has_read_again(run, peer, port, tmp_path):
+    ledger = tmp_path / "ledger"
+    text = f"ledger = open('{ledger}', 'ab', 0)" + ECHO % "say_unfenced('read'); input(); ledger.write(message)"
+    first = run(text)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.send_signal(signal.SIGSTOP)
+    second = run(text)
+    second.tell()
+    assert peer.await_messages(1) == [b"request"]
+    os.kill(first.pid, signal.SIGCONT)
+    eventually(lambda: "twin has taken over" in first.log())
+    first.tell()
+    first.wait(TIMEOUT_S)
+    assert ledger.read_bytes() == b"request"

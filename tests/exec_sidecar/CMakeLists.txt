@@ -1,0 +1,1 @@
+hitless_unit_tests(exec_sidecar hitless_sidecar)

@@ -1,0 +1,158 @@
+#include "sidecar/cadence.h"
+
+#include <gtest/gtest.h>
+
+#include "fake_program.h"
+
+namespace hitless::exec {
+namespace {
+
+using Commit = Cadence::Commit;
+
+class CadenceTest : public testing::Test {
+ protected:
+  void FeedBatch() { cadence.OnFed(now, cadence.Allowance(now), /*more_waits=*/true); }
+
+  // Asks whenever the cadence is due, until it commits or that time has passed.
+  Commit RunFor(Duration time) {
+    for (const Instant end = now + time;;) {
+      const Cadence::Decision decision = cadence.Decide(now, pending, program);
+      if (decision.commit != Commit::kNone) {
+        cadence.OnCommitted(decision.commit);
+        pending.has_output = false;
+        pending.deadline = kNever;
+        return decision.commit;
+      }
+      if (now == end) return Commit::kNone;
+      now = std::min(decision.due, end);
+    }
+  }
+
+  void StepWithEffect() {
+    FeedBatch();
+    pending.deadline = now;
+    ASSERT_EQ(RunFor(0s), Commit::kDoubtful);
+    ASSERT_EQ(RunFor(1ms), Commit::kClean);
+  }
+
+  Instant now = Instant(1h);
+  Cadence cadence;
+  Cadence::Pending pending;
+  FakeProgram program;
+};
+
+TEST_F(CadenceTest, WritesThatFollowNoReadAreCommittedAtOnce) {
+  program.activity = Activity::kRunning;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(0s), Commit::kClean);
+}
+
+TEST_F(CadenceTest, InputAndOutputWaitUntilTheProgramRests) {
+  FeedBatch();
+  program.activity = Activity::kRunning;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(90ms), Commit::kNone);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+  program.activity = Activity::kAtRest;
+  EXPECT_EQ(RunFor(2ms), Commit::kClean);
+  EXPECT_NE(cadence.Allowance(now), 0U);
+}
+
+TEST_F(CadenceTest, ARestCountsOnlyIfTheNextTurnBringsNothing) {
+  cadence.OnFed(now, 1, /*more_waits=*/false);
+  now += 100us;
+  const Cadence::Decision look = cadence.Decide(now, pending, program);
+  EXPECT_EQ(look.commit, Commit::kNone);
+  EXPECT_EQ(look.due, now);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+  cadence.OnStir(now);
+  program.activity = Activity::kRunning;
+  EXPECT_EQ(RunFor(1ms), Commit::kNone);
+}
+
+TEST_F(CadenceTest, AnEffectDoesNotWaitForARest) {
+  FeedBatch();
+  program.activity = Activity::kAllAtWork;
+  pending.deadline = now;
+  EXPECT_EQ(RunFor(0s), Commit::kDoubtful);
+}
+
+TEST_F(CadenceTest, AThreadThatSleepsOverItsMessagePutsNothingInDoubtUntilItWrites) {
+  FeedBatch();
+  program.activity = Activity::kAllAtWork;
+  EXPECT_EQ(RunFor(10s), Commit::kNone);
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(0s), Commit::kDoubtful);
+}
+
+TEST_F(CadenceTest, ASleeperHoldsUpOutputAndOtherThreadsForTwoMilliseconds) {
+  FeedBatch();
+  program.activity = Activity::kSomeAtWork;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(1900us), Commit::kNone);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+  EXPECT_EQ(RunFor(1ms), Commit::kDoubtful);
+  EXPECT_NE(cadence.Allowance(now), 0U);
+}
+
+TEST_F(CadenceTest, AProgramWhoseOnlyThreadIsAtWorkIsGivenNoBacklog) {
+  FeedBatch();
+  program.activity = Activity::kAllAtWork;
+  RunFor(90ms);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+}
+
+TEST_F(CadenceTest, AProgramThatNeverRestsIsHeldUpLongOnlyOnce) {
+  FeedBatch();
+  program.activity = Activity::kRunning;
+  RunFor(102ms);
+  Duration held{}, longest_hold{};
+  for (int step = 0; step < 10000; ++step) {
+    RunFor(100us);
+    held = cadence.Allowance(now) == 0 ? held + 100us : 0s;
+    longest_hold = std::max(longest_hold, held);
+    pending.has_output = true;
+    ASSERT_EQ(RunFor(0s), Commit::kDoubtful);
+    cadence.OnStir(now);
+  }
+  EXPECT_GT(longest_hold, 0s) << "It must be given a chance to rest.";
+  EXPECT_LE(longest_hold, 6ms);
+}
+
+TEST_F(CadenceTest, ASleepingProgramThatQueuesForAFullPeerIsNotAtRest) {
+  FeedBatch();
+  pending.may_rest = false;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(5ms), Commit::kDoubtful);
+  EXPECT_EQ(RunFor(1s), Commit::kNone);
+  pending.may_rest = true;
+  EXPECT_EQ(RunFor(100ms), Commit::kClean);
+}
+
+TEST_F(CadenceTest, NothingOfADyingProgramIsCommitted) {
+  FeedBatch();
+  program.activity = Activity::kDying;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(5s), Commit::kNone);
+}
+
+TEST_F(CadenceTest, AWaitForThePairIsNoRestAndUsesUpNoPatience) {
+  FeedBatch();
+  pending.awaits_pair = true;
+  EXPECT_EQ(RunFor(5s), Commit::kNone);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+}
+
+TEST_F(CadenceTest, TheBatchGrowsWithCleanStepsAndShrinksWithEffects) {
+  EXPECT_EQ(cadence.Allowance(now), Cadence::kSmallestBatch);
+  for (int step = 0; step < 12; ++step) {
+    FeedBatch();
+    ASSERT_EQ(RunFor(1ms), Commit::kClean);
+  }
+  EXPECT_EQ(cadence.Allowance(now), Cadence::kLargestBatch);
+  for (int step = 0; step < 12; ++step) StepWithEffect();
+  EXPECT_EQ(cadence.Allowance(now), Cadence::kSmallestBatch);
+}
+
+}  // namespace
+}  // namespace hitless::exec

@@ -112,6 +112,7 @@ Instant Inflow::Feed() {
   SocketTable& sockets = context_.sockets;
   Cadence& cadence = context_.commits.cadence();
   const bool feeds = !context_.succession.Is<Draining, Settling>();
+  const bool was_clear = cadence.is_clear();
   size_t allowance = feeds ? cadence.Allowance(context_.now) : 0;
   bool goes_on = allowance != 0 || (feeds && !context_.succession.Is<Serving>());
   while (std::exchange(goes_on, false) && sockets.waiting_for_feeding() != 0) {
@@ -139,7 +140,8 @@ Instant Inflow::Feed() {
   const Duration wait =
       has_more ? std::clamp<Duration>(context_.now - context_.commits.last_stir(), kLookForHunger, kLookForReads)
                : kLookForReads;
-  return std::min(sockets.unread.empty() && !has_more ? kNever : context_.now + wait, cadence.next_look());
+  return std::min(sockets.unread.empty() && !has_more ? kNever : context_.now + wait,
+                  was_clear ? cadence.next_look() : kNever);
 }
 
 // It is the only input of its step, and all else waits for it. Returns whether it has had its turn.

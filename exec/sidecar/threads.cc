@@ -129,8 +129,9 @@ Activity Threads::Look() {
       ListThreads();
       return Activity::kRunning;
     }
+    const bool is_dying = stat.state == 'Z' ? stat.threads == 1 : (stat.flags & kSignaled) != 0;
+    if (is_dying && members_.contains(process)) return Activity::kDying;
     if (stat.state == 'Z') continue;
-    if ((stat.flags & kSignaled) != 0 && members_.contains(process)) return Activity::kDying;
     if (stat.state != 'S' || (stat.flags & kExiting) != 0) return Activity::kRunning;
     ++alive;
   }

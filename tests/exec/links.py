@@ -51,6 +51,7 @@ class Link:
 class Relay:
     def __init__(self):
         self.sent_at, self.arrivals, self.surprises, self.worst_s = [], {"there": [], "back": []}, [], 0
+        self.marked_repeats = 0
 
     def send_next(self):
         self.sent_at.append(time.monotonic())
@@ -63,7 +64,8 @@ class Relay:
 
     def report(self):
         surprises = self.surprises[:3]  # One is a failure. With hundreds, the console has hung on the long line.
-        return {"sent": len(self.sent_at), "surprises": surprises, "worst_s": self.worst_s, **self.arrivals}
+        counts = {"sent": len(self.sent_at), "marked_repeats": self.marked_repeats}
+        return {**counts, "surprises": surprises, "worst_s": self.worst_s, **self.arrivals}
 
 
 class Asp(Link):
@@ -118,7 +120,7 @@ def avp(code, value):
 
 
 class DiameterPeer(Link):
-    CAPABILITIES, WATCHDOG, ACCOUNTING, REQUEST, PROXIABLE = 257, 280, 271, 0x80, 0x40
+    CAPABILITIES, WATCHDOG, ACCOUNTING, REQUEST, PROXIABLE, REPEATED = 257, 280, 271, 0x80, 0x40, 0x10
     SUCCESS = avp(268, 2001)
 
     def __init__(self, relay, ours, name):
@@ -136,7 +138,11 @@ class DiameterPeer(Link):
         if is_request and command in (self.WATCHDOG, self.ACCOUNTING):
             self.send(message[4] & self.PROXIABLE, command, message[12:20], self.SUCCESS + self.origin)
         if command == self.ACCOUNTING and (is_request or self.SUCCESS in message):
-            return self.relay.arrive("there" if is_request else "back", struct.unpack_from("!I", message, 16)[0])
+            (number,) = struct.unpack_from("!I", message, 16)
+            if is_request and message[4] & self.REPEATED and number in self.relay.arrivals["there"]:
+                self.relay.marked_repeats += 1
+                return True
+            return self.relay.arrive("there" if is_request else "back", number)
         return is_request and command == self.WATCHDOG
 
 

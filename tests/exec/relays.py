@@ -72,6 +72,7 @@ class UnderExec(Program):
     def __init__(self, setting, pair, host, application, command, cold):
         options = ["--application", application, "--key-file", configuration.key_file(setting, "application")]
         options += ["--gateway", ",".join(map(str, pair.endpoints(host)))] + ["--cold-standby"] * cold
+        options += ["--aside", setting.path(f"{application}.sqlite")]
         name = f"{application} on {host.name}"
         super().__init__(
             name, [setting.hitless(), "exec", *options, "--", *command], setting.log(name.replace(" ", "-"))
@@ -115,6 +116,7 @@ class Relay:
         cold = protocol == "diameter"  # It gives up a connect that has waited for long.
         self.instances = [UnderExec(setting, pair, host, self.application, command, cold) for host in hosts]
         self.lost_before = {"there": set(), "back": set()}
+        self.repeats_before = 0
 
     def owner(self):
         return next((each for each in self.instances if each.is_owner()), None)
@@ -129,8 +131,7 @@ class Relay:
         return min(int(waited[1]) / 1000, LONGEST_RANDOM_WAIT_S) if waited and self.protocol == "diameter" else 0
 
     def judge(self, report, program_died):
-        """Messages may be lost only with a program that died, and no more than its successor has counted."""
-        counted = sum(map(int, re.findall(r"may not have acted on its last (\d+)", self.owner().said())))
+        """No message is lost. Only a Diameter relay that has died repeats any, and those are marked."""
         lost = {}
         for way, before in self.lost_before.items():
             self.lost_before[way] = set(range(report["sent"])) - set(report[way])
@@ -139,11 +140,12 @@ class Relay:
                 yield f"Messages came twice on the way {way}."
             if self.protocol == "m3ua" and report[way] != sorted(report[way]):
                 yield f"Messages came out of order on the way {way}."
-        # A Diameter relay drops an answer to a request that one which died had relayed. That state is its own affair.
-        ours = lost["there"] if self.protocol == "diameter" and program_died else [*lost["there"], *lost["back"]]
-        print(f"  {self.application}: lost {len(lost['there'])} there and {len(lost['back'])} back; {counted} counted")
-        if len(ours) > (counted if program_died else 0):
-            yield f"{len(ours)} messages were lost, and {counted} were counted as in doubt."
+        repeats, self.repeats_before = report["marked_repeats"] - self.repeats_before, report["marked_repeats"]
+        print(f"  {self.application}: lost {len(lost['there'])} there and {len(lost['back'])} back; repeated {repeats}")
+        if any(lost.values()):
+            yield "Messages were lost."
+        if repeats and not program_died:
+            yield f"{repeats} requests were repeated."
         own_wait_s = self.random_wait_s() if program_died is not None else 0
         if report["worst_s"] - own_wait_s > PROMISED_STALL_S:
             yield f"A message took {report['worst_s']:.1f} s, of which the program itself waited {own_wait_s:.1f} s."

@@ -44,7 +44,8 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   pair.AwaitSavedSpools(self).IgnoreError();  // The cost of stopping has the verdict.
   if (!self.status.ok()) return self.status.status();
 
-  if (self.Is("primary") || !force) pair.AwaitSelfTests();
+  if (!force) pair.RepeatSlowChecks(self);
+  if (self.Is("primary") || !force) pair.AwaitSelfTests(/*needs_standby=*/self.Is("primary"));
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
   if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;

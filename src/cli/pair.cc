@@ -96,7 +96,18 @@ void Pair::Refresh() {
   for (Node& node : nodes) node.Refresh();
 }
 
-void Pair::AwaitSelfTests() {
+// A gateway that does not take the commands is judged by what it knows.
+void Pair::RepeatSlowChecks(const Node& leaving) {
+  for (const Node& node : nodes) {
+    if (&node != &leaving && node.status.ok()) node.client.Command("/try-route").IgnoreError();
+  }
+  std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
+  Refresh();
+}
+
+void Pair::AwaitSelfTests(bool needs_standby) {
+  if (const auto primary = Primary(); needs_standby && primary.ok() && (*primary)->has_only_flaws())
+    (*primary)->client.Command("/try-standby").IgnoreError();
   const Instant give_up = host::Now() + kSelfTestTimeout;
   while (std::any_of(nodes.begin(), nodes.end(), std::mem_fn(&Node::has_only_flaws)) && host::Now() < give_up) {
     std::this_thread::sleep_for(kSelfTestPoll);

@@ -46,7 +46,10 @@ struct Pair {
   // Returns once the successor is serving, with its status.
   absl::StatusOr<Json> SwitchOver(bool force);
   // A new standby takes a moment to show that it could serve. Returns when the pair has no flaw, or has one for good.
-  void AwaitSelfTests();
+  // If the command `needs_standby` to serve, one whose address is held down is tried at once.
+  void AwaitSelfTests(bool needs_standby);
+  // Has the machine that is to stay try its route again, since a router may have changed since it last did.
+  void RepeatSlowChecks(const Node& leaving);
   // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
   absl::Status AwaitSavedSpools(const Node& node);
 };

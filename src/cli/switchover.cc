@@ -15,7 +15,7 @@ Outcome Switchover(const host::Config& config, const std::string& to, bool force
         : fmt::print("Node {} is the primary already.\n", to);
     return Exit::kDone;
   }
-  if (!force) pair.AwaitSelfTests();
+  if (!force) pair.AwaitSelfTests(/*needs_standby=*/true);
   const absl::StatusOr<Json> after = pair.SwitchOver(force);
   if (!after.ok()) {
     const char* verdict = absl::IsFailedPrecondition(after.status()) ? "was refused" : "is not confirmed";

@@ -62,7 +62,7 @@ absl::InlinedVector<sctp::Route, 2> RoutesExpected(const sctp::Config& config, c
 
 void RouteMonitor::Step(const sctp::Store& store, bool can_send, bool is_excused) {
   if (is_excused || !can_send) excused_until_ = context_.watch.now();
-  if (can_send) ProbeForLoss(store);
+  can_send ? ProbeForLoss(store) : void(muted_at_ = context_.watch.awake());
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
   absl::erase_if(awaited_, [&](const IpAddress& name) {
@@ -109,7 +109,7 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     if (LeadsTo(routes, known.remote)) known.routes.clear();
     if (tcb.addresses.IndexOf(known.remote)) known.listed_at = context_.watch.awake();
     const Duration lasts = pair::kEvidenceLasts * context_.peer_checks.slowdown();
-    return context_.watch.AwakeSince(known.listed_at) >= lasts || (!known.should_work && !known.routes.empty());
+    return MayForget(known.listed_at, lasts) || (!known.should_work && !known.routes.empty());
   });
   for (const sctp::Route& route : routes) {
     auto address = std::ranges::find(peer.addresses, route.remote, &Address::remote);
@@ -123,6 +123,38 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   peer.dscp = tcb.group.dscp;
   peer.packet_size = tcb.max_packet_size();
   peer.voter = Crc32c(tcb.peer.name.empty() ? sctp::NameOfPeer(tcb).bytes() : AsBytes(tcb.peer.name));
+}
+
+// A NAT or a firewall may let a peer hear only the address that it has dialled. With adoption that is enough, because a
+// survivor sends from that address. Such a peer ignores a sound machine just as it would a broken one.
+bool RouteMonitor::IsComparable(const Peer& peer) const {
+  return context_.watch.AwakeSince(peer.took_both_sides_at) < pair::kEvidenceLasts || context_.steering.is_plain();
+}
+
+// A standby that has been held down first asks all that it remembers once more, for only an answer clears it.
+bool RouteMonitor::MayForget(AwakeTime seen_at, Duration lasts) const {
+  return context_.watch.AwakeSince(seen_at) >= lasts && context_.watch.AwakeSince(muted_at_) >= 1s;
+}
+
+// Before a round, on `tcb` if there is one.
+void RouteMonitor::FollowAssociation(const sctp::Store& store, const IpAddress& name, Peer& peer,
+                                     const sctp::Tcb* tcb) const {
+  const AwakeTime now = context_.watch.awake();
+  if (peer.probed_on != AssociationId{} && !FindEstablished(store, peer.probed_on, name)) {
+    for (Address& address : peer.addresses) address.tallies[false].OnAssociationEnded(context_.watch);
+  } else if (context_.peer_checks.HasAnsweredBothSince(name, peer.probed_on_since)) {
+    peer.answered_both_on = peer.probed_on;
+  }
+  // The mate's next word may still be of the association before.
+  if (!tcb || tcb->id != peer.probed_on) peer.probed_on_since = now + kLeastPause;
+  if (!tcb) return;
+  const auto paths = sctp::PathsOf(context_.config.sctp, *tcb);
+  const auto has_worked = [&](Side side) {
+    return std::ranges::any_of(
+        paths, [&](const sctp::PathEnds& path) { return path.side == side && sctp::HasWorked(*tcb, path); });
+  };
+  if (FindEstablished(store, peer.answered_both_on, name) || std::ranges::all_of(kSides, has_worked))
+    peer.took_both_sides_at = now;
 }
 
 void RouteMonitor::ProbeUrgent(const sctp::Store& store) {
@@ -148,7 +180,7 @@ void RouteMonitor::ProbeThoseDue(const sctp::Store& store) {
     last_probed_ = name;
     // Where there are too many peers to probe each once a second, those that have left make room.
     const Duration remembered = context_.peer_checks.slowdown() > 1 ? 0s : pair::kEvidenceLasts;
-    if (HasLeft(peer) && context_.watch.AwakeSince(peer.seen_at) >= remembered) {
+    if (HasLeft(peer) && MayForget(peer.seen_at, remembered)) {
       context_.peer_checks.Require(name, /*is_required=*/false, /*is_new=*/false);
       next = peers_.erase(next);
       continue;
@@ -193,8 +225,10 @@ void RouteMonitor::Probe(const sctp::Store& store, const IpAddress& name, Peer& 
   const sctp::Config& config = context_.config.sctp;
   const sctp::Tcb* const tcb = FindEstablished(store, peer.association, name);
   if (tcb) FollowRoutes(peer, *tcb);
+  FollowAssociation(store, name, peer, tcb);
   const auto has_way = [&](Side side) { return !sctp::RoutesToProbe(config, side, *tcb).empty(); };
-  context_.peer_checks.Require(name, tcb && std::ranges::all_of(kSides, has_way), /*is_new=*/true);
+  context_.peer_checks.Require(name, tcb && IsComparable(peer) && std::ranges::all_of(kSides, has_way),
+                               /*is_new=*/true);
   peer.probed_at = context_.watch.awake();
   peer.sent_at = context_.watch.now();
   peer.is_unsettled = false;
@@ -281,7 +315,7 @@ bool RouteMonitor::Settle(const IpAddress& name, Peer& peer) {
 }
 
 void RouteMonitor::Report(Subject subject, Outcome outcome, const IpAddress& name, const Peer& peer) {
-  context_.peer_checks.OnRound(subject, outcome, name, peer.voter);
+  context_.peer_checks.OnRound(subject, outcome, {name, peer.voter, IsComparable(peer)});
   if (context_.MateIsCurrent()) return;
   if (const auto mates = pair::OutcomeOfEarlierMate(context_.mate.node_status(), subject))
     context_.peer_checks.OnMatesRound(subject, *mates);

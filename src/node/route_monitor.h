@@ -42,7 +42,8 @@ class RouteMonitor {
   struct Peer {
     AssociationId association;  // any of its own will do
     AssociationId probed_on;    // none, if the last round was stateless
-    int tested_paths = 0;       // that it had then
+    AwakeTime probed_on_since = kLongAgoAwake;
+    int tested_paths = 0;  // that it had then
     uint16_t port = 0;
     uint8_t dscp = 0;
     size_t packet_size = 0;
@@ -50,6 +51,8 @@ class RouteMonitor {
     // When in each second it has its round. If all had theirs together, a cut just after that would go unseen for a
     // second, however many peers it took.
     Duration phase{};
+    AssociationId answered_both_on;
+    AwakeTime took_both_sides_at = kLongAgoAwake;  // It had an association that each machine's address had reached.
     uint64_t seen_in_pass = 0;
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;
@@ -62,6 +65,7 @@ class RouteMonitor {
 
   void Discover(const sctp::TcbTable& table);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
+  void FollowAssociation(const sctp::Store& store, const IpAddress& name, Peer& peer, const sctp::Tcb* tcb) const;
   void ProbeUrgent(const sctp::Store& store);
   void ProbeThoseDue(const sctp::Store& store);
   void ProbeForLoss(const sctp::Store& store);
@@ -73,6 +77,8 @@ class RouteMonitor {
   void Report(pair::Subject subject, pair::Outcome outcome, const IpAddress& name, const Peer& peer);
   void Count(const pair::LossCounts& news, const Peer& peer);
   void FollowBlame(const IpAddress& name, Peer& peer);
+  bool IsComparable(const Peer& peer) const;
+  bool MayForget(AwakeTime seen_at, Duration lasts) const;
   bool HasLeft(const Peer& peer) const { return peer.seen_in_pass + 1 < pass_; }
 
   Context& context_;
@@ -80,6 +86,7 @@ class RouteMonitor {
   Peers peers_;                         // by NameOfPeer
   absl::btree_set<IpAddress> awaited_;  // those whose answers may be on their way
   Instant excused_until_ = kLongAgo;
+  AwakeTime muted_at_ = kLongAgoAwake;  // when it last could not send
   AwakeTime stepped_at_ = kLongAgoAwake;
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;

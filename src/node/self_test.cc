@@ -124,9 +124,9 @@ void SelfTest::TestPeers(const sctp::Store& store) {
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) reachability.ProbeNow();
   if (context_.steering.shadows()) reachability.CompareShadows(mate.fitness);
 
-  const bool is_cut_off =
-      context_.verdict.Fails(self(), Check::kPeers) ||
-      (context_.verdict.Fails(self(), Check::kLoss) && ReachOf(self()).reach == pair::Reach::kCutOff);
+  const bool is_explained = context_.verdict.Fails(self(), Check::kLoss) || MayBeShutOut(self());
+  const bool is_cut_off = context_.verdict.Fails(self(), Check::kPeers) ||
+                          (is_explained && context_.peer_checks.of(self()).reach == pair::Reach::kCutOff);
   const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout(), is_cut_off);
   if (peers == 0) return;
   // A filter may pass only stateless probes. The two machines can be compared only if they send the same kind.
@@ -186,11 +186,23 @@ void SelfTest::FillIn(pair::NodeStatus& status) const {
   status.probes = counts_;
 }
 
+// By peers that take only the other machine's address: see RouteMonitor::IsComparable. A primary that was not handed
+// its role gives way for that all the same, since it may be broken and the other machine is known to be answered.
+bool SelfTest::MayBeShutOut(Side side) const {
+  const bool is_primary = (side == self()) == (paired_as_ == pair::Role::kPrimary);
+  const pair::Reason reason = context_.membership.term().reason;
+  return context_.peer_checks.cannot_compare() &&
+         (!is_primary || reason == pair::Reason::kSwitchover || reason == pair::Reason::kGaveWay);
+}
+
 pair::PeerReach SelfTest::ReachOf(Side side) const {
   const pair::NodeStatus& mate = context_.mate.node_status();
-  if (side == self()) return paired_as_ ? context_.peer_checks.of(side) : pair::PeerReach{};
-  if (mate.role < pair::Role::kStandby) return {};  // It has not heard of its admission.
-  return context_.MateIsCurrent() ? context_.peer_checks.of(side) : pair::ReachOfEarlierMate(mate);
+  // The mate may not have heard of its admission.
+  if (!paired_as_ || (side != self() && mate.role < pair::Role::kStandby)) return {};
+  if (side != self() && !context_.MateIsCurrent()) return pair::ReachOfEarlierMate(mate);
+  pair::PeerReach found = context_.peer_checks.of(side);
+  if (found.reach == pair::Reach::kCutOff && MayBeShutOut(side)) found.reach = pair::Reach::kNobodyAnswers;
+  return found;
 }
 
 pair::Steering::Probed SelfTest::probed() const {
@@ -215,7 +227,29 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Note(Check::kFence, !host_.fence, 0s, kBetweenLooksAtRules);
   findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
   findings.Note(Check::kBfd, !host_.bfd);
-  findings.Note(Check::kRoute, !host_.route);
+  if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
+  if (host_.between_route_trials == 0s) return;
+  constexpr Duration kLongestRouteTrial = 3s;
+  const Duration age = context_.watch.now() - host_.route_proven_at,
+                 lasts = host_.between_route_trials + kLongestRouteTrial;
+  const bool is_fresh = age <= lasts && host_.route_proven_at >= route_doubted_at_;
+  // While no trial can be made the pair is unprotected anyway, and this must not forbid stopping the machine at fault.
+  const pair::Result otherwise = MayTryRoute() ? pair::Result::kUntested : pair::Result::kNothingToTest;
+  findings.Set(Check::kRoute, {is_fresh ? pair::Result::kPassed : otherwise, age, lasts});
+}
+
+// A trial draws the mate's traffic, so both machines must reach the peers.
+bool SelfTest::MayTryRoute() const {
+  const pair::Verdict& verdict = context_.verdict;
+  return verdict.in_sync() && std::ranges::all_of(kSides, [&](Side side) {
+           return verdict.ReachesAllPeers(side) && !verdict.Fails(side, Check::kBfd);
+         });
+}
+
+// A router says nothing when its filters change.
+bool SelfTest::WantsRouteTrial() const {
+  const Instant due_if_before = std::max(context_.watch.now() - host_.between_route_trials, route_doubted_at_);
+  return host_.between_route_trials > 0s && !host_.route && host_.route_proven_at < due_if_before && MayTryRoute();
 }
 
 void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
@@ -229,6 +263,10 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
   const pair::Fitness& mates = context_.mate.node_status().fitness;
   const pair::Fitness &primary = is_primary ? fitness_ : mates, &standby = is_primary ? mates : fitness_;
   pair::Findings &of_primary = findings[Index(Other(standbys))], &of_standby = findings[Index(standbys)];
+  // Where no peer can speak for the standby's port, its segment must.
+  if (is_primary && context_.peer_checks.cannot_compare() && context_.steering.both_adopt() &&
+      !context_.mate.node_status().hears_segment)
+    of_standby.Note(Check::kPeers, false);
   pair::CompareSettings(primary, standby, of_primary, of_standby);
   // Either node may have seen a silence that the other has not. A flaw towards the peers says all that there is to say.
   const auto has_flaw = [](const pair::Findings& machine) {

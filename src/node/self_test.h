@@ -20,6 +20,8 @@ struct HostFaults {
   bool bfd = false;      // with some router
   bool route = false;    // to the mate's address, in some router
   bool diverts = false;  // the packets for that address, while it tries the route
+  Instant route_proven_at = kLongAgo;
+  Duration between_route_trials{};  // zero if it needs no such route
 };
 
 // Keeps measuring whether this machine could serve, for as long as the record names both nodes, and follows what the
@@ -37,6 +39,8 @@ class SelfTest {
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 
   void OnHostFaults(HostFaults faults) { host_ = faults; }
+  void TryRoute(Instant now) { route_doubted_at_ = now; }
+  bool WantsRouteTrial() const;
   const AssociationNeeds& needs() const { return needs_; }
   DiskTrial& disk() { return disk_; }
   const DiskTrial& disk() const { return disk_; }
@@ -60,11 +64,13 @@ class SelfTest {
   void Publish();
   bool CanProbe() const;
   bool IsDiverted() const;
+  bool MayTryRoute() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
   bool tests_applications() const {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }
   pair::Fitness mate_fitness() const;
+  bool MayBeShutOut(Side side) const;
   pair::PeerReach ReachOf(Side side) const;
   Side self() const { return context_.config.pair.side; }
 
@@ -81,6 +87,7 @@ class SelfTest {
   pair::ProbeCounts counts_;
 
   std::optional<pair::Role> paired_as_;
+  Instant route_doubted_at_ = kLongAgo;
   Instant paired_at_ = kLongAgo;
   bool reads_packets_ = true;
   bool reads_requests_ = true;

@@ -22,6 +22,10 @@ class HoldDown {
   // `does_better` if it reaches a peer that the standby misses. Otherwise the standby's verdict is on peers that have
   // died since. To withhold the address then helps nobody, and only by probing can the standby wear that verdict off.
   void Step(bool is_on_segment, const PeerReach& standby, bool needs_mate, bool does_better);
+  // For an operator who is waiting. The waits go on as they were.
+  void TryNow() {
+    if (state_ != State::kLent) Enter(State::kOnTrial);
+  }
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:

@@ -23,11 +23,12 @@ constexpr uint32_t kLeastSpells = 4;  // An outage loses many probes, but all at
 constexpr uint32_t kLossesThatCount = 4;
 // A machine is cleared when so many losses, at the rate for which it was blamed, have failed to come.
 constexpr double kMissingLossesToClear = 12;
+constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby that is held down has no time for more
 
 constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
 constexpr Duration kQuickPause = 4ms;
-constexpr Duration kPauseOnceLossy = 30ms;
+constexpr Duration kPauseOnceLossy = 24ms;
 
 }  // namespace
 
@@ -102,7 +103,8 @@ void LossComparison::Judge(Side side) {
 
 void LossComparison::Set(Side side, Loss loss, double rate) {
   blames_[Index(side)].loss = loss;
-  blames_[Index(side)].answers_to_clear = static_cast<uint32_t>(kMissingLossesToClear / std::max(rate, kLightRate));
+  const auto answers = static_cast<uint32_t>(kMissingLossesToClear / std::max(rate, kLightRate));
+  blames_[Index(side)].answers_to_clear = loss == Loss::kHeavy ? std::min(answers, kAnswersInTrial) : answers;
 }
 
 void LossComparison::Forget() {

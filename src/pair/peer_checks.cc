@@ -29,10 +29,9 @@ constexpr Duration kProofLasts = 2500ms;
 
 }  // namespace
 
-void PeerChecks::OnRound(Subject subject, Outcome outcome, const IpAddress& peer, uint32_t voter) {
+void PeerChecks::OnRound(Subject subject, Outcome outcome, const ProbedPeer& peer) {
   Entry& entry = entries_[subject];
   entry.peer = peer;
-  entry.voter = voter;
   ++entry.number;
   if (!std::exchange(entry.is_queued, true)) queued_.push_back(subject);
   Note(self_, subject, entry, outcome);
@@ -46,10 +45,11 @@ void PeerChecks::Note(Side side, Subject subject, Entry& entry, Outcome outcome)
   const AwakeTime now = watch_.awake();
   Comparison& comparison = entry.comparison;
   if (comparison.latest(side) != outcome || side != self_) entry.disputed_until = now + kLongestDispute;
+  const bool did_worse = comparison.RoundsAgainst(side, now) >= kRoundsToDoubt;
   comparison.Note(side, outcome, now);
   for (const Side each : kSides) {
     const int against = comparison.RoundsAgainst(each, now);
-    if (against >= kRoundsToBlame) comparison.Blame(each, now);
+    if (against >= kRoundsToBlame && entry.peer.is_comparable) comparison.Blame(each, now);
     const bool fails_mate = comparison.latest(Other(each)) > Outcome::kAnswered;
     if (fails_mate && against < kRoundsToDoubt) entry.proven_at[Index(each)] = now;
     if (comparison.Blames(each, now)) entry.blamed_at = now;
@@ -60,10 +60,11 @@ void PeerChecks::Note(Side side, Subject subject, Entry& entry, Outcome outcome)
   }
   entry.noted_at = now;
   if (outcome != Outcome::kAnswered) return;
-  entry.proven_at[Index(side)] = heard_[Index(side)].answered_at = now;
-  // An answer on an association shows all that a stateless one could. The reverse is not so: that answer is small.
-  const auto stateless = entries_.find({subject.hash, true});
-  if (!subject.stateless && stateless != entries_.end()) stateless->second.comparison.Clear(side);
+  entry.proven_at[Index(side)] = entry.answered_at[Index(side)] = heard_[Index(side)].answered_at = now;
+  // An answer on an association shows all that a stateless one could. A stateless one is small, and may pass a filter.
+  // So it shows only that a fault is over which stateless probes had found too.
+  const auto twin = entries_.find({subject.hash, !subject.stateless});
+  if (twin != entries_.end() && (!subject.stateless || did_worse)) twin->second.comparison.Clear(side);
 }
 
 void PeerChecks::Require(const IpAddress& peer, bool is_required, bool is_new) {
@@ -170,9 +171,10 @@ void PeerChecks::Visit(Subject subject, const Entry& entry) {
   for (const Side side : kSides) {
     Survey::OfMachine& machine = survey_.machines[Index(side)];
     const std::optional<Outcome> latest = comparison.latest(side);
-    const bool is_blamed = comparison.Blames(side, now);
-    const bool is_doubted = is_blamed || (comparison.RoundsAgainst(side, now) >= kRoundsToDoubt &&
-                                          comparison.latest(Other(side)) == Outcome::kAnswered);
+    const bool is_blamed = entry.peer.is_comparable && comparison.Blames(side, now);
+    const bool is_doubted =
+        is_blamed || (entry.peer.is_comparable && comparison.RoundsAgainst(side, now) >= kRoundsToDoubt &&
+                      comparison.latest(Other(side)) == Outcome::kAnswered);
     const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
     machine.misses_peers |= is_blamed;
     machine.fails_by_size |= is_blamed && takes_only_small;
@@ -180,10 +182,13 @@ void PeerChecks::Visit(Subject subject, const Entry& entry) {
     machine.is_in_doubt |= is_doubted && now >= entry.proven_at[Index(side)] + kDoubtCountsAfter * slowdown();
     if (entry.is_required) machine.proven_at = std::min(machine.proven_at, entry.proven_at[Index(side)]);
     const bool votes = takes_only_small || (entry.is_required && latest != Outcome::kSilent);
-    if (votes && found_.machines[Index(side)].misses_peers) machine.takes_only_small[entry.voter] |= takes_only_small;
+    if (votes && found_.machines[Index(side)].misses_peers)
+      machine.takes_only_small[entry.peer.voter] |= takes_only_small;
   }
+  survey_.has_comparable |= entry.is_required;
+  survey_.has_incomparable |= !entry.peer.is_comparable;
   survey_.does_better |= comparison.Blames(Other(self_), now) && comparison.DoesWorse(Other(self_));
-  if (const std::optional<Duration> pause = PauseFor(entry)) survey_.urgent.push_back({entry.peer, *pause});
+  if (const std::optional<Duration> pause = PauseFor(entry)) survey_.urgent.push_back({entry.peer.name, *pause});
   if (comparison.latest(self_) > Outcome::kAnswered)
     survey_.failing.push_back({.subject = subject, .outcome = *comparison.latest(self_)});
 }
@@ -195,7 +200,8 @@ std::optional<Duration> PeerChecks::PauseFor(const Entry& entry) const {
   const bool differ = comparison.DoesWorse(Side::kA) || comparison.DoesWorse(Side::kB);
   const bool is_blamed = comparison.Blames(Side::kA, now) || comparison.Blames(Side::kB, now);
   const bool retries = comparison.failures(self_) > 0 && comparison.failures(self_) <= kQuickRetries;
-  if (now < entry.disputed_until && (retries || (differ && !is_blamed))) return kPauseInDispute;
+  if (now < entry.disputed_until && (retries || (differ && !is_blamed && entry.peer.is_comparable)))
+    return kPauseInDispute;
   if (now < entry.relied_on_until) return kPauseIfReliedOn;
   return is_blamed ? std::optional(kPauseOnceBlamed) : std::nullopt;
 }
@@ -246,6 +252,11 @@ bool PeerChecks::IsSilent(Side side, const IpAddress& address) const {
   return found_.machines[Index(side)].has_silent &&
          (Find(Subject::OfPeer(address)).latest(side) == Outcome::kSilent ||
           Find(Subject::OfAddress(address)).latest(side) == Outcome::kSilent);
+}
+
+bool PeerChecks::HasAnsweredBothSince(const IpAddress& peer, AwakeTime since) const {
+  const auto found = entries_.find(Subject::OfPeer(peer));
+  return found != entries_.end() && std::ranges::min(found->second.answered_at) >= since;
 }
 
 bool PeerChecks::WasMissedSince(const IpAddress& peer, AwakeTime since) const {

@@ -23,6 +23,13 @@ struct PeerReach {
   bool is_in_doubt = false;   // It has done worse with some subject, and there are no more rounds to settle that.
 };
 
+// The peer that a subject belongs to.
+struct ProbedPeer {
+  IpAddress name;
+  uint32_t voter = 0;         // stands for one peer, whatever its addresses
+  bool is_comparable = true;  // Otherwise its silence to one machine says nothing of that machine.
+};
+
 // Compares the two machines' probes of the peers. Only the primary's conclusions are the pair's. The standby makes the
 // same comparisons, to know what to probe quickly and to have the evidence when it becomes the primary.
 class PeerChecks {
@@ -35,8 +42,7 @@ class PeerChecks {
 
   PeerChecks(Side self, const Watch& watch) : self_(self), watch_(watch) {}
 
-  // A round of this machine's. A `voter` stands for one peer, whatever its addresses.
-  void OnRound(Subject subject, Outcome outcome, const IpAddress& peer, uint32_t voter);
+  void OnRound(Subject subject, Outcome outcome, const ProbedPeer& peer);  // of this machine's
   void OnMatesRound(Subject subject, Outcome outcome);
   // Whether both machines must keep showing that they reach that peer. One that `is_new` has time for its first proof.
   void Require(const IpAddress& peer, bool is_required, bool is_new);
@@ -55,9 +61,12 @@ class PeerChecks {
   void NoteFindings(Side side, const PeerReach& reach, Findings& findings) const;
   const Comparison& Find(Subject subject) const;
   bool IsSilent(Side side, const IpAddress& address) const;  // to that machine's latest probes
+  bool HasAnsweredBothSince(const IpAddress& peer, AwakeTime since) const;
   bool WasMissedSince(const IpAddress& peer, AwakeTime since) const;
   // Whether this machine reaches a subject for which the mate is blamed. It does not if those have died since.
   bool does_better() const { return found_.does_better; }
+  // Whether there are peers, and each may be taking only one of the pair's addresses.
+  bool cannot_compare() const { return found_.has_incomparable && !found_.has_comparable; }
   const LossComparison& loss() const { return loss_; }
 
   // For the probing, and the heartbeats.
@@ -72,14 +81,14 @@ class PeerChecks {
 
   struct Entry {
     Comparison comparison;
-    IpAddress peer;
-    uint32_t voter = 0;
+    ProbedPeer peer;
     bool is_required = false;
     bool is_queued = false;  // for the mate
     uint8_t number = 0;      // of our latest round
     std::optional<uint8_t> mates_number;
     // By Side: when it last answered that machine, or was seen to fail the other.
     std::array<AwakeTime, 2> proven_at{kLongAgoAwake, kLongAgoAwake};
+    std::array<AwakeTime, 2> answered_at{kLongAgoAwake, kLongAgoAwake};
     AwakeTime noted_at = kLongAgoAwake;
     AwakeTime disputed_until = kLongAgoAwake;
     AwakeTime blamed_at = kLongAgoAwake;  // when either machine last was
@@ -99,6 +108,8 @@ class PeerChecks {
     bool is_whole = false;
     std::array<OfMachine, 2> machines;
     bool does_better = false;
+    bool has_comparable = false;
+    bool has_incomparable = false;
     std::vector<Urgent> urgent;
     std::vector<Round> failing;
   };

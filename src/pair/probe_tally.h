@@ -25,7 +25,8 @@ class ProbeTally {
       ++counts.answered;
     }
     if (!full_size || asked_at <= proven_at_ || asked_at > watch.now()) return false;
-    if (has_answered() && asked_at > failed_at_ && asked_at - failing_since_ <= kShortestCut)
+    if (has_answered() && failing_since_ > ended_at_ && asked_at > failed_at_ &&
+        asked_at - failing_since_ <= kShortestCut)
       counts.scattered += failures_;
     failures_ = 0;
     proven_at_ = asked_at;
@@ -42,7 +43,7 @@ class ProbeTally {
       if (round.sent_at <= excused_until) continue;
       ++counts.unanswered;
       if (round.sent_at < proven_at_) {
-        ++counts.scattered;
+        counts.scattered += round.sent_at > ended_at_ ? 1 : 0;
         continue;
       }
       if (failures_++ == 0) failing_since_ = round.sent_at;
@@ -51,6 +52,9 @@ class ProbeTally {
     }
     return std::nullopt;
   }
+
+  // The peer may have ignored the last probes for that.
+  void OnAssociationEnded(const Watch& watch) { ended_at_ = watch.now() - 1ns; }
 
   bool awaits_answer() const { return !pending_.empty(); }
   bool has_answered() const { return proven_at_ != kLongAgo; }
@@ -74,6 +78,7 @@ class ProbeTally {
   Instant failed_at_ = kLongAgo;      // and the latest that has failed
   Instant failing_since_ = kLongAgo;  // and the first of those in a row
   uint32_t failures_ = 0;             // in a row
+  Instant ended_at_ = kLongAgo;
   Duration round_trip_{};
 };
 

@@ -30,6 +30,7 @@ class Steering {
   };
   // `linked`: relayed packets would reach the primary.
   void Step(bool linked, const Probed& probed);
+  void TryStandby() { hold_down_.TryNow(); }
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }

@@ -546,6 +546,14 @@ TEST_F(HeldDownStandby, IsClearedAsSoonThoughItsTrialsHaveGrownRare) {
   EXPECT_TRUE(IsProtectedWithin(14s));
 }
 
+TEST_F(HeldDownStandby, ThatIsMendedIsClearedAtOnceForAnOperatorThoughItsTrialsHaveGrownRare) {
+  for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
+  answers_ = {true, true};
+  ASSERT_FALSE(IsProtectedWithin(5s));
+  pair_.TryStandby(Side::kA);
+  EXPECT_TRUE(IsProtectedWithin(500ms));
+}
+
 TEST_F(HeldDownStandby, IsClearedSoonAfterThePeerHasLeftForGood) {
   for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
   pair_.peer = kMissed;

@@ -108,13 +108,16 @@ def test_repeated_trials_keep_the_pair_protected_until_the_router_refuses_a_rout
         eventually(lambda: gateway.status()["flaws"] == ["primary-route"])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-routes-taken-on-trust.md")
-def test_pair_is_not_protected_once_the_router_begins_to_refuse_a_route(make_site):
+def test_drain_tries_the_route_again_and_the_status_gives_the_age_of_its_proof(make_site):
     site = start_with_router(make_site, ROUTER)
     await_protection(site.a, site.b)
     (site.folder / "bird.conf").write_text(ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1))
     site.office.shell("birdc -s bird.ctl configure")
-    eventually(lambda: not site.a.status()["protected"], 2)
+    time.sleep(1)
+    routes = [check for check in site.a.status()["checks"] if check["check"] == "route"]
+    assert [(check["lasts_ms"], check["age_ms"] >= 1000) for check in routes] == [(63000, True)] * 2
+    assert "route" in site.b.ask("drain", expect=1)["error"]
+    assert not site.a.status()["protected"]
 
 
 # Copies bird's routes from table 100 to the main one, 1.2 s late.

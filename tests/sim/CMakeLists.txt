@@ -17,6 +17,8 @@ add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
+add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 60 --reach
+         "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
 add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 1)
 add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --seed 4554 --seeds 1)
@@ -26,6 +28,8 @@ add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --see
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")
 add_test(NAME sim.serves_peers_without_quick_failover COMMAND hitless-sim --class bare --seeds 150 --reach
          "peer: resent without quick failover")
+add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class walls --seeds 200 --reach
+         "wall: stopped a packet to a peer" "wall: rejected a heartbeat" "wall: stopped a packet to a gateway")
 add_test(NAME sim.survives_races COMMAND hitless-sim --class races --seeds 150)
 add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60)

@@ -33,6 +33,9 @@ class Faults {
   // Takes from one machine its large packets to and from the peers, or half of all, or some peers or a network. It lets
   // time pass, and requires that the pair stops saying that it is protected.
   void HalfCutPort();
+  // Begins a fault that lasts, or none. If the pair then says "protected" for longer than any check's stated age, a
+  // machine loses power. It lets time pass, and requires that the pair is protected within 5 s once all is mended.
+  void CrashBehindLatentFault();
   bool all_mended() const { return unmended_ == 0; }
 
  private:
@@ -65,6 +68,7 @@ class Faults {
   void Overload(Machine& machine);
 
   void GiveTimeForProtection();
+  void ExpectProtectionSoon();
   void Announce(std::string_view fault, const Machine* machine = nullptr);
   // Calls `strike` soon, at best between two effects of one turn of the machine's gateway.
   void Ambush(Machine& machine, Action strike);
@@ -84,6 +88,7 @@ class Faults {
   bool mostly_long_;
   std::vector<Fault> repertoire_;
   size_t unmended_ = 0;
+  Duration least_length_{};  // of any fault that begins now
   bool storming_ = false;
   Instant disk_mended_at_;
   std::array<Disk::Files, kMachines> backups_;  // by Place

@@ -148,20 +148,19 @@ void Gateway::FollowHost(Instant now) {
   if (const uint64_t renewed = kernel_->interfaces_renewed(); std::exchange(interfaces_renewed_, renewed) != renewed) {
     peers_.FollowInterfaces();
   }
-  node_.OnHostFaults({.fence = kernel_->damaged(),
-                      .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo,
-                      .bfd = kernel_->lacks_bfd(),
-                      .route = kernel_->lacks_route(),
-                      .diverts = kernel_->diverts()});
+  node_.OnHostFaults(
+      {.fence = kernel_->damaged(),
+       .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo,
+       .bfd = kernel_->lacks_bfd(),
+       .route = kernel_->lacks_route(),
+       .diverts = kernel_->diverts(),
+       .route_proven_at = kernel_->route_proven_at(),
+       .between_route_trials = kernel_->route_proven_at() == kLongAgo ? 0s : config_.bgp->trial_interval});
 }
 
-// A router says nothing when its filters change. A trial draws the mate's traffic, so both machines must be sound.
 void Gateway::RepeatRouteTrials(Instant now) {
-  constexpr Duration kBetweenLooks = 100ms;
-  if (!config_.bgp || now < routes_tried_at_ + config_.bgp->trial_interval) return;
-  if (now < protection_asked_at_ + kBetweenLooks) return;
-  protection_asked_at_ = now;
-  if (!node_.status().is_protected) return;
+  constexpr Duration kBetweenRequests = 100ms;
+  if (now < routes_tried_at_ + kBetweenRequests || !node_.wants_route_trial()) return;
   routes_tried_at_ = now;
   kernel_->RepeatRouteTrials();
 }

@@ -111,7 +111,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant bare_ip_tried_at_ = kLongAgo;
   uint64_t interfaces_renewed_ = 0;
   Instant routes_tried_at_ = Now();
-  Instant protection_asked_at_ = kLongAgo;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::shared_ptr<arbiter::Arbiter> next_arbiter_;

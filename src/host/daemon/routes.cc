@@ -93,6 +93,22 @@ class Routes {
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
 
+  // Each only begins a check. The status shows how it ends.
+  AdminReply PostTryStandby(const AdminRequest&) {
+    return Begin([](node::Node& node) { node.TryStandby(); });
+  }
+  AdminReply PostTryRoute(const AdminRequest&) {
+    return Begin([](node::Node& node) { node.TryRoute(Now()); });
+  }
+
+  AdminReply Begin(void (*check)(node::Node&)) {
+    const auto begun = daemon_.OnLoop([&daemon = daemon_, check] {
+      check(daemon.gateway().node());
+      return true;
+    });
+    return begun ? AdminReply{.body = "{}"} : Unresponsive();
+  }
+
   AdminReply PostReload(const AdminRequest&) {
     const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
     if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
@@ -169,6 +185,8 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/switchover/force", &Routes::PostForcedSwitchover);
   command("/hand-back", &Routes::PostHandBack);
   command("/hand-over", &Routes::PostHandOver);
+  command("/try-standby", &Routes::PostTryStandby);
+  command("/try-route", &Routes::PostTryRoute);
   command("/reload", &Routes::PostReload);
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);

@@ -69,6 +69,10 @@ bool Announcer::lacks_route(Instant now) const {
   return tries_routes() && (trials_.empty() || !std::ranges::all_of(trials_, is_proven));
 }
 
+Instant Announcer::route_proven_at() const {
+  return trials_.empty() ? kLongAgo : std::ranges::min_element(trials_, {}, &RouteTrial::proven_at)->proven_at();
+}
+
 bool Announcer::diverts(Instant now) const {
   return std::ranges::any_of(trials_, [&](const RouteTrial& trial) { return trial.diverts(now); });
 }

@@ -35,6 +35,7 @@ class Announcer {
   bool lacks_bfd() const;
   // A router has yet to show that it takes our route to an address of the mate's.
   bool lacks_route(Instant now) const;
+  Instant route_proven_at() const;
   // For that, it may just now be sending us what is for the mate.
   bool diverts(Instant now) const;
 

@@ -88,6 +88,7 @@ class Managed : public Kernel {
   bool damaged() const override { return lacks_fence_ || lacks_rules_; }
   bool lacks_bfd() const override { return lacks_bfd_; }
   bool lacks_route() const override { return lacks_route_; }
+  Instant route_proven_at() const override { return route_proven_at_; }
   bool diverts() const override { return diverts_; }
   uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
@@ -172,6 +173,7 @@ class Managed : public Kernel {
     }
     if (announcer_ && repeat_trials_.exchange(false)) announcer_->RepeatTrials(now);
     if (announcer_) next = std::min(next, announcer_->Step(now));  // only now, when the addresses can receive
+    route_proven_at_ = announcer_ ? announcer_->route_proven_at() : kLongAgo;
     lacks_route_ = announcer_ && announcer_->lacks_route(now);
     diverts_ = announcer_ && announcer_->diverts(now);
     lacks_bfd_ = announcer_ && announcer_->lacks_bfd();
@@ -190,6 +192,7 @@ class Managed : public Kernel {
   std::atomic<bool> lacks_fence_ = false;
   std::atomic<bool> lacks_rules_ = false;
   std::atomic<bool> lacks_route_ = false;
+  std::atomic<Instant> route_proven_at_ = kLongAgo;
   std::atomic<bool> diverts_ = false;
   std::atomic<bool> lacks_bfd_ = false;
   std::atomic<uint64_t> interfaces_renewed_ = 0;

@@ -41,6 +41,8 @@ class Kernel {
   virtual bool lacks_bfd() const { return false; }
   // Some router has not shown that it would let us adopt the mate's address.
   virtual bool lacks_route() const { return false; }
+  // When every router had last shown it. Long ago if none has to, or one never has.
+  virtual Instant route_proven_at() const { return kLongAgo; }
   // To find that out, we are drawing that address.
   virtual bool diverts() const { return false; }
   // How often an interface has been made anew, and set up again.

@@ -24,7 +24,8 @@ bool RouteTrial::draws(Instant now) const { return stage_ == Stage::kTrying && n
 
 void RouteTrial::Repeat(Instant now) {
   if (stage_ != Stage::kProven) return;
-  *this = RouteTrial(interface_, router_, own_, mates_);
+  stage_ = Stage::kGreeting;
+  began_at_ = ping_at_ = kLongAgo;
   proven_until_ = now + kTrial + kSlowestRouter;
 }
 
@@ -36,6 +37,7 @@ void RouteTrial::OnAnswer(Instant now) {
   socket_ = {};
   ping_at_ = now;
   if (stage_ == Stage::kTrying) diverts_until_ = now + std::min(now - began_at_, kSlowestRouter) + kRoutersJitter;
+  if (stage_ == Stage::kTrying) proven_at_ = now;
   if (stage_ == Stage::kTrying && proven(now)) proven_until_ = kNever;
   stage_ = stage_ == Stage::kGreeting ? Stage::kTrying : Stage::kGivingBack;
 }

@@ -25,6 +25,7 @@ class RouteTrial {
   // The router may be sending us what is for the mate. It takes as long to give the address back as it took to move it.
   bool diverts(Instant now) const { return now < diverts_until_; }
   bool proven(Instant now) const { return now < proven_until_; }
+  Instant proven_at() const { return proven_at_; }  // when the router last answered a ping from the mate's address
 
  private:
   enum class Stage { kGreeting, kTrying, kGivingBack, kProven };
@@ -40,6 +41,7 @@ class RouteTrial {
   Instant began_at_ = kLongAgo;
   Instant diverts_until_ = kLongAgo;
   Instant proven_until_ = kLongAgo;
+  Instant proven_at_ = kLongAgo;
   Instant ping_at_ = kLongAgo;
 };
 

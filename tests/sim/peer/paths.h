@@ -7,6 +7,14 @@
 
 namespace hitless::sim {
 
+// A NAT or a firewall before a peer.
+enum class Wall : uint8_t {
+  kNone,
+  kDropsUnasked,    // what comes from an address that the peer has not written to
+  kRejectsUnasked,  // the same, with an ABORT, as a NAT does that has an SCTP stack
+  kOnlyDialled,     // it drops all, both ways, but for the address of the peer's latest INIT
+};
+
 // How one peer is set up. Its timeouts do not adapt: they start at `rto_min` and double.
 struct PeerProfile {
   std::vector<IpAddress> addresses;
@@ -23,6 +31,7 @@ struct PeerProfile {
   Duration heartbeat_interval = 1s;
   Duration give_up_after = 8s;  // of silence
   bool quick_failover = true;   // RFC 7829
+  Wall wall = Wall::kNone;
 };
 
 // One of the gateway's addresses.

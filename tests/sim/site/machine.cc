@@ -68,6 +68,7 @@ void Machine::KillGateway() {
 }
 
 void Machine::PowerOff() {
+  if (firewall) firewall.emplace();
   powered_ = false;
   around.fabric.SetPower(place, false);
   KillGateway();

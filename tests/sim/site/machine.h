@@ -7,6 +7,7 @@
 #include "node/revealed.h"
 #include "site/defects.h"
 #include "site/processor.h"
+#include "site/walls.h"
 #include "world/arbiter.h"
 #include "world/disk.h"
 
@@ -69,6 +70,7 @@ class Machine {
   Disk disk;
   node::Revealed revealed;  // since its boot
   Processor processor;
+  std::optional<ConnectionTracking> firewall;
   Instant fence = kLongAgo;
   Instant tenure = kLongAgo;
   bool has_unread_wal = false;            // one was put back, and no gateway has started since

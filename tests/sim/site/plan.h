@@ -16,9 +16,11 @@ enum class Class : uint8_t {
   kRaces,     // drawn as kMultiple, with more faults, each aimed at the moments after the one before; only on request
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kBare,      // drawn as kSingle, kNoisy or kMultiple, with peers without quick failover; only on request
+  kWalls,     // drawn as kSingle, with adoption, and NATs and firewalls at either end; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
   kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request
+  kVerdicts,  // drawn as kSingle or kWalls, with a lasting fault, and a crash if the pair says protected; on request
   kChurn,     // drawn as kPorts, with associations that last for under a second; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
@@ -53,6 +55,9 @@ struct Storm {
 // All that a seed decides before its run begins.
 struct Plan {
   static Plan Draw(Dice& dice, std::optional<Class> kind);
+  // It hears only one of the pair's addresses, so nothing shows whether the other machine could reach it. The faults of
+  // one machine's way to the peers are then beyond the promises.
+  bool has_single_homed_peer() const { return std::ranges::count(peers, Wall::kOnlyDialled, &PeerProfile::wall) > 0; }
   std::string ToString() const;
 
   Class kind = Class::kSingle;
@@ -61,6 +66,7 @@ struct Plan {
   node::Config config;                    // of machine A
   Signaling signaling = Signaling::kOne;
   bool fenced = true;
+  bool has_firewalls = false;
   std::array<LocalClock, 2> clocks;
   std::array<Weather, kWires> weather;
   unsigned first_loss = 0;
@@ -81,6 +87,7 @@ struct Plan {
   bool hitches = false;
   bool rejoins = false;
   bool half_cuts = false;
+  bool has_latent_fault = false;
   bool races = false;
   bool medley = false;  // The kinds of fault are about equally likely.
   bool stops = false;

@@ -26,19 +26,38 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
 
 void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   if (first_loss_ > 0 && LosesFirst(packet)) return;
+  if (walls_[peer.port].LetsOut(peer.wall, to, packet)) Deliver(peer, to, packet);
+}
+
+void Segment::ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes) {
+  const PeerProfile& profile = peer.profile();
+  if (walls_[profile.port].LetsIn(profile.wall, from)) return peer.OnPacket(from, bytes);
+  run_.Count("wall: stopped a packet to a peer");
+  const Packet packet = Packet::Parse(bytes).value();
+  if (profile.wall != Wall::kRejectsUnasked || !packet.Has(ChunkType::kHeartbeat)) return;
+  run_.Count("wall: rejected a heartbeat");
+  Deliver(profile, from,
+          {packet.destination_port, packet.source_port, packet.tag, {{ChunkType::kAbort, kTagReflected}}});
+}
+
+void Segment::Deliver(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   const Side addresses = SideOf(to);
   const size_t network = NetworkOf(to);
   const size_t source = signaling_ == Signaling::kOne ? Index(addresses) % peer.addresses.size() : network;
   const sctp::Route route{to, peer.addresses[source], peer.over_udp ? kUdpPort : uint16_t{0},
                           peer.over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
   const Bytes bytes = packet.Build();
+  const uint16_t port = peer.port;
   const Machine* owner = Resolve(addresses, network);
   for (Machine* machine : machines_) {
     // Only a machine that shadows announces the MAC that both listen to.
     const bool shadowing = machine->config.pair.shadowing && (!owner || owner->config.pair.shadowing);
     if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true, bytes.size())) continue;
-    fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=] {
+    fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=, this] {
       if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
+      if (machine->firewall && !machine->firewall->LetsIn(route.local, port, *Packet::Parse(bytes))) {
+        return run_.Count("wall: stopped a packet to a gateway");
+      }
       machine->gateway()->OnPacket(route, bytes);
     });
   }
@@ -57,14 +76,15 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   run_.Require(
       over_udp == (route.transport == sctp::Transport::kUdp) && (!over_udp || route.remote_udp_port == kUdpPort),
       "a packet went by the wrong transport");
+  if (machine.firewall)
+    machine.firewall->OnSent(route.local, (*found)->profile().port, *Packet::Parse(datagram.packet));
   // The kernel chooses the network by the destination, whatever the source.
   if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false, datagram.packet.size()))
     return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
   fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
-                [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
-                  peer->OnPacket(from, bytes);
-                });
+                [this, peer = *found, from = route.local,
+                 bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] { ToPeer(*peer, from, bytes); });
 }
 
 bool Segment::LosesFirst(const Packet& packet) {

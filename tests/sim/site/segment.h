@@ -49,6 +49,8 @@ class Segment {
   // Without a peer: whether the machine is on that network at all.
   bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound, size_t size = 0) const;
   bool Answers(const Machine& machine, Side addresses, size_t network) const;
+  void Deliver(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
+  void ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes);
   Machine* Resolve(Side addresses, size_t network);
   bool LosesFirst(const Packet& packet);
 
@@ -57,6 +59,7 @@ class Segment {
   const Signaling signaling_;
   std::vector<Machine*> machines_;
   std::vector<Peer*> peers_;
+  std::map<uint16_t, PeersWall> walls_;  // by the peer's port
   std::list<Cut> cuts_;
   std::array<std::array<Neighbour, kMostNetworks>, 2> neighbours_;  // by Side
   unsigned first_loss_ = 0;

@@ -1,0 +1,79 @@
+// Holds the pair to its word: what it calls protected survives a crash, and what is sound is soon called protected.
+
+#include "faults.h"
+#include "site/gateway.h"
+
+namespace hitless::sim {
+namespace {
+
+constexpr Duration kLatentFaultLasts = 12s;
+constexpr Duration kSoundPairIsProtectedWithin = 5s;
+constexpr Duration kBetweenLooksAtVerdict = 20ms;
+
+Duration LongestStatedAge(const pair::Verdict& verdict) {
+  Duration longest{};
+  for (const Side side : kSides) {
+    for (const pair::Finding& finding : verdict.of(side).list()) longest = std::max(longest, finding.lasts());
+  }
+  return longest;
+}
+
+void AwaitAssociations(Site& site) {
+  const auto is_established = [](const Peer& peer) { return peer.association() != nullptr; };
+  const Instant limit = site.run.now() + 90s;
+  while (!std::ranges::all_of(site.peers, is_established) && site.run.now() < limit)
+    site.run.Until(site.run.now() + 100ms);
+}
+
+std::string WhyUnprotected(const Site& site) {
+  return site.primary() != nullptr ? site.primary()->gateway()->status().why_unprotected : "it has no primary";
+}
+
+}  // namespace
+
+void Faults::CrashBehindLatentFault() {
+  AwaitAssociations(site_);
+  run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
+
+  const Instant ends = run_.now() + kLatentFaultLasts;
+  std::vector<Fault> choice = {nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk};
+  if (!site_.plan.has_single_homed_peer())
+    choice.insert(choice.end(), {&Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
+  const Fault fault = choice[dice_.Below(choice.size())];
+  least_length_ = kLatentFaultLasts;
+  if (fault != nullptr) (this->*fault)(*site_.machines[dice_.Below(2)]);
+  least_length_ = 0s;
+  // A whole network is the peers' to fail over from, in their own time. Promise 3 covers only a machine.
+  if (run_.times("fault: network cut") > 0) site_.circumstances.timed = false;
+
+  for (Instant unprotected_at = run_.now(); run_.now() < ends; run_.Until(run_.now() + kBetweenLooksAtVerdict)) {
+    if (!WhyUnprotected(site_).empty()) {
+      run_.Require(fault != nullptr || run_.now() < ends - kLatentFaultLasts + kSoundPairIsProtectedWithin,
+                   "a sound pair says that {}", WhyUnprotected(site_));
+      unprotected_at = run_.now();
+    } else if (run_.now() > unprotected_at + LongestStatedAge(site_.primary()->gateway()->status().verdict)) {
+      run_.Count(fault != nullptr ? "verdict: crash behind a fault that it calls harmless"
+                                  : "verdict: crash of a sound pair");
+      PowerOff(*site_.machines[dice_.Below(2)]);
+      break;
+    }
+  }
+  while (!all_mended()) run_.Until(run_.now() + kBetweenLooksAtVerdict);
+  // A disk that has kept failing is tried only after a rest.
+  if (fault != &Faults::HamperDisk) ExpectProtectionSoon();
+}
+
+// A standby whose address is held down is tried only now and then, unless the operator asks, as `drain` does.
+void Faults::ExpectProtectionSoon() {
+  AwaitAssociations(site_);  // What counts against a machine stands for a while if the peer is not there to be asked.
+  const Instant sound_at = run_.now();
+  if (Machine* const primary = site_.primary()) primary->gateway()->AskToTryStandby();
+  while (!site_.IsProtected()) {
+    run_.Require(run_.now() < sound_at + kSoundPairIsProtectedWithin, "5 s after the pair was mended, {}",
+                 WhyUnprotected(site_));
+    run_.Until(run_.now() + kBetweenLooksAtVerdict);
+  }
+  run_.Count(fmt::format("verdict: protected within {} s of the mend", (run_.now() - sound_at) / 1s + 1));
+}
+
+}  // namespace hitless::sim

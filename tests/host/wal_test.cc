@@ -70,7 +70,7 @@ class WalTest : public testing::Test {
 
   // As a process would: recovers, works, and exits. Returns what it recovered, without the zeros that may follow.
   Contents Live(const std::function<void(Wal&)>& work = [](Wal&) {}) {
-    Wal wal(folder_.path(), 0, log_,
+    Wal wal(folder_.path(), log_,
             {.synced =
                  [&](std::vector<uint64_t> tickets) {
                    const std::lock_guard lock(mutex_);
@@ -173,7 +173,7 @@ TEST_F(RevokedSegment, IsRecoveredThoughTheFilesHaveLostTheirModes) {
 
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
-  Wal wal(folder_.path(), 0, log_, {});
+  Wal wal(folder_.path(), log_, {});
   EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](uint64_t, ByteView) {}, [] {})));
   EXPECT_TRUE(std::filesystem::exists(folder_.path() / "00000000000000000007.journal"));
 }
@@ -187,7 +187,7 @@ TEST_F(WalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
   };
   std::vector<bool> durable_when_reported;
   {
-    Wal wal(folder_.path(), 0, log_, {.synced = [&](std::vector<uint64_t>) {
+    Wal wal(folder_.path(), log_, {.synced = [&](std::vector<uint64_t>) {
               durable_when_reported.push_back(durable);
               on_sync = nullptr;
             }});
@@ -217,7 +217,7 @@ TEST_F(WalTest, ExistingSegmentIsNeverOverwritten) {
 TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   const auto is_sound = [&] {
     node::Recovery recovery(log_);
-    Wal wal(folder_.path(), 0, log_, {});
+    Wal wal(folder_.path(), log_, {});
     EXPECT_TRUE(wal.Recover([&](uint64_t segment, ByteView piece) { recovery.Read(segment, piece); },
                             [&] { recovery.OnUnreadable(); })
                     .ok());
@@ -300,7 +300,7 @@ TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {
   for (int steps = 0; !Survey().segments.empty(); ++steps) {
     const pid_t child = fork();
     if (child == 0) {
-      Wal wal(folder_.path(), 0, log_, {});
+      Wal wal(folder_.path(), log_, {});
       RemoveUnusedWalFiles(folder_.path());
       wal.Recover([](uint64_t, ByteView) {}, [] {}).IgnoreError();
       steps_until_crash = steps;

@@ -35,7 +35,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
       loop_(loop),
       log_(log),
       disposal_("disposal", [](std::span<std::shared_ptr<void>>) {}),
-      wal_(config.state_dir, config.realtime_priority, log,
+      wal_(config.state_dir, log,
            {.synced =
                 [this](std::vector<uint64_t> tickets) {
                   loop_.Post([this, tickets = std::move(tickets)] {

@@ -1,7 +1,6 @@
 #include "host/wal/wal.h"
 
 #include "host/system/durable_file.h"
-#include "host/system/process.h"
 #include "host/wal/plain_segment.h"
 
 namespace hitless::host {
@@ -13,7 +12,7 @@ constexpr size_t kSmallSync = 256 * kKiB;
 
 }  // namespace
 
-Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports)
+Wal::Wal(std::filesystem::path folder, EventLog& log, Reports reports)
     : folder_(std::move(folder)),
       log_(log),
       reports_(std::move(reports)),
@@ -27,10 +26,7 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
           std::visit([this](const auto& each) { Perform(each); }, operation);
         }
         Sync();
-      }) {
-  // A lone primary's every message waits for this thread. It stays below the loop, which it must never preempt.
-  SetRealtimePriority(writer_.thread(), std::max(realtime_priority - 1, 0));
-}
+      }) {}
 
 absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
                           const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked) {

@@ -21,7 +21,7 @@ class Wal {
   };
 
   // The folder must be ours alone.
-  Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports);
+  Wal(std::filesystem::path folder, EventLog& log, Reports reports);
   ~Wal() { stopping_ = true; }
 
   // Hands over what an earlier process left, in order; zeros may follow a segment's last append. `on_unreadable`
@@ -93,6 +93,7 @@ class Wal {
 
   // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.
   Worker<Chore> keeper_;
+  // It has no real-time priority, with which its syncs were seen to stall. See journal/recycled-wal-files.md.
   Worker<Operation> writer_;
 };
 

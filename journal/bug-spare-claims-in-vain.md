@@ -12,3 +12,6 @@ That pair stayed unprotected, and said so.
 **Tests.** `SpareSearch.ClaimsNoSecondSideAfterARestartWithAClaimOnItsWay`, `SpareSearch.PassesOverASideThatItCouldNotServe` and `test_spare_whose_gateway_cannot_start_claims_no_side`.
 
 **Cost.** One sync before each claim. What fails only as the gateway starts, such as a port that is taken, still costs the pair one `vacant_after_ms`; that spare then keeps to its note, and claims nothing more.
+
+**A second way, mended later.** `hitless reclaim` has the primary name the machine, which could claim another pair's side before it next read that record. Both run on that machine, so a lock in `run_dir` now lets only one be under way.
+`reclaim` also leaves a reservation of 30 s, since its hand-back can land after the command has ended. See `test_machine_claims_no_side_while_reclaim_gives_it_its_own`.

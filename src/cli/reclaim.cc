@@ -5,6 +5,7 @@
 #include "cli/pair.h"
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
+#include "host/spare/claim_lock.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
@@ -34,13 +35,32 @@ absl::Status Seize(const host::Config& config) {
   return absl::FailedPreconditionError("the record has just changed, so a node of the pair is running");
 }
 
+std::string StateOfSpare(const host::Config& config) {
+  return AskSpare(config).value_or(Json::object()).value("state", "");
+}
+
+// Runs `give` only while this machine is idle, and claims no other side.
+absl::Status WithoutClaims(const host::Config& config, const std::function<absl::Status()>& give) {
+  host::ClaimLock lock(config.run_dir);
+  absl::Status status = lock.Reserve();
+  if (!status.ok()) return status;
+  status =
+      StateOfSpare(config) == "idle" ? give() : absl::FailedPreconditionError("this machine has just taken a side");
+  if (absl::IsFailedPrecondition(status)) lock.EndReservation();  // After any other error it may yet be given.
+  return status;
+}
+
 absl::Status TakeBack(const host::Config& config, bool force) {
-  Pair pair = Pair::Around(config);
-  if (force && !pair.nodes.front().status.ok() && !pair.nodes.back().status.ok()) return Seize(config);
+  host::Config away = config;
+  away.away = true;
+  Pair pair = Pair::Around(away);
+  if (force && !pair.nodes.front().status.ok() && !pair.nodes.back().status.ok()) {
+    return WithoutClaims(config, [&] { return Seize(away); });
+  }
   if (absl::Status status = RelieveSpare(pair, force); !status.ok()) return status;
   const Node& mate = pair.nodes.back();
   if (!mate.Is("primary")) return absl::FailedPreconditionError(mate.name + " is not the primary");
-  return mate.client.Command("/hand-back").status();
+  return WithoutClaims(config, [&] { return mate.client.Command("/hand-back").status(); });
 }
 
 }  // namespace
@@ -62,12 +82,9 @@ absl::Status RelieveSpare(Pair& pair, bool force) {
 
 Outcome Reclaim(const host::Config& config, bool force, Format format) {
   if (!config.spares) return Refusal(config, "the pair has no [spares], so its sides never change hands");
-  const auto state = [&] { return AskSpare(config).value_or(Json::object()).value("state", ""); };
-  if (state() != "own-side") {
-    if (state() != "idle") return Refusal(config, "`hitless run` is not waiting on this machine as an idle spare");
-    host::Config away = config;
-    away.away = true;
-    if (absl::Status status = TakeBack(away, force); !status.ok())
+  if (const std::string state = StateOfSpare(config); state != "own-side") {
+    if (state != "idle") return Refusal(config, "`hitless run` is not waiting on this machine as an idle spare");
+    if (absl::Status status = TakeBack(config, force); !status.ok())
       return Refusal(config, std::string(status.message()));
   }
   Node self{config.self().name, host::AdminClient::Local(config)};

@@ -55,7 +55,8 @@ class Spare {
   Instant deadline() const;
 
   const std::optional<Place>& place() const { return place_; }
-  size_t pairs_in_sight() const;  // those whose arbiter answers
+  bool is_claiming() const { return claim_ || earlier_; }  // A claim may yet land.
+  size_t pairs_in_sight() const;                           // those whose arbiter answers
 
  private:
   enum class Sight { kNotYet, kAnswered, kLost };

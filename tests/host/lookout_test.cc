@@ -36,5 +36,17 @@ TEST_F(LookoutTest, TellsOfTheSpoolsOfADisplacedGatewayUntilItEnds) {
   EXPECT_THAT(metrics(), testing::Not(HasSubstr("in-memory")));
 }
 
+TEST_F(LookoutTest, ClaimAndReclaimExcludeEachOther) {
+  ClaimLock spare(folders_[0].path()), reclaim(folders_[0].path());
+  ASSERT_TRUE(spare.Take().ok());
+  EXPECT_FALSE(reclaim.Reserve().ok());
+  spare.Release();
+  ASSERT_TRUE(ClaimLock(folders_[0].path()).Reserve().ok());
+  EXPECT_FALSE(spare.Take().ok()) << "though that command has ended";
+  const std::filesystem::path note = SpareFolder(folders_[0].path()) / "claims/reserved";
+  last_write_time(note, last_write_time(note) - ClaimLock::kReservationLasts);
+  EXPECT_TRUE(spare.Take().ok());
+}
+
 }  // namespace
 }  // namespace hitless::host

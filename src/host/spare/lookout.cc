@@ -95,6 +95,8 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
                     ReadClaimNote(repertoire_));
   for (std::vector<Arbiters::Answer> answers; !spare.place();) {
     while (const auto request = spare.PollRequest(Now())) arbiters.Ask(*request);
+    spare.is_claiming() ? claim_lock_.Take().IgnoreError()
+                        : claim_lock_.Release();  // A former process may have claimed.
     if (!arbiters.Wait(spare.deadline(), signals, answers)) return std::nullopt;
     for (const Arbiters::Answer& answer : answers) {
       spare.OnReply(Now(), answer.pair,
@@ -117,6 +119,7 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
 bool Lookout::PrepareClaim(Side side, const pair::Spare::Claim& claim) {
   const absl::StatusOr<Config> config = repertoire_.ConfigFor({claim.pair, side});
   absl::Status status = config.ok() ? CheckOwnership(*config) : config.status();
+  if (status.ok()) status = claim_lock_.Take();
   if (status.ok()) status = WriteClaimNote(repertoire_, claim);
   if (status.ok()) return true;
   log_.Write(Severity::kWarning, "side_passed_over",
@@ -129,6 +132,8 @@ void Lookout::SetServing(std::optional<pair::Spare::Place> place) {
   const std::lock_guard lock(mutex_);
   serving_ = place;
   pairs_in_sight_ = spools_in_memory_ = 0;
+  if (place) claim_lock_.EndReservation();
+  claim_lock_.Release();
 }
 
 void Lookout::OnSpoolsWhileDisplaced(std::span<const spool::Status> spools) {

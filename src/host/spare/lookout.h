@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/admin/server.h"
+#include "host/spare/claim_lock.h"
 #include "host/spare/repertoire.h"
 #include "host/spare/spool_dispatch.h"
 #include "host/spare/unserved_spools.h"
@@ -36,6 +37,7 @@ class Lookout {
   // Of a displaced gateway, which stays until its disk has taken the first kind.
   std::atomic<size_t> spools_in_memory_ = 0;
   std::atomic<size_t> damaged_spools_ = 0;
+  ClaimLock claim_lock_{repertoire_.pairs().front().run_dir};
   SpoolDispatch dispatch_{repertoire_, log_};
   AdminServer admin_;
 };

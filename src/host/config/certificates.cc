@@ -1,5 +1,6 @@
 #include "host/config/certificates.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -26,6 +27,12 @@ std::vector<Certificate> CertificatesIn(const std::filesystem::path& path) {
   }
   ERR_clear_error();
   return certificates;
+}
+
+// OpenSSL passes over a certificate that was joined to another without care.
+size_t CountBeginnings(const std::filesystem::path& path) {
+  const std::string text = ReadSecret(path).value_or("");
+  return std::vector<std::string>(absl::StrSplit(text, "-----BEGIN CERTIFICATE-----")).size() - 1;
 }
 
 // A certificate that never expires says 9999, which the clock cannot count to.
@@ -88,7 +95,12 @@ absl::Status Certificates::Try(Use use, WallTime now) const {
   for (const std::filesystem::path* file : {&ca_file, &certificate_file}) {
     if (file->empty()) continue;
     const std::vector<Certificate> certificates = CertificatesIn(*file);
-    if (certificates.empty()) return Unusable(*file, "it holds no certificate in PEM, as plain text");
+    if (certificates.empty())
+      return Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends");
+    if (certificates.size() < CountBeginnings(*file)) {
+      return Unusable(
+          *file, "a certificate in it cannot be read; each must begin on a line of its own, after no byte order mark");
+    }
     if (file == &certificate_file) status.Update(TryOwn(*this, certificates.front().get(), use));
   }
   for (const Validity& validity : validities) status.Update(validity.At(now));

@@ -1,5 +1,6 @@
 # Each layer may include only those above it.
-hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector fmt::fmt PkgConfig::isal)
+hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector fmt::fmt PkgConfig::isal
+              PkgConfig::xxhash)
 hitless_layer(wire hitless_base)
 hitless_layer(sctp hitless_wire OpenSSL::Crypto)
 # Its folders share their headers, and a message passes through most of them, so they are compiled as one.

@@ -1,9 +1,23 @@
 #include "base/payload.h"
 
-#define XXH_INLINE_ALL
+#define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same functions, with the widest vectors that the processor has.
+#endif
+
+#include <atomic>
+#include <bit>
 
 namespace hitless {
+namespace {
+
+// The time to repair grows with the square of the size. Whatever is held for long is in pieces of at most a packet.
+constexpr size_t kLargestToRepair = 9216;
+
+std::atomic<uint64_t> repair_count = 0;
+
+}  // namespace
 
 void Payload::Free(Block* block) {
   if (block->joined) return delete static_cast<JoinedBlock*>(block);
@@ -11,17 +25,35 @@ void Payload::Free(Block* block) {
 }
 
 // Not a CRC: all messages of one length that end in their own CRC would have the same.
+uint32_t Payload::ChecksumOfBytes(ByteView bytes) {
+  return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
+
 void Payload::TakeChecksum() const {
-  if (joined()) {
-    XXH3_state_t state{};
-    XXH3_64bits_reset(&state);
-    for (const Payload& piece : pieces()) XXH3_64bits_update(&state, piece.view().data(), piece.size());
-    block_->checksum = static_cast<uint32_t>(XXH3_64bits_digest(&state));
-  } else {
-    block_->checksum = static_cast<uint32_t>(XXH3_64bits(block_->bytes(), size()));
-  }
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  for (const Payload& piece : pieces()) XXH3_64bits_update(&state, piece.view().data(), piece.size());
+  block_->checksum = static_cast<uint32_t>(XXH3_64bits_digest(&state));
   block_->has_checksum = true;
 }
+
+// It tries each bit in turn. Wider damage to n bytes passes for one bit with a chance of 8n in 2^32.
+void Payload::RepairOrAbort() const {
+  const std::span<uint8_t> bytes(block_->bytes(), block_->size);
+  const uint32_t found = ChecksumOfBytes(bytes);
+  if (std::has_single_bit(found ^ block_->checksum)) block_->checksum = found;
+  bool is_whole = found == block_->checksum;
+  for (size_t bit = 0; !is_whole && bytes.size() <= kLargestToRepair && bit < 8 * bytes.size(); ++bit) {
+    bytes[bit / 8] ^= 1 << bit % 8;
+    is_whole = ChecksumOfBytes(bytes) == block_->checksum;
+    if (!is_whole) bytes[bit / 8] ^= 1 << bit % 8;
+  }
+  const AssertionsThrow never(false);  // To end the association would not do: the message has been confirmed.
+  HITLESS_ASSERT(is_whole && "a held message is as it arrived; test this machine's memory");
+  ++repair_count;
+}
+
+uint64_t Payload::repairs() { return repair_count.load(std::memory_order_relaxed); }
 
 Payload Payload::Join(std::vector<Payload> pieces) {
   size_t size = 0;
@@ -34,17 +66,18 @@ Payload Payload::Join(std::vector<Payload> pieces) {
 Payload Payload::CopyTogether() const {
   return Build(size(), [&](std::span<uint8_t> whole) {
     auto to = whole.begin();
-    for (const Payload& piece : pieces()) to = std::copy(piece.view().begin(), piece.view().end(), to);
+    for (const Payload& piece : pieces()) to = std::ranges::copy(piece.view(), to).out;
   });
 }
 
 Payload Payload::CopyInPieces(size_t piece_size) const {
   if (joined() && static_cast<const JoinedBlock*>(block_)->piece_size == piece_size) return *this;
   const Payload flat = Flat();
+  const ByteView bytes = flat.view();
   std::vector<Payload> cut;
   cut.reserve((size() + piece_size - 1) / piece_size);
   for (size_t at = 0; at < size(); at += piece_size) {
-    cut.emplace_back(flat.view().subspan(at, std::min(piece_size, size() - at)));
+    cut.emplace_back(bytes.subspan(at, std::min(piece_size, size() - at)));
   }
   Payload payload;
   payload.block_ = new JoinedBlock{{1, block_->size, true, block_->has_checksum, block_->checksum},
@@ -55,7 +88,7 @@ Payload Payload::CopyInPieces(size_t piece_size) const {
 
 bool operator==(const Payload& a, const Payload& b) {
   const Payload flat_a = a.Flat(), flat_b = b.Flat();
-  return std::equal(flat_a.view().begin(), flat_a.view().end(), flat_b.view().begin(), flat_b.view().end());
+  return std::ranges::equal(flat_a.view(), flat_b.view());
 }
 
 }  // namespace hitless

@@ -13,11 +13,17 @@ namespace hitless {
 
 // Immutable bytes, shared by counting. It is one pointer wide and, unless joined, one allocation deep, because a
 // gateway holds millions. The count is not atomic: all copies of a payload belong to one thread at a time.
+//
+// Each piece keeps a checksum from its making, and its bytes are checked whenever they are read. One flipped bit is put
+// right. Wider damage ends the process, so that the mate's copy or the WAL's takes the place of ours. See
+// journal/payload-checksums.md.
 class Payload {
  public:
   Payload() = default;
   explicit Payload(ByteView bytes) {
-    if (!bytes.empty()) std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
+    if (bytes.empty()) return;
+    std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
+    block_->checksum = ChecksumOfBytes(bytes);
   }
   Payload(const Payload& other) : block_(other.block_) {
     if (block_) ++block_->references;
@@ -34,7 +40,9 @@ class Payload {
   // Makes a payload in place: `fill` is handed the `size` bytes to write.
   static Payload Build(size_t size, auto&& fill) {
     Payload payload;
-    fill(payload.Allocate(size));
+    const std::span<uint8_t> bytes = payload.Allocate(size);
+    fill(bytes);
+    payload.block_->checksum = ChecksumOfBytes(bytes);
     return payload;
   }
 
@@ -46,17 +54,20 @@ class Payload {
 
   size_t size() const { return block_ ? block_->size : 0; }
   bool empty() const { return size() == 0; }
-  // Of all its bytes, however they are cut. Only a rejoin needs it, so it is taken when first asked for, and then kept.
+  // Of all its bytes, however they are cut. Only a rejoin needs that of a joined one, so it is taken when first asked
+  // for.
   uint32_t checksum() const {
     if (block_ && !block_->has_checksum) TakeChecksum();
     return block_ ? block_->checksum : 0;
   }
-  // For one that joins a long queue. Its bytes are in the cache now, and a rejoin must compare gigabytes quickly.
-  void PrepareForLongWait() const { checksum(); }
   bool joined() const { return block_ && block_->joined; }
   ByteView view() const {
     HITLESS_ASSERT(!joined());
-    return block_ ? ByteView(block_->bytes(), block_->size) : ByteView();
+    if (!block_) return {};
+    const ByteView bytes(block_->bytes(), block_->size);
+    if (ChecksumOfBytes(bytes) != block_->checksum) [[unlikely]]
+      RepairOrAbort();
+    return bytes;
   }
   std::span<const Payload> pieces() const {
     if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
@@ -65,6 +76,9 @@ class Payload {
   // These ask the cache for its size and count, and for its bytes, of which the caller expects `size`.
   void Prefetch() const { PrefetchLine(block_); }
   void PrefetchBytes(size_t size = 250) const { PrefetchBlock(block_, size); }
+
+  // How many flipped bits this process has put right.
+  static uint64_t repairs();
 
   // What each piece takes beside its bytes.
   static constexpr size_t kHeaderSize = 12;
@@ -89,7 +103,7 @@ class Payload {
   };
 
   std::span<uint8_t> Allocate(size_t size) {
-    block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size)};
+    block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false, true};
     return {block_->bytes(), size};
   }
   static void PrefetchBlock(const Block* block, size_t size) {
@@ -100,7 +114,9 @@ class Payload {
       PrefetchLine(reinterpret_cast<const void*>(line));
     }
   }
+  static uint32_t ChecksumOfBytes(ByteView bytes);
   void TakeChecksum() const;
+  [[gnu::cold]] void RepairOrAbort() const;
   Payload CopyTogether() const;
   Payload CopyInPieces(size_t piece_size) const;
   static void Free(Block* block);

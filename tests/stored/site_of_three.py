@@ -75,8 +75,12 @@ class Site:
         command = [HITLESS, *command, "--json", "--config", f"{name}.toml"]
         return json.loads(subprocess.run(command, cwd=self.folder, capture_output=True).stdout or "{}")
 
-    def attach(self, name):
-        return hitless.Client("app", [self.folder / f"run-{name}/application.sock"], auto_commit=False)
+    def process_id(self, name):
+        return self._processes[name].pid
+
+    def attach(self, *names):
+        sockets = [self.folder / f"run-{name}/application.sock" for name in names]
+        return hitless.Client("app", sockets, auto_commit=False)
 
 
 def receive(client, kind, count=1):

@@ -66,6 +66,7 @@ class Daemon {
   void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
   void KeepBlocks(Instant now);
+  void ReportRepairs();
   void KeepArbiterNote();
   absl::Status RefuseSide();
   bool MayStop(Instant now);
@@ -85,6 +86,7 @@ class Daemon {
   bool noted_alone_ = false;
   bool noted_with_mate_ = false;
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
+  uint64_t reported_repairs_ = 0;
   sctp::Blocks blocks_seen_;  // in the node's state
   Instant blocks_seen_at_ = kLongAgo;
   Instant blocks_offered_at_ = kLongAgo;

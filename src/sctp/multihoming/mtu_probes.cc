@@ -34,7 +34,7 @@ bool MtuProbes::OnRepeatedTimeout(const Route& route) {
   if (queue.bytes() <= kMinPathMtu) return true;
   SearchIfOlderThan(kShortestBetweenSearches, route);
   const uint16_t limit = context_.path_mtus.LimitOf(route);
-  const size_t size = queue.ChunkAt(queue.position().acknowledged.next()).payload.size();
+  const size_t size = queue.PayloadSizeAt(queue.position().acknowledged.next());
   if (limit == 0 || size <= tcb_.FragmentSizeFor(limit)) return true;
   context_.log.Write(Severity::kWarning, "message_cannot_pass",
                      fmt::format("A message to {} was cut for an MTU of {}, and its path now passes only {}. The "

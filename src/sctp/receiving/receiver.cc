@@ -77,7 +77,6 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
   ++tcb_.account->counters.refused_chunks;
   if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload)});
-    kept_probe_->data.payload = kept_probe_->bytes.view();
   }
   return std::nullopt;
 }
@@ -87,6 +86,7 @@ Outcome Receiver::TakeKeptProbe() {
   const std::unique_ptr<KeptProbe> probe = std::move(kept_probe_);
   const Tsn next = tcb_.inbound.received.cumulative().next();
   if (probe->data.tsn != Wrap(next)) return std::nullopt;
+  probe->data.payload = probe->bytes.view();
   sack_due_ = true;
   hole_watch_.OnOutOfOrder(next);
   return Take(next, probe->data, /*may_have_missed_a_copy=*/false);

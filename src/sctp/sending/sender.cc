@@ -242,7 +242,8 @@ void Sender::InheritWindow() {
   const OutboundPosition& position = tcb_.outbound.position();
   size_t in_flight = 0, waiting = 0;
   for (Tsn tsn = position.acknowledged.next(); tsn != position.next; tsn = tsn.next()) {
-    (tsn < position.horizon ? in_flight : waiting) += SizeOf(tcb_.outbound.ChunkAt(tsn));
+    (tsn < position.horizon ? in_flight : waiting) +=
+        wire::Padded(wire::Data::kHeaderSize + tcb_.outbound.PayloadSizeAt(tsn));
     if (waiting > kMostLingering) return;
   }
   Destination& destination = paths_.DestinationOf(paths_.Best());

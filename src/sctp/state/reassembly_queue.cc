@@ -21,7 +21,6 @@ Payload JoinFragments(ReassemblyQueue::Chunks::const_iterator begin, ReassemblyQ
 void ReassemblyQueue::Hold(Tsn tsn, const HeldChunk& chunk) {
   if (!chunks_.try_emplace(tsn, chunk).second) return;
   bytes_ += Charge(chunk.payload.size());
-  if (bytes_ > kLongQueue) chunk.payload.PrepareForLongWait();
   if (!index_) index_ = std::make_unique<Index>();
   if (chunk.beginning && !chunk.unordered)
     index_->ordered_beginnings.try_emplace(SequenceKey(chunk.stream, chunk.ssn), tsn);

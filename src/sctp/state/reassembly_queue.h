@@ -63,8 +63,6 @@ class ReassemblyQueue {
     absl::btree_map<uint32_t, Tsn> ordered_beginnings;
   };
 
-  static constexpr size_t kLongQueue = 32 * kKiB;
-
   static uint32_t SequenceKey(uint16_t stream, Ssn ssn) { return uint32_t{stream} << 16 | ssn.value; }
   void Erase(Chunks::iterator begin, Chunks::iterator end);
   void Unindex(Tsn tsn, const HeldChunk& chunk);

@@ -29,7 +29,6 @@ bool SendQueue::Push(const Send& send) {
   position_.next = EndOf(queued);
   position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());
-  if (bytes_ > kLongQueue) send.message.payload.PrepareForLongWait();
   if (send.message.payload.size() > fragment_size_ || send.message.payload.joined()) {
     queued.send.message.payload = send.message.payload.Cut(fragment_size_);
   }
@@ -43,7 +42,6 @@ bool SendQueue::Restore(const QueuedSend& older) {
   const Tsn oldest = sends_.empty() ? position_.next : sends_.front().first_tsn;
   if (EndOf(older) != oldest || oldest <= position_.acknowledged.next()) return false;
   bytes_ += Charge(older.send.message.payload.size());
-  older.send.message.payload.PrepareForLongWait();
   sends_.PushFront(older);
   sends_[0].send.message.payload = older.send.message.payload.Cut(fragment_size_);
   return true;
@@ -124,6 +122,12 @@ wire::Data SendQueue::ChunkAt(Tsn tsn) const {
           .ending = index + 1 == fragments.size(),
           .unordered = message.unordered,
           .payload = fragments[index].view()};
+}
+
+size_t SendQueue::PayloadSizeAt(Tsn tsn) const {
+  const QueuedSend* const queued = SendAt(tsn);
+  HITLESS_ASSERT(queued != nullptr);
+  return queued->send.message.payload.pieces()[tsn - queued->first_tsn].size();
 }
 
 RequestNumber SendQueue::LastConfirmedBy(Tsn cumulative) const {

@@ -55,6 +55,7 @@ class SendQueue {
   bool HasNoneLargerThan(size_t size) const;
   size_t CountBefore(Tsn tsn) const;  // the sends that begin before it
   wire::Data ChunkAt(Tsn tsn) const;
+  size_t PayloadSizeAt(Tsn tsn) const;  // It spares the check of the bytes.
   const QueuedSend* SendAt(Tsn tsn) const;
   // The last send that would be confirmed if the peer acknowledged up to `cumulative`.
   RequestNumber LastConfirmedBy(Tsn cumulative) const;
@@ -78,8 +79,6 @@ class SendQueue {
   friend bool operator==(const SendQueue&, const SendQueue&) = default;
 
  private:
-  static constexpr size_t kLongQueue = 32 * kKiB;
-
   bool Fits(const Message& message) const;
   Tsn EndOf(const QueuedSend& queued) const;
 

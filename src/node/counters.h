@@ -54,6 +54,7 @@ struct Counters {
   uint64_t packets_rejected = 0;
   uint64_t heartbeats_answered = 0;
   uint64_t heartbeats_answered_by_mate = 0;
+  uint64_t signs_of_life = 0;
   uint64_t probes_sent = 0;
   uint64_t malformed_from_mate = 0;
 
@@ -84,6 +85,7 @@ struct Counters {
     visit("standby_heartbeats_answered", "Peers' heartbeats answered as standby", self.heartbeats_answered);
     visit("heartbeats_answered_by_mate", "Peers' heartbeats that the standby answered for this primary",
           self.heartbeats_answered_by_mate);
+    visit("signs_of_life", "Answers to peers that did not wait while output was held up", self.signs_of_life);
     visit("probes_sent", "Heartbeats sent to peers to test this machine's way to them", self.probes_sent);
     visit("malformed_from_mate", "Heartbeats and link messages that made no sense", self.malformed_from_mate);
   }

@@ -27,6 +27,12 @@ void Ingress::OnPacket(const sctp::Datagram& datagram) {
 
 void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
+  if (keep_alive_.is_active() && arrival != sctp::Arrival::kAnsweredByStandby && arrival != sctp::Arrival::kReplayed) {
+    const KeepAlive::Answer answer = keep_alive_.OnPacket(datagram);
+    if (answer == KeepAlive::Answer::kHeartbeatAck) arrival = sctp::Arrival::kAnsweredByStandby;
+    // Its SACK is in the gate, or is yet to be made. Thousands more would only hold up that one.
+    if (answer == KeepAlive::Answer::kCookieAck && !wants_input() && sctp::IsStale(store_, datagram)) return;
+  }
   if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
   ++queued_this_turn_;
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
@@ -96,7 +102,8 @@ Instant Ingress::ProcessQueued() {
   return kNever;
 }
 
-Instant Ingress::EndTurn() {
+Instant Ingress::EndTurn(Duration gate_shut_for) {
+  keep_alive_.OnGateShutFor(gate_shut_for);
   assembled_this_turn_ = 0;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   if (!wants_input()) return kNever;
@@ -110,7 +117,8 @@ Duration Ingress::PacketsWait() const {
 
 bool Ingress::keeps_up() const {
   constexpr Duration kRecently = 20ms;
-  return queued_.empty() && wants_input() && !context_.load.is_late() && context_.watch.AwakeSince(received_at_) < kRecently;
+  return queued_.empty() && wants_input() && !context_.load.is_late() &&
+         context_.watch.AwakeSince(received_at_) < kRecently;
 }
 
 bool Ingress::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }

@@ -5,6 +5,7 @@
 #include "node/egress.h"
 #include "node/fair_queue.h"
 #include "node/input_queue.h"
+#include "node/keep_alive.h"
 #include "sctp/engine.h"
 
 namespace hitless::node {
@@ -14,12 +15,13 @@ namespace hitless::node {
 class Ingress {
  public:
   // `report_load` is called whenever packets may have added to what waits to be committed.
-  Ingress(Context& context, const sctp::Store& store, sctp::Engine& engine, const Egress& egress, PacketQueue replay,
+  Ingress(Context& context, const sctp::Store& store, sctp::Engine& engine, Egress& egress, PacketQueue replay,
           std::function<void()> report_load)
       : context_(context),
         store_(store),
         engine_(engine),
         egress_(egress),
+        keep_alive_(context, store, egress),
         report_load_(std::move(report_load)),
         queued_(std::move(replay)) {
     context_.counters.packets_replayed += queued_.size();
@@ -31,12 +33,13 @@ class Ingress {
 
   // Each returns a deadline.
   Instant ProcessQueued();
-  Instant EndTurn();
+  Instant EndTurn(Duration gate_shut_for);
 
   bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }
   // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
   // none is left, or a flood of relayed packets would keep the applications from ever being read.
-  bool owes_host_a_turn() const { return took_queued_; }
+  // And packets that are not read cannot be answered with a sign of life.
+  bool owes_host_a_turn() const { return took_queued_ || keep_alive_.is_active(); }
   bool keeps_up() const;
   Duration PacketsWait() const;
   std::vector<Offender> offenders() const { return shares_.offenders(); }
@@ -55,6 +58,7 @@ class Ingress {
   const sctp::Store& store_;
   sctp::Engine& engine_;
   const Egress& egress_;
+  KeepAlive keep_alive_;
   std::function<void()> report_load_;
   InputQueue queued_;  // while nobody's packets can be taken
   size_t queued_this_turn_ = 0;

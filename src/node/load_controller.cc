@@ -109,9 +109,11 @@ void LoadController::Decide() {
   const double share =
       AnswersWait() < kShareShrinksIfAnswersWait ? kRequestBytesPerPacketByte : kShrunkRequestBytesPerPacketByte;
   const Duration against_requests = request_bytes_ >= share * packet_bytes_ ? AnswersWait() : 0s;
-  pace_.requests = commit_.link_holds_requests || against_requests >= kRequestsStopIfAnswersWait ? kOneReadNowAndThen
-                   : against_requests >= kRequestsYieldIfAnswersWait                             ? kOneReadInTurn
-                                                                                                 : kAll;
+  const bool log_is_full = commit_.wal_bytes >= kWalLimit || commit_.gate_bytes >= kGateLimit;
+  pace_.requests = commit_.link_holds_requests || log_is_full || against_requests >= kRequestsStopIfAnswersWait
+                       ? kOneReadNowAndThen
+                   : against_requests >= kRequestsYieldIfAnswersWait ? kOneReadInTurn
+                                                                     : kAll;
 
   const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
   pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
@@ -119,7 +121,7 @@ void LoadController::Decide() {
   pace_.rations_inits = host_.unsent_packets >= kRationInitsAt;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
-  pace_.processes_packets = !commit_.link_full && commit_.wal_bytes < kWalLimit && commit_.gate_bytes < kGateLimit;
+  pace_.processes_packets = !commit_.link_full && !log_is_full;
   pace_.reads_input =
       host_.unsent_packets < (host_.threads_wait >= kPauseInputIfSendingWaits ? kPauseEngineAt : kPauseInputAt);
   if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;

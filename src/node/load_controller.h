@@ -19,6 +19,7 @@ struct HostLoad {
   Duration link_wait{};      // of the mate's bytes for the loop, or of the link for its I/O thread
   Duration threads_wait{};   // for an I/O thread, to be read or to be sent
   pair::Processor processor = pair::Processor::kBusy;
+  size_t wasted_memory = 0;  // by fragmentation
 };
 
 // What waits to be committed, on a primary.

@@ -306,6 +306,7 @@ void Node::SpeakToMateAndArbiter() {
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);
   node_status.keeps_up = primary() && primary()->ingress().keeps_up();
+  node_status.overdrawn = primary() && primary()->engine().is_overdrawn();
   node_status.processor = context_.load.ProcessorAt(context_.watch.now());
   TellOfHealth(node_status);
   node_status.spools = spooler_.held();

@@ -27,6 +27,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   using enum pair::Reason;
   const bool from_wal = reason == kResumed;
   const pair::Config& config = context.config.pair;
+  const pair::NodeStatus& mate = context.mate.node_status();
   const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
@@ -37,6 +38,8 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
+          .limits_may_have_fallen =
+              from_wal || mate.overdrawn || mate.fitness.digests.limits != context.config.digests.limits,
           .broken_ways = legacy.session ? context.broken_ways : sctp::Ways{}};
 }
 
@@ -153,6 +156,7 @@ Instant Primary::FlushEngine() {
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   context_.load.OnEngineWait(engine_->output_wait());
+  engine_->SetWastedMemory(context_.load.host().wasted_memory);
   engine_->OnInputWait(context_.watch.now(), InputWait());
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
@@ -179,7 +183,7 @@ Instant Primary::EndTurn() {
   const bool more = (released && gate_.CanRelease(durability_.Committed())) ||
                     (mate_ && mate_->follower().wants_turn()) ||
                     (local_.wal() && local_.wal()->follower().wants_turn());
-  const Instant input_due = ingress_->EndTurn();
+  const Instant input_due = ingress_->EndTurn(gate_.shut_for(context_.watch.now()));
   return more ? context_.watch.now() : std::min(input_due, grace_ends);
 }
 

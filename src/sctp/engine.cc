@@ -149,6 +149,10 @@ void Engine::OnInputWait(Instant now, Duration wait) { parts_->context.throttle.
 
 Duration Engine::output_wait() const { return parts_->association_table.output_wait(); }
 
+bool Engine::is_overdrawn() const { return parts_->context.memory.is_overdrawn(); }
+
+void Engine::SetWastedMemory(size_t bytes) { parts_->context.memory.SetWasted(bytes); }
+
 bool Engine::throttles() const { return parts_->context.throttle.limits(); }
 
 void Engine::ExtendSackDelay(Duration extra) { parts_->context.extra_sack_delay = extra; }

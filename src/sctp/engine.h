@@ -62,6 +62,9 @@ class Engine {
   // How long input waits for the node, whatever the reason. While that stays long, the windows narrow; see Throttle.
   void OnInputWait(Instant now, Duration wait);
   bool throttles() const;
+  // As in ReceiveMemory.
+  bool is_overdrawn() const;
+  void SetWastedMemory(size_t bytes);
   // How long associations have waited for their turn to send, as of the last Flush.
   Duration output_wait() const;
   // A routine SACK may wait so much longer than usual, for DATA to share its packet.

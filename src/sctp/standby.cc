@@ -65,4 +65,17 @@ std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& data
   return Datagram{.route = datagram.route, .packet = answer.Seal(), .dscp = tcb->group.dscp};
 }
 
+std::optional<Datagram> ReassureSender(const Store& store, const Datagram& datagram, Bytes& buffer) {
+  const Tcb* const tcb = AddresseeOf(store, datagram);
+  if (!tcb || tcb->state != State::kEstablished || !tcb->addresses.IndexOf(datagram.route.remote)) return std::nullopt;
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  if (!packet || !packet->chunks.Find(wire::ChunkType::kData) || packet->chunks.Find(wire::ChunkType::kCookieEcho) ||
+      !(datagram.checksum_verified || wire::HasValidChecksum(datagram.packet))) {
+    return std::nullopt;
+  }
+  PacketBuilder answer(*tcb, buffer);
+  answer.WriterFor(wire::ChunkType::kCookieAck).PutChunk(wire::ChunkType::kCookieAck, {});
+  return Datagram{.route = datagram.route, .packet = answer.Seal(), .dscp = tcb->group.dscp};
+}
+
 }  // namespace hitless::sctp

@@ -22,5 +22,8 @@ bool IsStale(const Store& store, const Datagram& datagram);
 // All that a standby says for itself. If the packet is a valid, lone HEARTBEAT of an association in `store`, builds
 // the answer in `buffer`.
 std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& datagram, Bytes& buffer);
+// If the packet is valid, has DATA and no COOKIE ECHO, and is of an established association, builds a
+// COOKIE ACK in `buffer`. The peer has had one before, or it would not send DATA by itself.
+std::optional<Datagram> ReassureSender(const Store& store, const Datagram& datagram, Bytes& buffer);
 
 }  // namespace hitless::sctp

@@ -2,6 +2,7 @@
 
 #include "host/config/parts.h"
 #include "host/spool/disk_folder.h"
+#include "host/system/allocator.h"
 #include "host/system/clock.h"
 #include "host/wal/disk_trial.h"
 
@@ -173,7 +174,20 @@ node::HostLoad Gateway::MeasureLoad(Instant now) {
           .requests_wait = connections_.Behind(Party::kApplication, now),
           .link_wait = connections_.Behind(Party::kMate, now),
           .threads_wait = peers_.WaitForThreads(now),
-          .processor = cores_.Look(now)};
+          .processor = cores_.Look(now),
+          .wasted_memory = MeasureWaste(now)};
+}
+
+// It matters only once much is held. What any process wastes is not the limit's to bear.
+size_t Gateway::MeasureWaste(Instant now) {
+  constexpr Duration kMeasureEvery = 200ms;
+  constexpr size_t kOrdinaryWaste = 16 * kMiB;
+  if (node_.store().inbound_bytes() < config_.node.sctp.receive_memory / 16) return 0;
+  if (now >= waste_measured_at_ + kMeasureEvery) {
+    waste_measured_at_ = now;
+    wasted_memory_ = std::max(WastedMemory(), kOrdinaryWaste) - kOrdinaryWaste;
+  }
+  return wasted_memory_;
 }
 
 Headroom::Work Gateway::work() const {

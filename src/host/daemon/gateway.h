@@ -52,6 +52,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
+  size_t MeasureWaste(Instant now);
   void FollowHost(Instant now);
   void OnSpoolReport(const spool::Report& report);
   void RepeatRouteTrials(Instant now);
@@ -105,6 +106,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   CoreWatch cores_;
+  size_t wasted_memory_ = 0;
+  Instant waste_measured_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
   bool has_bare_ip_ = false;

@@ -1,6 +1,6 @@
 #include "host/system/allocator.h"
 
-#include <cstddef>
+#include <algorithm>
 #include <cstdint>
 
 // journal/event-loop.md says why it is jemalloc, and journal/held-state.md what each setting cured.
@@ -28,6 +28,19 @@ void TuneAllocator() {
   set("background_thread", true);
   // A free range above this is purged by whoever freed last. The main thread's arena ignores the option of that name.
   set("arena.0.oversize_threshold", size_t{PTRDIFF_MAX});
+}
+
+size_t WastedMemory() {
+  if (!mallctl) return 0;
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Otherwise the figures are those of the last such call.
+  const auto read = [](const char* name) {
+    size_t value = 0, size = sizeof value;
+    mallctl(name, &value, &size, nullptr, 0);
+    return value;
+  };
+  const size_t active = read("stats.active");
+  return active - std::min(active, read("stats.allocated"));
 }
 
 }  // namespace hitless::host

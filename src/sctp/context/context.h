@@ -6,6 +6,7 @@
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
 #include "sctp/context/throttle.h"
+#include "sctp/context/unread_limits.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
 #include "sctp/types/counters.h"
@@ -54,6 +55,7 @@ struct Context {
   Bytes packet;                       // the one being built
   size_t narrow_windows = 0;          // receive windows last advertised as less than half open
   Throttle throttle;
+  Instant last_samples_at = kLongAgo;  // see GiveRoundTripSamples
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
@@ -62,10 +64,11 @@ struct Context {
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
   Revival revival = Revival::kImpossible;
-  bool has_irrevocable_end = false;  // see Engine::PollIrrevocableEnd
+  bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
-  ReceiveMemory memory{config, store};
+  ReceiveMemory memory{config, store, startup.limits_may_have_fallen};
+  UnreadLimits unread_limits;
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read
 

@@ -56,7 +56,8 @@ ReceiveMemory::Budget ReceiveMemory::OfPeer(const Tcb& tcb) const {
 // congestion window.
 size_t ReceiveMemory::Room(const Tcb& tcb) const {
   const Budget peer = OfPeer(tcb);
-  const size_t free = Excess(config_.receive_memory, OfNode().Used());
+  const size_t free =
+      Excess(config_.receive_memory, OfNode().Used() + std::min(wasted_, config_.receive_memory / 8 * 7));
   const size_t peers =
       tcb.peer.limits.receive_memory ? Excess(LimitOfPeer(tcb), peer.Used()) : Excess(free, peer.Used()) / 2;
   if (tcb.held.fragment_bytes() == 0) return std::min(free, peers);
@@ -75,15 +76,16 @@ bool ReceiveMemory::IsBeyondGuarantee(const Tcb& tcb, size_t each) const {
   return peer.level() == Level::kSpent;
 }
 
-// A successor does not know what the limits were. But no peer can put so much beyond a limit that is in force.
+// A successor of d15bcc54 is not told that a limit has fallen. But no peer can put so much beyond one that is in force.
 void ReceiveMemory::Review(const Tcb& tcb, bool has_new_limits) {
-  const auto is_overdrawn = [](const Budget& budget, bool lowered) {
+  const auto exceeds = [](const Budget& budget, bool lowered) {
     return lowered ? budget.inbound > budget.size : budget.unread > budget.size + 2 * budget.half_reserve();
   };
   const bool lowered = config_.receive_memory < reviewed_limit_;
-  if (const Budget node = OfNode(); is_overdrawn(node, lowered)) node_overdraft_ = node.inbound;
+  if (const Budget node = OfNode(); exceeds(node, lowered)) node_overdraft_ = node.inbound;
   if (const Budget peer = OfPeer(tcb);
-      is_overdrawn(peer, has_new_limits || ((lowered || node_overdraft_ != 0) && !tcb.peer.limits.receive_memory))) {
+      exceeds(peer, has_new_limits || reviewed_limit_ == SIZE_MAX ||
+                        ((lowered || node_overdraft_ != 0) && !tcb.peer.limits.receive_memory))) {
     overdrafts_[tcb.account.account.get()] = {tcb.account, LimitOfPeer(tcb), peer.inbound};
   }
 }

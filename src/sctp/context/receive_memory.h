@@ -58,7 +58,8 @@ class ReceiveMemory {
     size_t drawn_ = 0;  // the same, in Charge() units
   };
 
-  ReceiveMemory(const Config& config, const Store& store) : config_(config), store_(store) {}
+  ReceiveMemory(const Config& config, const Store& store, bool limits_may_have_fallen)
+      : config_(config), store_(store), reviewed_limit_(limits_may_have_fallen ? SIZE_MAX : config.receive_memory) {}
 
   // What both budgets leave for windows.
   size_t Room(const Tcb& tcb) const;
@@ -71,6 +72,11 @@ class ReceiveMemory {
   void OnAllReviewed() { reviewed_limit_ = config_.receive_memory; }
   // Brings the reserves down by what has been read since.
   void SettleOverdrafts();
+
+  // Whether anything is held beyond a limit that has been lowered. A successor must be told.
+  bool is_overdrawn() const { return node_overdraft_ != 0 || !overdrafts_.empty(); }
+  // Memory that the process has and cannot use. It is offered to nobody, but it leaves the reserve whole.
+  void SetWasted(size_t bytes) { wasted_ = bytes; }
 
   // Makes the next loan that is possible, and returns whose it is. Peers take turns.
   const Tcb* Lend(Instant now);
@@ -120,7 +126,8 @@ class ReceiveMemory {
 
   const Config& config_;
   const Store& store_;
-  size_t reviewed_limit_ = config_.receive_memory;
+  size_t reviewed_limit_;
+  size_t wasted_ = 0;
   size_t node_overdraft_ = 0;  // as Overdraft::held; zero for none
   absl::flat_hash_map<const PeerAccount*, Overdraft> overdrafts_;
   Lent lent_;

@@ -29,7 +29,14 @@ size_t ReceiveWindow::OwnRoom() const {
 // One that waits for a loan leaves what is freed to those ahead of it, who can finish a message with it.
 size_t ReceiveWindow::Room() const {
   if (has_loan()) return OwnRoom();
-  return std::min(OwnRoom(), std::max(loan_ ? 0 : context_.memory.Room(tcb_), Remainder(kGuaranteedRoom, holding())));
+  return std::min(OwnRoom(), std::max(loan_ ? 0 : SharedRoom(), Remainder(kGuaranteedRoom, holding())));
+}
+
+// A message that has begun must be let in whole, and the only peer has nobody to keep waiting.
+size_t ReceiveWindow::SharedRoom() const {
+  const size_t room = context_.memory.Room(tcb_);
+  if (!tcb_.held.empty() || context_.store.accounts().peers_with_associations() < 2) return room;
+  return std::min(room, context_.unread_limits.Room(context_.now, *tcb_.account.account));
 }
 
 // Between the window and the ceiling lies the reserve, for chunks that fill holes and for window probes.

@@ -49,6 +49,7 @@ class ReceiveWindow {
 
   size_t holding() const { return tcb_.unread.bytes + tcb_.held.bytes(); }
   size_t OwnRoom() const;
+  size_t SharedRoom() const;
   size_t Room() const;
   size_t Ceiling() const;
   Level level() const;

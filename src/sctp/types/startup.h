@@ -35,6 +35,8 @@ struct Startup {
   bool missed_no_packets = false;
   // The predecessor may not have sent what it logged after this TcbTable::touch_count.
   uint64_t doubtful_after = 0;
+  // What is held may have come in under higher limits on receive memory.
+  bool limits_may_have_fallen = false;
   // As standby, this machine has found that these fail while its mate's work.
   Ways broken_ways;
 };

@@ -146,6 +146,14 @@ void Gateway::ResumeFromWal(const Startup& startup) {
 
 void Gateway::StopReading() { primary_->inbox.reading = standby_->inbox.reading = false; }
 
+void Gateway::Read(AssociationId id, size_t bytes) {
+  for (Replica* replica : {primary_.get(), standby_.get()}) {
+    replica->store.RefundUnread(id, bytes);
+    replica->inbox.unread[id] -= bytes;
+  }
+  engine_->OnWindowOpened(id);
+}
+
 void Gateway::ResumeReading() {
   const std::map<AssociationId, size_t> unread = primary_->inbox.unread;
   for (Replica* replica : {primary_.get(), standby_.get()}) {

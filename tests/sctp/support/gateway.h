@@ -87,6 +87,8 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
 
   void StopReading();
   void ResumeReading();
+  // Meanwhile the application reads so much, in Charge() units.
+  void Read(AssociationId id, size_t bytes);
 
   Engine& engine() { return *engine_; }
   const Store& store() const { return primary_->store; }

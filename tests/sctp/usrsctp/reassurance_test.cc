@@ -248,10 +248,12 @@ TEST_F(LoweredLimit, OfASuccessorEndsNoAssociation) {
 }
 
 // journal/bug-lowered-limit-spends-the-reserve.md
-TEST_F(LoweredLimit, KnownBugSuccessorThatHoldsAFifthTooMuchEndsNoAssociation) {
+TEST_F(LoweredLimit, SuccessorThatHoldsAFifthTooMuchEndsNoAssociation) {
   KeepAssociations([&] {
     gateway.config.receive_memory = 20 * kMiB;
-    gateway.HandOver({.has_predecessor = true});
+    gateway.engine().Reconfigure(gateway.now());
+    Run(100ms);
+    gateway.HandOver({.has_predecessor = true, .limits_may_have_fallen = gateway.engine().is_overdrawn()});
   });
 }
 

@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+using sim::ChunkType;
+
+// A lone primary whose disk freezes while its peer has DATA outstanding.
+class FrozenDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair_.Form();
+    pair_.Kill(Side::kB);
+    pair_.RunFor(1s);
+    tag_ = pair_.Open(Side::kA).value();
+    pair_.RunFor(100ms);
+    pair_.disk_hangs = true;
+    pair_.on_packet = [this](Side, const sim::Packet& packet) {
+      for (const sim::Chunk& chunk : packet.chunks) ++heard_[chunk.type];
+    };
+    SendData();
+  }
+
+  void SendData() { Send(fuzz::DataChunk(1, fuzz::kWholeMessage, 10)); }
+  void SendHeartbeat() { Send({ChunkType::kHeartbeat, 0, {0, 1, 0, 8, 1, 2, 3, 4}}); }
+  void Send(sim::Chunk chunk) {
+    pair_.FromPeer(Side::kA, tag_, std::move(chunk));
+    pair_.RunFor(10ms);
+  }
+
+  fuzz::SmallPair pair_;
+  uint32_t tag_ = 0;
+  std::map<ChunkType, int> heard_;
+};
+
+TEST_F(FrozenDisk, PeerHearsThatThePrimaryLivesButNoSack) {
+  pair_.RunFor(300ms);
+  SendData();
+  SendHeartbeat();
+  EXPECT_EQ(heard_[ChunkType::kCookieAck], 1);
+  EXPECT_EQ(heard_[ChunkType::kHeartbeatAck], 1);
+  EXPECT_EQ(heard_[ChunkType::kSack], 0);
+}
+
+TEST_F(FrozenDisk, OrdinaryWaitForACommitDrawsNoSignOfLife) {
+  pair_.RunFor(100ms);
+  SendData();
+  SendHeartbeat();
+  EXPECT_EQ(heard_[ChunkType::kCookieAck] + heard_[ChunkType::kHeartbeatAck], 0);
+}
+
+TEST_F(FrozenDisk, OutageThatLastsIsNotHidden) {
+  pair_.RunFor(13s);
+  SendData();
+  SendHeartbeat();
+  EXPECT_EQ(heard_[ChunkType::kCookieAck] + heard_[ChunkType::kHeartbeatAck], 0);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -16,7 +16,7 @@ An owner that resumes names its predecessor and its generation, and a mailbox th
 After a resumption from a WAL, an instance that was not the owner gets those sends back as *unknown*, though they may still arrive.
 With an older gateway every outcome is *unknown*, and accepted sends are forgotten at the next `Resumed`. A WAL that has forgotten the owner now ends the lineage.
 
-**Left.** `Accepted` is one number, so a later one lies beyond the dropped tickets, as after `Lost`. A WAL that has forgotten two changes of owner still deposes the only instance, which gets its open sends back.
+**Left.** `Accepted` was one number, so a later one lay beyond the dropped tickets. It is a range now. A WAL that has forgotten two changes of owner still deposes the only instance, which gets its open sends back.
 
 **Not done.** A replicated count of owners would find every such WAL, but a standby of the version before would drop it.
 

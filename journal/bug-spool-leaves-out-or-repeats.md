@@ -1,5 +1,5 @@
 # A spool left out messages or repeated them, and workers missed a loss
-Review: B35. Found by an outside review. Status: partly mended.
+Review: B35. Found by an outside review. Status: mended, but for [limits](limits.md). The expected failures that are named below now test what holds instead.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

@@ -1,0 +1,106 @@
+# What no design can remove
+
+Some losses, repeats and wrong answers remain because the program that must decide has the same evidence in two histories that need opposite decisions.
+Each section gives the two histories, the choice that we made, and what a design could still improve. [docs/failures.md](../docs/failures.md#limits-that-no-design-can-remove) states each for users.
+
+The proofs assume only this. Messages are stored on the pair's two machines, and an application may run on them too. Any process can be paused, and any packet delayed, for any time.
+A message that was SACKed must reach the application if a copy survives, without waiting for a machine or a process that may never return.
+
+## Every copy is destroyed
+
+The standby dies. Traffic must go on within 3 s, so the primary SACKs a message that only it holds. Then it is lost with its disk, before the application has the message.
+The survivors are now in the same state as if the peer had sent another payload, and the peer has freed its copy. Nothing can deliver it.
+
+- To SACK only what the application has consumed moves the only copy into the application, which may be on the same machine. It also makes a peer abort whenever the application is slower than the peer's timers.
+- A third copy, as at the arbiter, is a third machine. The same history then takes one failure more.
+- With `wal.always = false` both memories are all the copies, by the operator's choice.
+
+The application is told by `Lost`, and by `inbound_may_be_missing`.
+
+## A lone primary that is cut off SACKs after its lineage has ended
+
+1. The standby and the arbiter are dead. The primary is the only gateway.
+2. Both are alive, and cut off from the primary. They give its lineage up, and tell the application `Lost`.
+
+The primary receives the same in both. If it goes on, then in the second history it takes messages of an ended lineage. They are spooled when it is heard again, and are lost only if its disk is lost first, as above.
+If it stops, then in the first history every call drops, though a sound gateway is there. If the others never gave a lineage up, the service would stay down whenever that primary is really dead.
+
+So one of the three must happen, and this is a choice, not an impossibility. We go on. Stopping would not make the messages safe that it took before the deadline, and it costs all calls for certain, where going on costs messages only after one more failure.
+Nobody can give a second notice, since nobody else knows of those messages.
+
+## A stale copy repeats its last commits
+
+The primary writes a commit to its disk and dies. The standby takes over, and is then lost with its disk. The application's process dies too.
+
+1. The standby had the commit, and said `Accepted`. The application has acted on the messages.
+2. It had not. An application that acts on accepted commits has not acted.
+
+The primary's disk is the same, and it is all that is left. In the second history the messages must come, so they come in the first, flagged and under their names.
+The checkpoint cannot be made to agree with them: in the first history this copy is the only record of an accepted checkpoint. Writing to one copy before the other only moves the doubt to the first.
+`InexactOneHasItsLastCheckpointAndAlsoTheMessagesThatThisCovers` and the test after it pin both. [An earlier entry](bug-spool-leaves-out-or-repeats.md) has the attempts that failed.
+
+## A restarted process gets again what its predecessor committed
+
+The standby is dropped, and keeps a copy with a message in it. Then the primary, its disk and the application's process are lost.
+
+1. The application had committed the message.
+2. It had not.
+
+The standby's copy is the same, and the new process has nothing. So the message comes again, flagged. Only storage of the application's own can tell the histories apart, and the `name` is there for that.
+Failed sends had no name, which was no limit. They have one now.
+
+## A spool repeats what a twin or another worker has committed
+
+Instance A reads a spool that has a message of instance B's. No surviving gateway has a commit of it.
+
+1. B committed it, to a primary that is lost or only in its own library, and is now paused or cut off.
+2. B died just before that commit.
+
+A and the gateways receive the same for as long as they care to wait. In the second history the message must be given, so it is given in the first, flagged.
+
+**What a design could improve.** A B that is within reach could tell the new primary the names that it has committed. That makes the repeat rarer and guarantees nothing, so every application would still have to check names.
+It also has a price. B throws its state away at its next `Resumed`, and the checkpoint of that commit is lost. The spool's older checkpoint and the repeated messages are then the only way to rebuild that state. We did not build it.
+
+## Two twins both keep one message
+
+The owner has a message in its library and is paused. When it wakes, the lineage has ended, and it commits.
+
+1. Meanwhile a twin took over, and committed the message. Every gateway that knew of that is lost.
+2. There was no twin, and the library has the last copy.
+
+The owner receives the same frames, as `PausedOwner.*` shows by running both. To refuse the commit, or to withhold the message, loses it in the second history. A lease tells it only that it *may* have a successor.
+So `Commit` succeeds, and `AwaitAcceptance` says `kStateLost`. An application that acts only on accepted commits has no repeat here.
+
+## A deposed owner reads on in a spool
+
+The library verifies its ownership, returns a batch, and the process is paused before its next instruction.
+
+1. It wakes in time.
+2. It wakes after a twin has taken over.
+
+It runs the same instructions in both, however often it verifies. The twin cannot wait for it, since it may be dead, and must be given what was not released.
+So both may hold the same messages, under the same names. Only one can release them, so an application that acts after its release has no repeat.
+
+## Whether a peer gave up its own graceful close
+
+The peer sends SHUTDOWN, and an outage begins.
+
+1. Our SHUTDOWN ACK arrives. The peer closes gracefully, and its SHUTDOWN COMPLETE is lost.
+2. It is lost. The peer gives up, and its ABORT is lost.
+
+After the outage we repeat the SHUTDOWN ACK, and a peer without the association gives the same answer in both (RFC 9260, 8.4). Every message was acknowledged both ways.
+We used to call that simply graceful. But the answer does differ from that of a peer which still has the association, by its T bit, so `Down` now says `unconfirmed`.
+If we began the close, our SHUTDOWN COMPLETE is the last packet, and nothing can confirm that it arrived.
+
+## An application that names no pair
+
+It lists only endpoints of pair X, and has a credential that X accepts under its name.
+
+1. It is meant for X.
+2. It is meant for Y, and its endpoints are wrong.
+
+The library and the gateways have the same input, and in the first history it must attach. So it does in the second.
+The same holds if one endpoint is silent and X lists that address as its own. The library refuses every case in which the evidence differs: endpoints of two pairs, another pair later, or a gateway without a name.
+
+More input removes the doubt: the option `pair`, the key file that `hitless init` writes, or a credential that only one pair accepts. We could demand a name of every application.
+That would stop each existing program that uses a Unix socket or a certificate and gives none, in the first history too, so we do not.

@@ -1,0 +1,33 @@
+# Workers yield before their shares change
+
+When a worker comes or goes, the gateway first asks the others to yield. Each does so once it has consumed every event that may have caused a send outside a commit, and only then do the shares change.
+An answer goes to the worker that asked.
+
+## The problem
+
+[A new generation](workers.md) deposed all workers at once. A healthy one that had answered a message by a plain send, and had not committed yet, got the message again and answered twice.
+`test_workers_that_come_and_go_repeat_no_plain_send_of_another` shows it with real processes: against version 1.0.0 the 24th echo was a repeat of the 16th. Now all 600 come once, in order, through ten visits.
+
+## Options
+
+| design | result |
+| --- | --- |
+| Hold each plain send until the next commit | Exact even through a crash. But a worker that waits for an answer or an acceptance before it commits would wait for ever. Not built. |
+| Move only the associations that must move | It needs no deadline. But it needs a replicated owner for each association, which a mate of 1.0.0 cannot follow, and new events in every application. Not built. |
+| **Ask, and then change all shares as before** | Two frames, and no new fact or event. |
+
+`Yield` has a place in the stream of requests. What is before it takes effect, and what follows is dropped and comes back as never sent. So the library refuses nothing new, and needs no new state of ownership.
+It only stops handing out deliveries, so that a busy worker reaches a point at which it has consumed its causes. A worker that sends only in commits yields at once, from the library's thread.
+
+A new primary knows of no request to yield, and asks again. It waits for a seated worker that has not resumed yet, since that one may have work in hand.
+
+## Costs
+
+A change takes one more round trip, and the workers that have yielded wait for the slowest. That wait ends after 1 s, because a dead worker's share must not wait for a hung one. A worker that is overruled so may repeat sends, as after its own crash.
+The library cannot know which event caused a send. So a worker that keeps some event unconsumed for long, and sends outside commits, costs that second at every change.
+The library of 1.0.0 cannot yield, and is deposed as before.
+
+## Answers
+
+An `Answered` carries its asker, and the mailbox keeps the asker of each handshake that is under way. We first meant to route a failed connect by its association's id alone. But workers start together, connect
+at their first `Resumed`, and use the same contexts, so a change of shares during a handshake is the usual case. The gateway also skips ids before a worker's connect, so that the association falls in that worker's share.

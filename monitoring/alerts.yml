@@ -179,6 +179,13 @@ groups:
         annotations:
           summary: "{{ $labels.application }} is far behind the messages of {{ $labels.pair }}."
 
+      - alert: HitlessApplicationStalled
+        expr: max by (pair, application) (hitless_application_oldest_unconsumed_seconds) >= 10
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.application }} leaves messages of {{ $labels.pair }} unconsumed."
+
       - alert: HitlessSpoolWaiting
         expr: sum by (pair, node) (hitless_spools{state!="in-memory"}) > 0
         for: 2m

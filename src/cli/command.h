@@ -12,7 +12,7 @@ enum class Exit {
   kFailed = 1,       // or refused
   kBadUsage = 2,     // in the command line or the configuration
   kUnprotected = 3,  // the two `status` commands: all answer, but some pair would not survive a failure
-  kUnserved = 4,     // `status`: messages wait for an application that is not attached
+  kUnserved = 4,     // likewise: messages wait for an application that is stalled, or for `status` not attached
 };
 
 enum class Format { kText, kJson };

@@ -231,6 +231,13 @@ class Examination {
              application.name +
                  " is not connected to this machine; give it both machines' endpoints, and a `user` if it is local");
     }
+    for (const Json& application : status.at("applications")) {
+      if (!application.value("stalled", false)) continue;
+      Note("application", Verdict::kWarning,
+           fmt::format("{} has left a message unconsumed for {}; if it hangs, restart it or use `hitless hand-over`",
+                       Text(application.at("name")),
+                       TimeText(application.value("oldest_unconsumed_ms", int64_t{0}) * 1ms)));
+    }
     if (status.value("maintenance", Json()).is_string()) {
       Note("maintenance", Verdict::kWarning, "this machine is in maintenance: " + Text(status.at("maintenance")));
     }

@@ -7,8 +7,8 @@
 namespace hitless::cli {
 namespace {
 
-enum class Health { kUnreadable, kDown, kUnprotected, kExposed, kProtected };  // worst first
-constexpr std::array kHealthNames = {"unreadable", "down", "unprotected", "exposed", "protected"};
+enum class Health { kUnreadable, kDown, kUnprotected, kStalled, kExposed, kProtected };  // worst first
+constexpr std::array kHealthNames = {"unreadable", "down", "unprotected", "stalled", "exposed", "protected"};
 
 struct Summary {
   Health health;
@@ -26,12 +26,26 @@ Summary Summarize(const FleetMember& member) {
   const Json methods = member.pair.FailoverMethods().value_or(Json());
   const Json exposed = methods.contains("exposed") ? methods["exposed"] : Json();
   if (!status.at("protected")) return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
+  for (const Json& application : status.at("applications")) {
+    if (!application.value("stalled", false)) continue;
+    return {Health::kStalled, Text(application.at("name")) + " does not consume its messages", status, exposed};
+  }
   const auto maintained =
       std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";
   if (exposed == 0) return {Health::kProtected, remark, status, exposed};
   return {Health::kExposed, exposed.is_null() ? "its peers' failover methods are unknown" : "see its `hitless status`",
           status, exposed};
+}
+
+// Null if the primary is unknown.
+Json OldestUnconsumedMs(const Json& primary) {
+  Json oldest;
+  for (const Json& each : primary.value("applications", Json::array())) {
+    const Json age = each.value("oldest_unconsumed_ms", Json());
+    if (oldest.is_null() || (!age.is_null() && oldest < age)) oldest = age;
+  }
+  return oldest;
 }
 
 Json Describe(const FleetMember& member, const Summary& summary, const std::vector<FleetSpare>& spares) {
@@ -49,13 +63,14 @@ Json Describe(const FleetMember& member, const Summary& summary, const std::vect
   json.update({{"exposed", summary.exposed},
                {"spares", std::ranges::count_if(spares, is_ready)},
                {"versions", versions},
+               {"oldest_unconsumed_ms", OldestUnconsumedMs(summary.primary)},
                {"why", summary.why}});
   return json;
 }
 
 void PrintFleet(const Json& pairs) {
-  Table table = {
-      {"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "SPARES", "VERSIONS", "WHY"}};
+  Table table = {{"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "SPARES", "VERSIONS",
+                  "UNCONSUMED MS", "WHY"}};
   for (const Json& pair : pairs) {
     std::vector<std::string>& row = table.emplace_back();
     for (const Json& cell : pair) {
@@ -102,6 +117,7 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
     fmt::print("\n");
     PrintSpares(spares, format);
   }
+  if (rows.front().first == Health::kStalled) return Exit::kUnserved;
   return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
 }
 

@@ -64,9 +64,13 @@ void PrintLoad(const Json& status) {
   if (!status.at("link").is_null()) PrintLink(status.at("link"));
   PrintCapacity(status.value("load", Json::object()));
   for (const Json& application : status.at("applications")) {
-    PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted", Text(application.at("name")),
+    const Duration age = application.value("oldest_unconsumed_ms", int64_t{0}) * 1ms;
+    const std::string waits = age == 0s ? ""
+                                        : fmt::format(", the oldest message for {}{}", TimeText(age),
+                                                      application.value("stalled", false) ? ": STALLED" : "");
+    PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted{}", Text(application.at("name")),
                                         application.at("attached") ? "attached" : "NOT ATTACHED",
-                                        Text(application.at("uncommitted"))));
+                                        Text(application.at("uncommitted")), waits));
   }
   PrintRow("associations", fmt::format("{}, holding {} inbound and {} outbound", Text(status.at("associations")),
                                        SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));
@@ -153,8 +157,9 @@ bool MessagesWaitForNobody(const Pair& pair) {
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (!primary.ok()) return false;
   const Json& applications = (*primary)->status->at("applications");
-  return std::any_of(applications.begin(), applications.end(),
-                     [](const Json& each) { return !each.at("attached") && each.at("uncommitted") != 0; });
+  return std::any_of(applications.begin(), applications.end(), [](const Json& each) {
+    return each.value("stalled", false) || (!each.at("attached") && each.at("uncommitted") != 0);
+  });
 }
 
 [[noreturn]] void Watch(const host::Config& config, Format format) {

@@ -16,6 +16,9 @@ struct ApplicationStatus {
   size_t not_yet_offered = 0;
   size_t checkpoint_size = 0;
   Duration oldest_unconsumed{};  // the age of that message, as far as this primary has seen; zero if there is none
+
+  // No signaling protocol waits so long for an answer.
+  bool is_stalled() const { return oldest_unconsumed >= 10s; }
 };
 
 }  // namespace hitless::mailbox

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import hitless
-from rig import BIN
+from rig import BIN, TIMEOUT_S
 
 
 def command(folder, *words):
@@ -13,6 +13,23 @@ def command(folder, *words):
 
 def hand_over(folder):
     return command(folder, "hand-over", "--application", "app")
+
+
+def test_status_and_doctor_say_that_it_is_stalled(folder, near, peer, attach):
+    owner = attach(near.socket)
+    owner.next(hitless.Up)
+    peer.send(b"waits")
+    time.sleep(1)
+    status = command(folder, "status")
+    assert status.returncode == 0 and "the oldest message for" in status.stdout
+    deadline = time.monotonic() + TIMEOUT_S
+    while (status := command(folder, "status")).returncode == 0 and time.monotonic() < deadline:
+        time.sleep(0.5)
+    assert status.returncode == 4 and "STALLED" in status.stdout
+    assert "app has left a message unconsumed" in command(folder, "doctor").stdout
+    owner.next(hitless.Message)
+    owner.client.await_acceptance(owner.client.commit())
+    assert any(command(folder, "status").returncode == 0 for _ in range(100))
 
 
 def test_a_command_gives_the_mailbox_to_the_twin(folder, near, peer, attach):

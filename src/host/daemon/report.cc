@@ -81,6 +81,8 @@ Json Applications(const node::Status& status) {
                             {"connections", each.connections},
                             {"candidates", each.candidates},
                             {"uncommitted", each.uncommitted},
+                            {"oldest_unconsumed_ms", each.oldest_unconsumed / 1ms},
+                            {"stalled", each.is_stalled()},
                             {"not_yet_offered", each.not_yet_offered},
                             {"checkpoint_size", each.checkpoint_size}});
   }

@@ -80,7 +80,7 @@ pair::SpoolsHeld Spooler::held() const {
 
 void Spooler::OnWholeCopy(const Lineage& lineage) {
   std::erase_if(last_report_.spools, [&](const spool::Status& spool) {
-    const bool replaced = spool.provisional && spool.lineage == lineage && spool.state == spool::State::kOnDisk;
+    const bool replaced = spool.provisional && spool.lineage == lineage && spool.state != spool::State::kWriting;
     if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
     return replaced;
   });
@@ -126,13 +126,16 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
   const sctp::Store& store = circumstances.replica.associations;
   // In steps, so that the shelf is not told of each message.
   const size_t held = (store.inbound_bytes() + store.outbound_bytes()) / (4 * kMiB) * (4 * kMiB);
-  const bool writes_wal = !circumstances.stopping && (!context_.config.pair.single || context_.config.pair.wal_always);
+  const bool is_leaving = circumstances.stopping || context_.membership.may_leave();
+  const bool writes_wal = !is_leaving && (!context_.config.pair.single || context_.config.pair.wal_always);
   spool::View view{.wal_room = writes_wal ? kWalRoomPerByteHeld * held + context_.config.wal_slack : 0,
                    .memory = circumstances.receive_memory};
   if (role != pair::Role::kJoining) {
     view.standing = role == pair::Role::kPrimary ? spool::Standing::kPrimary : spool::Standing::kFollower;
     view.living = context_.membership.term().lineage;
   }
+  if (role == pair::Role::kPrimary && context_.verdict.is_protected())
+    view.whole_copies = {circumstances.replica.epoch, store.first_since_wal().value};
   // A node without a mate may have been displaced, and some other machine be primary.
   const bool may_have_primary = context_.mate.alive() ? context_.MateIsCurrent() : context_.config.pair.has_spares();
   const bool has_business =

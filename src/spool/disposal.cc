@@ -47,7 +47,7 @@ void Disposal::Step() {
       if (advanced_.insert(spool.serial).second) AdvanceCursor(spool);
     } else if (spool.index.is_leftover() || KeepFragments(spool)) {
       if (!spool.index.is_leftover())
-        log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been released.", ToString(id)));
+        log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} is no longer needed.", ToString(id)));
       const bool may_have_unread = !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
       OnFinished(spool.index.Edition());
       collection_.Remove(id, may_have_unread);

@@ -17,8 +17,11 @@ struct Listed {
   Label label;
   SpoolDigest edition;
   bool on_disk = false;
+  std::optional<uint64_t> branch;  // as in Head, if that can be read
 
-  static void Fields(auto& self, auto&& visit) { visit(self.label, self.label.wal_synced, self.edition, self.on_disk); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.label, self.label.wal_synced, self.edition, self.on_disk, self.branch);
+  }
 };
 
 struct Want {

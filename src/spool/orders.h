@@ -25,11 +25,20 @@ enum class Standing : uint8_t {
 
 // All that the shelf knows of the pair.
 struct View {
+  // Both machines of a protected pair have a whole copy of the living lineage.
+  struct WholeCopies {
+    Epoch epoch;
+    uint64_t branch = 0;  // as in Head
+
+    friend bool operator==(const WholeCopies&, const WholeCopies&) = default;
+  };
+
   Standing standing = Standing::kOutsider;
-  std::optional<Lineage> living;  // Its spools stay where they are, unread, until it ends.
-  bool calls = false;             // The primary may lack some of this machine's spools, or the other way round.
-  uint64_t wal_room = 0;          // that spools must leave free on the disk
-  uint64_t memory = 0;            // No copy is fetched while this much of those that were fetched is not on the disk.
+  std::optional<Lineage> living;            // Its spools stay where they are, unread, until it ends.
+  std::optional<WholeCopies> whole_copies;  // only on its primary
+  bool calls = false;     // The primary may lack some of this machine's spools, or the other way round.
+  uint64_t wal_room = 0;  // that spools must leave free on the disk
+  uint64_t memory = 0;    // No copy is fetched while this much of those that were fetched is not on the disk.
 
   friend bool operator==(const View&, const View&) = default;
 };

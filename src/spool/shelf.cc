@@ -17,6 +17,13 @@ bool IsSilent(const Index& index) {
   return index.label.blocks == 0 && index.head && index.head->summary.checkpoint.empty();
 }
 
+// A spare's provisional spool would otherwise stay until its lineage ends, and then repeat what was consumed long ago.
+// One from before a WAL was resumed does stay: it may have what that WAL had lost.
+bool IsReplaced(const exchange::Listed& listed, const View& view) {
+  return listed.label.provisional && listed.label.lineage == view.living && view.whole_copies &&
+         listed.label.epoch <= view.whole_copies->epoch && listed.branch == view.whole_copies->branch;
+}
+
 }  // namespace
 
 void Shelf::Execute(Order order) {
@@ -38,7 +45,7 @@ void Shelf::On(const Keep& keep) {
 void Shelf::On(const View& view) {
   if (view.standing != view_.standing || view.living != view_.living) readers_.clear();
   if (view.calls && !view_.calls && conversation_ == Conversation::kResting) conversation_ = Conversation::kDue;
-  if (view.wal_room == 0 && view_.wal_room > 0) collection_.TryAgainAtOnce();  // The node is stopping.
+  if (view.wal_room == 0 && view_.wal_room > 0) collection_.TryAgainAtOnce();  // The node is leaving.
   view_ = view;
 }
 
@@ -175,7 +182,10 @@ void Shelf::On(const Reply& reply) {
 exchange::Message Shelf::Introduce() const {
   exchange::Message message{.standing = view_.standing, .digest = Digest()};
   for (const auto& [id, spool] : collection_.spools()) {
-    if (spool.IsDue(view_.living)) message.spools.push_back({spool.index.label, spool.index.Edition(), !spool.draft});
+    const Index& index = spool.index;
+    if (!spool.IsDue(view_.living)) continue;
+    message.spools.push_back(
+        {index.label, index.Edition(), !spool.draft, index.head ? std::optional(index.head->branch) : std::nullopt});
   }
   // An operator may tidy up a spare after the pair has got its spool.
   if (view_.standing != Standing::kOutsider)
@@ -197,10 +207,10 @@ exchange::Message Shelf::Answer(exchange::Message heard) {
   std::set<SpoolDigest> on_their_disk;
   for (const exchange::Listed& listed : heard.spools) {
     if (listed.on_disk) on_their_disk.insert(listed.edition);
-    if (view_.standing == Standing::kOutsider || listed.label.lineage == view_.living) continue;
-    if (disposal_.IsFinished(listed.label, listed.edition)) {
+    if (view_.standing == Standing::kOutsider) continue;
+    if (IsReplaced(listed, view_) || disposal_.IsFinished(listed.label, listed.edition)) {
       finished.push_back(listed.edition);
-    } else if (fetcher_.Lacks(listed)) {
+    } else if (listed.label.lineage != view_.living && fetcher_.Lacks(listed)) {
       lacking.push_back(listed);
     }
   }

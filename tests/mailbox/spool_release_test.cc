@@ -267,6 +267,33 @@ TEST_F(SpoolCopies, CursorOfVersion1HoldsForItsCompanion) {
   EXPECT_TRUE(Read() == (Lines{"up 1", Text('z')}));
 }
 
+TEST_F(SpoolCopies, SparesProvisionalOneGoesOnlyForWholeLaterCopiesOfItsOwnBranch) {
+  struct : EventLog {
+    void Write(Severity, std::string_view, std::string_view) override {}
+  } silence;
+  const auto stays_beside = [&](std::optional<spool::View::WholeCopies> whole_copies) {
+    const auto replica = std::make_shared<Replica>();
+    replica->Replay(wal);
+    spool::Copy copy{replica, &replica->mailboxes, &replica->associations, kFirst, {2}};
+    copy.provisional = true;
+    std::array<sim::SpoolFolder, 2> folders;
+    spool::Shelf spare(folders[0], silence);
+    spool::Shelf primary(folders[1], silence);
+    for (spool::Shelf* shelf : {&spare, &primary}) shelf->Execute(spool::Inspect{});
+    primary.Execute(spool::View{spool::Standing::kPrimary, kFirst, whole_copies});
+    spare.Execute(spool::Keep{{1}, {1}, {copy}});
+    spare.Step();
+    spare.Execute(spool::View{.calls = true});
+    primary.Execute(spool::Call{{}, spare.TakeReport().call.value()});
+    spare.Execute(spool::Reply{primary.TakeReport().replies.at(0).bytes});
+    return !spare.TakeReport().spools.empty();
+  };
+  EXPECT_TRUE(stays_beside(std::nullopt));
+  EXPECT_TRUE(stays_beside({{.epoch = {1}}}));
+  EXPECT_TRUE(stays_beside({{.epoch = {3}, .branch = 7}}));
+  EXPECT_FALSE(stays_beside({{.epoch = {3}}}));
+}
+
 class LibraryOfVersion1 : public SpoolCopies {
  protected:
   // Returns the reason of any refusal.

@@ -1,6 +1,8 @@
 """Two pairs and one spare, on etcd. The drill `spares` has the embedded arbiter, and traffic."""
 
 import signal
+import tarfile
+from pathlib import Path
 
 import pytest
 from rig import await_protection, eventually
@@ -48,6 +50,28 @@ def test_idle_spare_tells_prometheus_of_its_spool(fleet):
     assert fleet.metric(address, "hitless_spools") == 1
     text = fleet.office.run("curl", "-s", "--noproxy", "*", f"http://{address}/metrics").stdout
     assert 'hitless_spools{pair="pair1",node="spare0",state="on-disk"} 1' in text
+
+
+def test_idle_spares_spool_reaches_both_nodes_and_one_removal_reaches_all_three(fleet):
+    spares = fleet.folder / "spare0/state/spare/pair1/spool"
+    spares.mkdir(parents=True)
+    with tarfile.open(Path(__file__).parents[1] / "stored/d15bcc54.tar.xz") as archive:
+        files = [each for each in archive if each.name.startswith("spool/a/spool/") and each.isfile()]
+        for each in sorted(files, key=lambda file: file.name):  # the cursor first
+            (spares / "arriving").write_bytes(archive.extractfile(each).read())
+            (spares / "arriving").rename(spares / Path(each.name).name)
+    nodes = [fleet.gateways["pair1", node] for node in "ab"]
+
+    def listed():
+        return [node.ask("spool list") for node in nodes]
+
+    eventually(lambda: [[spool["state"] for spool in spools] for spools in listed()] == [["on-disk"]] * 2, seconds=15)
+    [first], [second] = listed()
+    assert first == second and first["messages"] > 0 and not first["damaged"]
+    await_protection(*nodes)
+
+    nodes[1].ask("spool remove", "--id", first["id"])
+    eventually(lambda: listed() == [[], []] and not list(spares.iterdir()), seconds=15)
 
 
 def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):

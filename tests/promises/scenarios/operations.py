@@ -160,7 +160,14 @@ SCENARIOS = {
         seconds=0,
         old=("a", "b", "arbiter", "app"),
     ),
-    "upgrade-spool": Scenario(SPOOL, seconds=0, config=COLD, old=("a",), quiet=6),
+    # Spools that either version has written beside the other are read once both machines run the later one.
+    "upgrade-spool": Scenario(
+        [f"{fault}; wait 3; {ROLL[0]}; until whole; {ROLL[2]}" for fault in SPOOL],
+        seconds=0,
+        config=COLD,
+        old=("a",),
+        quiet=6,
+    ),
     # Both lose power, and the later version resumes from its WAL beside the earlier one.
     "upgrade-resume": Scenario(
         ["double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; read"],

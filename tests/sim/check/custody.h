@@ -50,6 +50,16 @@ class Custody {
       if (held.source.lineage == lineage) spooled_[Index(machine)].erase(letter);
     }
   }
+  // A spare has removed a spool on the primary's word. Returns the letters that it no longer holds.
+  std::vector<uint32_t> OnSpareRelieved(Place machine, const Holdings& holdings) {
+    std::vector<uint32_t> letters;
+    std::erase_if(holders_[Index(machine)], [&](const auto& entry) {
+      const bool is_gone = !entry.second.destroyed && !holdings.contains(entry.first);
+      if (is_gone) letters.push_back(entry.first);
+      return is_gone;
+    });
+    return letters;
+  }
   void OnFault(Place machine, const Holdings& before, const Holdings& after) {
     for (const auto& [letter, source] : before) {
       const auto left = after.find(letter);

@@ -71,6 +71,7 @@ class Ledger : public Witness {
     bool exact = false;
     bool late = false;
     Instant owner_since;
+    Lineage living;
     client::Up association;
     std::map<std::pair<Conversation, uint16_t>, uint32_t> latest;  // letter, by stream
 
@@ -81,7 +82,12 @@ class Ledger : public Witness {
   Reading OnSpooled(const client::Spooled& spooled, Instant owner_since);
   void OnReadFromSpool(Reading& reading, const client::Event& event);
   void OnEndOfSpool(const Reading& reading);
-  void OnReleased(uint32_t letter) { entries_[letter].released = true; }
+  // The instance has dealt with the letter, unless it hears that the release has failed.
+  void OnReleased(uint32_t letter) { ++entries_[letter].releases; }
+  void OnReleaseFailed(uint32_t letter) { --entries_[letter].releases; }
+  void OnReleaseRecorded(uint32_t letter, const Lineage& in, Instant owner_since) {
+    entries_[letter].release_recorded = {in, owner_since};
+  }
   // The transaction that this checkpoint names and its forerunners, as far as they are not known to be real.
   std::vector<TransactionNumber> Unnoticed(ByteView checkpoint) const;
   std::vector<uint32_t> ConsumedIn(TransactionNumber number) const;  // letters and notices
@@ -126,7 +132,8 @@ class Ledger : public Witness {
     std::optional<client::MessageName> name;
     bool read_from_spool = false;
     Instant first_seen_by = kNever;  // the earliest of the `Reading::rank`s, or kLongAgo if in the event stream
-    bool released = false;           // from a spool
+    int releases = 0;                // from a spool
+    std::optional<std::pair<Lineage, Instant>> release_recorded;  // in whose log, and by the owner since when
     bool in_spooled_checkpoint = false;
     std::optional<client::SendOutcome> failure;
   };

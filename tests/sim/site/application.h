@@ -60,6 +60,7 @@ class Application final : public Program, private Random {
   bool SendPlainly(const client::Outgoing& send);
   void ReadSpool();
   void ReleaseSpool();
+  void AwaitRelease();
   void DropOwnersState();
   std::optional<client::Association> AnyAssociation();
   void EndBatch();
@@ -101,7 +102,13 @@ class Application final : public Program, private Random {
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;
   std::set<uint32_t> unreleased_;
-  std::set<uint32_t> releasing_;  // until the machines have recorded that
+  std::set<uint32_t> releasing_;  // until the pair has recorded that
+  struct Release {
+    std::set<uint32_t> letters;
+    Lineage in;
+    Instant owner_since;
+    bool may_hold = false;  // whatever the outcome, which is that of a later one
+  } last_release_;
 };
 
 }  // namespace hitless::sim

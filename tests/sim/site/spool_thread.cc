@@ -1,6 +1,8 @@
 #include "site/spool_thread.h"
 
+#include "site/copies.h"
 #include "site/courier.h"
+#include "site/gateway.h"
 
 namespace hitless::sim {
 
@@ -24,6 +26,9 @@ void SpoolThread::WorkLater() {
     for (spool::Order& order : std::exchange(orders_, {})) shelf_->Execute(std::move(order));
     if (!had_orders || run_.dice.Percent(50)) shelf_->Step();
     spool::Report report = shelf_->TakeReport();
+    const Gateway* const gateway = machine_.gateway();
+    if (std::exchange(has_removed_, false) && (gateway == nullptr || gateway->role() == node::Role::kJoining))
+      machine_.around.copies.OnSpareRelieved(machine_);
     if (report.call) {
       if (machine_.idle()) run_.Count("spool: call from a spare");
       CallPrimary(machine_, *std::exchange(report.call, std::nullopt), [this](Bytes reply) {
@@ -32,6 +37,11 @@ void SpoolThread::WorkLater() {
     }
     if (std::exchange(pieces_fetched_, report.pieces_fetched) < pieces_fetched_) run_.Count("spool: piece fetched");
     if (!report.proposals.empty()) run_.Count("spool: releases passed on");
+    for (const spool::Report::Answer& answer : report.answers) {
+      ByteView bytes = answer.bytes;
+      const auto opened = DecodeRecordAs<mailbox::frame::SpoolOpened>(TakeRecord(bytes).value());
+      if (opened && opened->is_fork) run_.Count("spool: fork");
+    }
     report_(std::move(report));
     if (shelf_->wants_step()) WorkLater();
   });
@@ -57,6 +67,7 @@ std::vector<spool::Copy> SpoolThread::copies() const {
 void SpoolThread::Write(Severity, std::string_view event, std::string_view message) {
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
+  has_removed_ = has_removed_ || event == "spool_released";
 }
 
 }  // namespace hitless::sim

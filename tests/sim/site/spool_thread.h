@@ -32,6 +32,7 @@ class SpoolThread final : private EventLog {
   std::vector<spool::Order> orders_;
   std::vector<std::pair<std::weak_ptr<const void>, spool::Copy>> copies_;  // which own nothing
   uint64_t pieces_fetched_ = 0;
+  bool has_removed_ = false;  // a spool, since the last report
   bool busy_ = false;
 };
 

@@ -191,7 +191,8 @@ struct ReleaseSpool {
   InstanceId instance;
   uint64_t number = 0;  // ascends
   ReleasedNames names;
-  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number, self.names); }
+  Epoch epoch;  // of the Role. In a later one the library may have been told that it has failed.
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number, self.names, self.epoch); }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;

@@ -68,7 +68,7 @@ bool Spooler::has_only_copy() const {
 bool Spooler::has_single_copy() const {
   const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
   const bool mate_has_all = last_report_.digest == 0 || (mates.digest == last_report_.digest && !mates.in_memory);
-  return !mate_has_all || has_only_copy() || last_report_.seen != last_;
+  return !mate_has_all || has_only_copy() || !is_all_listed();
 }
 
 pair::SpoolsHeld Spooler::held() const {

@@ -55,7 +55,7 @@ class Spooler {
   bool all_safe() const;
   // Something that is on neither of them is in no WAL either.
   bool has_only_copy() const;
-  // To lose this machine now could lose a spool.
+  // To lose this machine now could lose a spool, as far as the shelf has come to know.
   bool has_single_copy() const;
   // What an attempt writes again, after one that failed, does not count.
   uint64_t bytes_written() const { return bytes_written_; }

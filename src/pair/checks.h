@@ -75,7 +75,8 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      nullptr},
     {"unconfirmed", false, Lack::kSafeguard, "some peers have yet to confirm the address of the machine that was away",
      nullptr},
-    {"unsaved-spool", false, Lack::kNothing, "the {0} has a spool that the {1}'s disk lacks", nullptr},
+    {"unsaved-spool", false, Lack::kNothing,
+     "the {0} has a spool that the {1}'s disk lacks, or has yet to read its folder of them", nullptr},
     {"arbiter", false, Lack::kNothing, "the arbiter does not answer the {0}",
      "the arbiter has not lately answered the {0}"},
 });

@@ -17,16 +17,6 @@ bool IsReader(const mailbox::Position& position, mailbox::InstanceId instance) {
 }  // namespace
 
 void Coordinator::Ask(ConnectionId connection, const std::string& application, frame::SpoolRequest request) {
-  // A release can wait for long, and its library repeats it on each new connection.
-  if (const auto* const release = std::get_if<frame::ReleaseSpool>(&request)) {
-    std::erase_if(asked_, [&](const Asked& earlier) {
-      const auto* const same = std::get_if<frame::ReleaseSpool>(&earlier.request);
-      const bool is_repeated = same != nullptr && earlier.application == application && !earlier.awaits &&
-                               same->instance == release->instance && earlier.connection < connection;
-      if (is_repeated) Refuse(earlier);
-      return is_repeated;
-    });
-  }
   asked_.push_back({connection, application, std::move(request)});
 }
 
@@ -111,19 +101,29 @@ bool Coordinator::Advance(Asked& asked, const frame::ReadSpool& read, const Situ
 }
 
 // No name owns a mailbox twice. So a release that is not in the log when its instance has been deposed never will be.
+// Beside a mate that could not read the facts, a release fails at once: an application may do nothing else while it
+// waits.
 bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, const Situation& situation) {
+  if (release.epoch != situation.epoch) {
+    Refuse(asked);
+    return true;
+  }
   const mailbox::Releases& releases = situation.store->releases();
   if (!asked.awaits) {
     const std::optional<bool> is_recorded = releases.Has(release.instance, release.number);
-    const bool is_reader = IsReader(situation.store->PositionOf(asked.application), release.instance);
-    const bool records = is_recorded != true && is_reader && release.names.IsWellFormed();
-    if (records && situation.log == nullptr) return false;
+    const bool is_due =
+        is_recorded != true && IsReader(situation.store->PositionOf(asked.application), release.instance);
+    // A repeat may be held up on a connection that the library has given up.
+    const auto [failed_instance, failed_number] = last_failed_[asked.application];
+    const bool has_failed = failed_instance == release.instance && release.number <= failed_number;
+    const bool records = is_due && !has_failed && situation.log != nullptr && release.names.IsWellFormed();
     if (records) Record(situation, {0, asked.application, release.instance, release.number, release.names});
+    if (is_due && !records && !has_failed) last_failed_[asked.application] = {release.instance, release.number};
     // To take back a release that holds would lose its messages, so a doubt counts as a yes.
     asked.holds = records || is_recorded.value_or(true);
     asked.awaits = releases.last();
   }
-  if (releases.settled() < *asked.awaits) return false;
+  if (releases.settled() < *asked.awaits && situation.log != nullptr) return false;
   if (!asked.mark) asked.mark = gate_.Mark();
   if (gate_.passed() < *asked.mark) return false;
   Bytes answer;

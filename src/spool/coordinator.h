@@ -84,6 +84,7 @@ class Coordinator {
   std::list<Asked> asked_;
   std::vector<Order> orders_;
   std::optional<Settlement> settlement_;
+  std::map<std::string, std::pair<mailbox::InstanceId, uint64_t>> last_failed_;  // an owner's release, by application
   bool has_removals_ = false;  // among the releases that the shelf has not been told of
 
   View view_;  // as of the last Step

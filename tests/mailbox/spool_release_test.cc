@@ -145,15 +145,16 @@ TEST_F(SpoolReleases, LaterOneFailsAtADepositionThoughAnEarlierOneHolds) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three", "unknown accepted"));
 }
 
-TEST_F(SpoolReleases, WaitsWhileAMateCouldNotReadItsFacts) {
+TEST_F(SpoolReleases, FailsAtOnceBesideAMateThatCouldNotReadItsFacts) {
   b().has_old_mate = true;
   ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
-  Run(600ms);
+  Run(kForRelease);
   EXPECT_EQ(b().replica->mailboxes.releases().last(), 0u);
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kNoSpool);
   b().has_old_mate = false;
   Run(kForRelease);
-  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two", "three"));
 }
 
 TEST_F(SpoolReleases, OperatorsRemovalOnOneMachineReachesTheOther) {

@@ -79,7 +79,7 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {16, 51},
                                                                   {20, 28},
                                                                   {21, 4},
-                                                                  {22, 36},
+                                                                  {22, 40},
                                                                   {27, 29},
                                                                   {28, 8},
                                                                   {29, 8}}));

@@ -18,6 +18,7 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
   // A drops B, and then comes back empty. So B's stale copy is the last, and B spools it.
   void LeaveTheLastCopyWithB() {
     pair.Form();
+    RunFor(100ms);
     const uint32_t tag = pair.Open(Side::kA).value();
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
     RunFor(1s);
@@ -82,6 +83,14 @@ TEST_F(UnsavedSpool, IsAFlawAndForbidsStoppingItsMachineUntilBothDisksHaveIt) {
   EXPECT_EQ(folder(Side::kA).files, folder(Side::kB).files);
   ExpectProtected(true);
   EXPECT_TRUE(MayStop(Side::kB));
+}
+
+TEST_F(UnsavedSpool, MayBeOnAnyDiskUntilItsFolderHasBeenRead) {
+  pair.Form();
+  pair.RunFor(3s);
+  ExpectProtected(false);
+  RunFor(100ms);
+  ExpectProtected(true);
 }
 
 TEST_F(UnsavedSpool, IsCopiedAgainToADiskThatHasLostIt) {

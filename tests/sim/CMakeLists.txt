@@ -36,6 +36,8 @@ add_test(NAME sim.survives_medleys COMMAND hitless-sim --class medley --seeds 60
 add_test(NAME sim.keeps_workers_through_several_faults COMMAND hitless-sim --class crews --seeds 150)
 add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
+add_test(NAME sim.delivers_spools_through_faults COMMAND hitless-sim --class spools --seeds 200 --reach
+         "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare")
 # A displaced node spools an ended lineage too, and then returns to the live one.
 add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319)
 # A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.

@@ -189,7 +189,9 @@ class Machine final : node::Environment {
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {}
-  void OrderSpool(spool::Order) override {}
+  void OrderSpool(spool::Order) override {
+    news_.push_back([this](Instant now) { node_.OnSpoolReport(now, {}); });
+  }
   void Dispose(std::shared_ptr<void>) override {}
   size_t Backlog(ConnectionId) override { return 0; }
   transport::Quality Measure(ConnectionId) override { return {}; }

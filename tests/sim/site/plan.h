@@ -32,6 +32,7 @@ enum class Class : uint8_t {
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
   kFailsafe,  // drawn as kMultiple or kRaces, with a primary that crashes in failsafe mode; only on request
   kResets,    // drawn as kMultiple or kRaces, with an arbiter that changes again while it is restored; only on request
+  kSpools,    // drawn as kMultiple, with faults while spools are copied, read and released; only on request
   kDisks,     // drawn as one of several others, with bad disks and the death of both machines; only on request
   kSurges,    // drawn as kSingle, with more load than the link carries; a flood is drawn as kNoisy; only on request
   kStorms,    // drawn as kSingle, with many impatient peers and more load than the processor carries; only on request
@@ -94,6 +95,7 @@ struct Plan {
   bool outages = false;
   bool crashes_in_failsafe_mode = false;
   bool resets = false;
+  bool leaves_spools = false;
   bool troubles_disks = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered

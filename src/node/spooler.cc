@@ -67,7 +67,9 @@ bool Spooler::has_only_copy() const {
 // The mate's heartbeats say what it has now. What it once fetched may have gone with its disk.
 bool Spooler::has_single_copy() const {
   const pair::SpoolsHeld& mates = context_.mate.node_status().spools;
-  const bool mate_has_all = last_report_.digest == 0 || (mates.digest == last_report_.digest && !mates.in_memory);
+  // The digest also covers leftovers, which no application waits for.
+  const bool has_none = last_report_.digest == 0 || last_report_.spools.empty();
+  const bool mate_has_all = has_none || (mates.digest == last_report_.digest && !mates.in_memory);
   return !mate_has_all || has_only_copy() || !is_all_listed();
 }
 

@@ -262,7 +262,7 @@ Report Shelf::TakeReport() {
                                           .releases_seen = report_.releases_seen});
   ReportSpools(report);
   report.incomplete = !collection_.is_loaded();
-  report.has_files = collection_.has_files();
+  report.has_files = collection_.has_files() || fetcher_.is_fetching();
   report.safe = collection_.TakeSafe();
   report.digest = Digest();
   report.is_fetching = fetcher_.is_fetching();

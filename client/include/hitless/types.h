@@ -107,7 +107,7 @@ enum class Status {
               // association
   kTimedOut,
   kStateLost,  // no gateway has the request; the notices that follow Lost account for it
-  kNoSpool,    // none has been announced, or one of its machines has gone; Spooled comes again for what is left
+  kNoSpool,    // none has been announced, or the primary has changed; Spooled comes again for what is left
   kEndOfSpool,
   kSpoolDamaged,  // its end, and some of it could not be read
 };

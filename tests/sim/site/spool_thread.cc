@@ -32,6 +32,7 @@ void SpoolThread::WorkLater() {
     if (report.call) {
       if (machine_.idle()) run_.Count("spool: call from a spare");
       CallPrimary(machine_, *std::exchange(report.call, std::nullopt), [this](Bytes reply) {
+        run_.Trace(name_, "has a reply of {} bytes to its call about spools", reply.size());
         if (shelf_) Push(spool::Reply{std::move(reply)});
       });
     }

@@ -1,0 +1,55 @@
+# Keeping a program's effects behind its sends
+
+**Decision.** Under `hitless exec` a seccomp filter stops every system call that could be seen from outside, and the sidecar lets it go on once the program's earlier reads and sends are safe.
+A write to standard output or error is copied out of the program and returns at once, and is passed on after the commit. A program that can have effects without a call has every send wait.
+
+## The problem
+
+With output commit, `send` returns before the pair has the message, and a death undoes all since the last commit. That is sound only if nobody outside can have learnt of it.
+A prototype fenced the calls that pass through the preloaded library. An echo that kept a ledger with `fputs` then repeated 80 entries in 20 kills, unreported, since libc's own writes never pass through a preloaded library.
+
+## Options
+
+Only the first of each group was built. The others were ruled out by thought.
+
+| question | option | outcome |
+| --- | --- | --- |
+| How is a call stopped? | seccomp's user notification | Chosen. It outlasts `exec`, and reaches static children. |
+| | `SECCOMP_RET_TRAP`, with a handler in the library | No round trip, but libc blocks all signals around `posix_spawn` and `pthread_create`, and a static child has no handler. Either is then killed. |
+| | `ptrace` | It takes the place of a debugger, and stops the program for each signal. |
+| Which calls? | all but a list of harmless ones | Chosen. A call that is newer than the list is an effect. |
+| | a list of effects | Each omission would be a silent repeat. |
+| How do the library's own calls pass? | a mark in the upper half of the descriptor | Chosen. The kernel ignores that half, and libc sets the first argument of every call anew. |
+| | a mark in the unused sixth argument | It stays in its register, so libc's next `write` could pass with it. |
+| | the caller's address | The filter is installed before the library is mapped. |
+| Standard output | copy the bytes of the stopped call | Chosen. The descriptor stays what it was, so `isatty`, stdio's buffering and `JOURNAL_STREAM` do too. |
+| | give the program pipes | The filter must stop those writes anyway, since a daemon puts a file on descriptor 1. |
+| Which pipes are the program's own? | those that one of its processes reads, and the sidecar does not | Chosen. |
+| | all that it has not inherited | That takes `/proc/1/fd/1`, or a pipe that it was sent, for its own. |
+
+`close` and `shutdown` pass, as does taking input. They tell the other end nothing that the program's death would not.
+
+## What it costs
+
+Microseconds for a call, while nothing is open, on two cores of a busy virtual machine. Three runs each, alternately.
+
+| | without the filter | with it |
+| --- | --- | --- |
+| `read`, which the filter passes | 0.21 to 0.25 | 0.30 |
+| `write` to a file, which the library marks | 0.52 to 0.69 | 0.75 to 0.82 |
+| `fputs` and `fflush`, which go to the sidecar | 0.58 to 0.76 | 50 to 51 |
+
+So the library's mark gains 50 µs for each `write` by itself. It is also used for pipes and eventfds that the sidecar has found to be the program's own, since threads wake each other so. Linux 6.6 can wake the sidecar on the caller's core, but Debian 12 has 6.1.
+
+## Wrong guesses
+
+**That a stopped call behaves as it would have.** It waits interruptibly until the sidecar has taken it. So with a handler that lacks `SA_RESTART`, `mkdir` or stdio's write to a file failed with `EINTR`, and stdio then drops its buffer.
+`SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` closes only the later part of that window. The library therefore installs such handlers with `SA_RESTART`, behind one of its own that gives `EINTR` to the calls that Linux would have interrupted
+(`exec/preload/signals.cc`, `test_calls_on_files_do_not_fail_under_a_storm_of_signals`). That needs to see that a call is about to be restarted, which only x86-64 shows.
+
+**That the tests could watch a program as before.** Those that stop the sidecar hung, since the program's reply to the test is an effect. Their probes now write with the library's mark.
+
+## Programs that the library cannot reach
+
+A static or Go program ran with the kernel's SCTP, or failed to listen, while `hitless exec` said that it was the owner. Its ELF file now gets it refused before it takes the associations from a twin.
+That cannot see behind a wrapper script, so the filter also stops each `socket` call, and the program is ended if that is for SCTP. The look at the file alone would miss wrappers; the filter alone would refuse a cold twin only when its turn came.

@@ -29,9 +29,6 @@ inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone ma
 
 // A path to another address, which only the sidecar's own user can follow. No stranger's calls queue there.
 inline constexpr char kPathVariable[] = "HITLESS_EXEC_PATH";
-// The SO_COOKIE of the line: a socket without an address, over which a process that cannot follow the path passes its
-// connections to the sidecar.
-inline constexpr char kLineVariable[] = "HITLESS_EXEC_LINE";
 
 inline constexpr size_t kMaxMessage = 1 << 20;
 // A record holds this much of its message. The rest of a longer one comes with it, in a memory file.
@@ -134,6 +131,29 @@ inline constexpr int kSocketBuffer = 212'992;  // Linux's default, which the plu
 // in a receive, so it still gets one, and the rest are dropped behind that.
 enum class Trim : uint32_t { kNone, kAsked, kBegun, kDone };
 
+// The addresses of a socket that has one association, for getsockname and getpeername. It is a sequence lock.
+class SocketNames {
+ public:
+  using Both = std::array<SocketAddress, 2>;  // its own, and the peer's; of no family if the sidecar must be asked
+
+  void Store(const Both& names) {
+    ++version_;
+    std::atomic_thread_fence(std::memory_order_release);
+    names_ = names;
+    ++version_;
+  }
+  Both Load() const {
+    const uint32_t version = version_;
+    const Both names = names_;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return version % 2 == 0 && version == version_ ? names : Both{};
+  }
+
+ private:
+  std::atomic<uint32_t> version_;
+  Both names_;
+};
+
 struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
   Latch ready;                   // opened when the call that has made the socket is done
@@ -148,6 +168,7 @@ struct SocketSlot {
   std::atomic<bool> wants_sndrcv;
   std::atomic<bool> wants_rcvinfo;
   std::atomic<bool> wants_nxtinfo;
+  SocketNames names;
 
   std::atomic<uint32_t> closers;           // calls of close that the sidecar has yet to hear of
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
@@ -231,7 +252,6 @@ enum class Call : uint32_t {
   kGetOption,  // level, name; the argument goes both ways
   kSetOption,
   kComplain,  // a sentence, to be logged once
-  kLine,      // returns the descriptor of the line
   kRoom,      // association, or zero for all, and stream; answered once each has credit, or the socket is full
   kFence,     // answered once all writes so far are safe, or never will be
   kJoin,      // this process is about to read or send for the first time

@@ -17,6 +17,10 @@ inline constexpr uint64_t kOwnCallMask = uint64_t{UINT32_MAX} << 32;
 
 inline uint64_t OwnCall(int descriptor) { return kOwnCallMark | static_cast<uint32_t>(descriptor); }
 
+// `ioctl(-1, kAskForConnection)` stops in the filter, and returns a new connection to the sidecar. No stranger can make
+// that call, and it needs neither a descriptor nor a path.
+inline constexpr uint32_t kAskForConnection = 0x48584301;
+
 // Names a file, pipe or socket. It is never zero.
 inline uint64_t IdentityOf(const struct stat& file) { return (uint64_t{file.st_dev} << 40 ^ file.st_ino) | 1ULL << 63; }
 

@@ -1,6 +1,6 @@
 # A successor was given its links to one peer swapped
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: a limit, which is reported.
 
 **How it showed.** A program had six links to one peer address and port. Its twin wrote each link's data on another's association. It was also given a link for which it had not bound the port, and the `connect` that had then failed.
 
@@ -10,6 +10,9 @@ Review: new. Found by a tester. Status: partly mended.
 
 **What is left.** Ranks differ if threads race to connect, if two links were down together and came back in the other order, if an earlier link is down at the succession or only one is up, or if only some links were opened anew before their old association had ended. Nothing else in a `connect` says which link it is for, so no rule can tell.
 To abort all such links instead would drop the calls of every program whose links are alike. A program that binds its ports is safe.
+
+**Why it is a limit.** Take two programs that make the same two `connect` calls, one of which means them the other way round after a restart. The sidecar sees the same calls from both, so whichever it does is wrong for one.
+So each succession that rests on the order is logged with the peer's address, and counted in `links_matched_by_order` (`test_links_that_only_their_order*`, `test_a_link_that_may_have_moved_up*`).
 
 **Tests.** `tests/exec_pair/test_links.py`. `*[reordered]` and `test_a_link_that_the_peer_has_ended*` are expected to fail. So is `*[one-shut-down]`, which depends on a race and is not run.
 

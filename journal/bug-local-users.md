@@ -17,7 +17,8 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 the library fetches a socket without an address, and then passes each connection over that. It outlasts `exec`. Under a flood, a call after `setuid` or `setpriv` took under 1 ms and not 200.
 The tests are `test_the_programs_calls_do_not_queue_behind_a_strangers` and `test_a_flood_of_strangers_does_not_delay_the_programs_calls`. It costs such a process a descriptor.
 
-**Still open.** A program that closes that descriptor afterwards, has a child that shuts it down, or changes its user by a raw system call, is delayed as before. It has no way left to the sidecar that a stranger has not. The first test has the first two cases, as expected to fail. A child that floods it delayed each call by 0.4 s, and up to 2.3 s. Left to try for the child: to close the descriptor at an `exec` whose environment lacks the token.
+**Mended since.** A program that closed that descriptor, or had a child that shut it down, was delayed as before. The descriptor is now gone: such a program asks for each connection by a call that stops in the [seccomp filter](exec-fence.md), which no stranger can make.
+Only a program that could not be given the filter still uses the abstract address. A child can still flood the sidecar through the filter, but it is part of the program.
 
 `doctor` also names a user who is in the socket's group only by systemd's `SupplementaryGroups`, while a process of that user runs (`test_doctor_names_a_user_whose_process*`).
 

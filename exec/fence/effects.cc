@@ -126,6 +126,12 @@ bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && fil
 
 }  // namespace
 
+pid_t ProcessOf(const seccomp_notif& call) { return StatusField(ThreadOf(call), "Tgid:"); }
+
+bool AsksForConnection(const seccomp_notif& call) {
+  return NumberOf(call) == SYS_ioctl && IntegerOf(call, 0) == -1 && IntegerOf(call, 1) == kAskForConnection;
+}
+
 bool OpensSctp(const seccomp_notif& call) {
   constexpr int kTypeMask = 0xf;
   const int family = IntegerOf(call, 0), type = IntegerOf(call, 1) & kTypeMask, protocol = IntegerOf(call, 2);

@@ -20,6 +20,8 @@ enum class Reach {
   kOutside,
 };
 
+pid_t ProcessOf(const seccomp_notif& call);
+bool AsksForConnection(const seccomp_notif& call);
 bool OpensSctp(const seccomp_notif& call);
 // The bytes of a `write` or `writev`, if they can be read and are at most so many.
 std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most);

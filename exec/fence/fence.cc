@@ -1,13 +1,20 @@
 #include "fence/fence.h"
 
+#include <sys/socket.h>
+
 #include <fstream>
 
 namespace hitless::exec {
 
 using Fate = OpenWork::Fate;
 
-Fence::Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_file)
-    : poller_(poller), work_(work), commons_(commons), effects_(commons, commons_file), output_(commons) {}
+Fence::Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_file, OnConnection on_connection)
+    : poller_(poller),
+      work_(work),
+      commons_(commons),
+      on_connection_(std::move(on_connection)),
+      effects_(commons, commons_file),
+      output_(commons) {}
 
 void Fence::OnStarted() {
   if (const int error = filter_.AwaitInstalled()) {
@@ -29,6 +36,7 @@ void Fence::OnCalls() {
 }
 
 void Fence::OnCall(const seccomp_notif& call) {
+  if (AsksForConnection(call)) return Connect(call);
   if (OpensSctp(call)) return Refuse(call);
   const std::string_view escape = effects_.EscapeOf(call);
   if (!escape.empty()) work_.FenceEverySend(escape);
@@ -52,6 +60,17 @@ bool Fence::HoldOutput(const seccomp_notif& call, int stream) {
                work_.Await(OpenWork::Urgency::kOutput));  // before the program can write again
   filter_.Return(call.id, size);
   return true;
+}
+
+void Fence::Connect(const seccomp_notif& call) {
+  const pid_t process = ProcessOf(call);
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {
+    filter_.Return(call.id, -ENFILE);
+    return;
+  }
+  Descriptor ours(ends[0]);
+  if (filter_.ReturnCopy(call.id, Descriptor(ends[1]))) on_connection_(std::move(ours), process);
 }
 
 void Fence::Refuse(const seccomp_notif& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "fence/effects.h"
 #include "fence/filter.h"
@@ -16,7 +17,10 @@ namespace hitless::exec {
 // had read and sent before it is safe. A write to standard output or error returns at once instead, and its bytes wait.
 class Fence {
  public:
-  Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_file);
+  // It is given the sidecar's end of each connection that the library asks for, with the process that has the other.
+  using OnConnection = std::function<void(Descriptor, pid_t)>;
+
+  Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_file, OnConnection on_connection);
 
   void Confine() const { filter_.Install(); }  // in the child that is to become the program
   void OnStarted();
@@ -40,11 +44,13 @@ class Fence {
 
   void OnCall(const seccomp_notif& call);
   bool HoldOutput(const seccomp_notif& call, int stream);
+  void Connect(const seccomp_notif& call);
   void Refuse(const seccomp_notif& call);
 
   Poller& poller_;
   OpenWork& work_;
   FenceCommons& commons_;
+  OnConnection on_connection_;
   Filter filter_;
   Effects effects_;
   HeldOutput output_;

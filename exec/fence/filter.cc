@@ -152,4 +152,14 @@ bool Filter::Return(uint64_t call, int64_t result) const {
   return ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) == 0;
 }
 
+bool Filter::ReturnCopy(uint64_t call, const Descriptor& descriptor) const {
+  seccomp_notif_addfd copy{.id = call,
+                           .flags = SECCOMP_ADDFD_FLAG_SEND,
+                           .srcfd = static_cast<uint32_t>(descriptor.get()),
+                           .newfd_flags = O_CLOEXEC};
+  if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_ADDFD, &copy) >= 0) return true;
+  Return(call, -errno);
+  return false;
+}
+
 }  // namespace hitless::exec

@@ -29,6 +29,8 @@ class Filter {
   // Both return false if the caller is no longer waiting.
   bool Continue(uint64_t call) const;
   bool Return(uint64_t call, int64_t result) const;  // which is a negative errno for a failure
+  // Returns a copy of the descriptor to the caller, or else the reason why it cannot have one.
+  bool ReturnCopy(uint64_t call, const Descriptor& descriptor) const;
 
  private:
   std::vector<sock_filter> instructions_;

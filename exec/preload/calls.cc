@@ -131,8 +131,9 @@ Result Connect(const Handle& handle, const sockaddr* address, socklen_t size) {
 
 Result Name(const Handle& handle, bool peers, sockaddr* address, socklen_t* size) {
   if (!address || !size) return -EFAULT;
-  SocketAddress name{};
-  const Result result = Ask(handle, {.call = Call::kName, .first = peers, .room = RoomOf(name)}).result();
+  SocketAddress name = handle.slot().names.Load()[peers ? 1 : 0];
+  const Result result =
+      name.size() != 0 ? 0 : Ask(handle, {.call = Call::kName, .first = peers, .room = RoomOf(name)}).result();
   if (result == 0) CopyAddress(name, address, size);
   return result;
 }

@@ -20,7 +20,7 @@ namespace {
 using namespace hitless::exec;
 
 constexpr std::string_view kPreloadPrefix = "LD_PRELOAD=";
-constexpr std::array kSidecarVariables{kAddressVariable, kTokenVariable, kPathVariable, kLineVariable};
+constexpr std::array kSidecarVariables{kAddressVariable, kTokenVariable, kPathVariable};
 
 // Copied at start-up, since a program may clear its environment or write over it.
 char our_library[PATH_MAX];

@@ -19,14 +19,12 @@ constexpr size_t kMaxDescriptors = 1 << 20;  // fs.nr_open
 // For each descriptor its slot, plus one. The program can close one behind our back, so Find checks the cookie.
 std::array<std::atomic<uint32_t>, kMaxDescriptors> slot_of;
 std::atomic<Commons*> commons;
-std::atomic<int> line = -1;
 
 struct Sidecar {
   sockaddr_un address{.sun_family = AF_UNIX};
   socklen_t address_size = 0;  // zero if there is none
   sockaddr_un path{.sun_family = AF_UNIX};
   Token token{};
-  uint64_t line_cookie = 0;
 };
 
 // Read at start-up, since a program may clear its environment.
@@ -41,7 +39,6 @@ const Sidecar& TheSidecar() {
     found.address_size = offsetof(sockaddr_un, sun_path) + 1 + strlen(name);
     if (const char* const path = getenv(kPathVariable))
       strncpy(found.path.sun_path, path, sizeof found.path.sun_path - 1);
-    if (const char* const cookie = getenv(kLineVariable)) found.line_cookie = strtoull(cookie, nullptr, 10);
     std::memcpy(found.token.data(), token, sizeof(Token));
     return found;
   }();
@@ -80,35 +77,18 @@ Result Knock(const sockaddr_un& address, socklen_t size, Owned& connection) {
   return result < 0 ? -ENETDOWN : 0;
 }
 
-bool IsLine(int descriptor) {
-  return descriptor >= 0 && TheSidecar().line_cookie != 0 &&
-         OptionOf<uint64_t>(descriptor, SO_COOKIE) == TheSidecar().line_cookie;
-}
-
-bool ReachByLine(Owned& connection) {
-  const int descriptor = line;
-  int ends[2];
-  connection = Owned();
-  if (!IsLine(descriptor) || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return false;
-  connection = Owned(ends[0]);
-  const Owned theirs(ends[1]);
-  Token token = TheSidecar().token;
-  iovec piece{token.data(), token.size()};
-  msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
-  Enclosure enclosure;
-  enclosure.Enclose(message, theirs.get());
-  return RawSend(descriptor, &message, MSG_NOSIGNAL) >= 0;
-}
-
 // The path is of no use to a program that has changed its user or its root, and may be a stranger's under another
-// /proc.
+// /proc. The filter is the slower way. The abstract address is for a program that could not be given one.
 Result Reach(Owned& connection) {
   const Sidecar& sidecar = TheSidecar();
   if (sidecar.path.sun_path[0] != 0 && Knock(sidecar.path, sizeof sidecar.path, connection) == 0 &&
       OptionOf<ucred>(connection.get(), SO_PEERCRED).uid == geteuid()) {
     return 0;
   }
-  return ReachByLine(connection) ? 0 : Knock(sidecar.address, sidecar.address_size, connection);
+  connection = Owned();
+  connection = Owned(syscall(SYS_ioctl, -1, kAskForConnection));
+  if (connection.get() < 0 && errno == ENFILE) return -ENFILE;
+  return connection.get() >= 0 ? 0 : Knock(sidecar.address, sidecar.address_size, connection);
 }
 
 Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
@@ -126,13 +106,7 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
   const int saved = errno;
   if (DIR* const folder = HasSidecar() ? opendir("/proc/self/fd") : nullptr) {
     while (const dirent* const entry = readdir(folder)) {
-      if (entry->d_name[0] == '.') continue;
-      const int descriptor = atoi(entry->d_name);
-      if (IsLine(descriptor)) {
-        line = descriptor;
-      } else {
-        NoteIfOurs(descriptor);
-      }
+      if (entry->d_name[0] != '.') NoteIfOurs(atoi(entry->d_name));
     }
     closedir(folder);
   }
@@ -238,16 +212,6 @@ Result TakeSocket(Answer answer, int flags) {
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
   slot_of[descriptor] = answer.reply.value + 1;
   return descriptor;
-}
-
-void KeepLine() {
-  constexpr int kOutOfTheWay = 200;  // of the numbers that a program may count on
-  const int saved = errno;
-  if (HasSidecar() && !IsLine(line)) {
-    const Answer answer = Ask({}, {Call::kLine});
-    line = static_cast<int>(syscall(SYS_fcntl, answer.enclosure.get(), F_DUPFD, kOutOfTheWay));
-  }
-  errno = saved;
 }
 
 void Complain(const char* sentence) {

@@ -54,8 +54,6 @@ struct Answer {
 Answer Ask(const Handle& handle, const Question& question);
 // For a call that makes a socket. `flags` are SOCK_NONBLOCK and SOCK_CLOEXEC. Returns its descriptor.
 Result TakeSocket(Answer answer, int flags);
-// For a process that is about to change its user or its root, and whatever it runs then.
-void KeepLine();
 // Has the sidecar log a sentence, unless it has done so before.
 void Complain(const char* sentence);
 

@@ -97,6 +97,17 @@ bool Belongs(const Handle& handle, sctp_assoc_t id) {
   return id != 0 && slot.id == id && slot.socket == handle.index;
 }
 
+// The sidecar says EINPROGRESS while it cannot tell yet whether an address is that of the peer which has listed it.
+Answer AskUntilKnown(const Handle& handle, const Question& question) {
+  constexpr timespec kNap{0, 5'000'000};
+  constexpr int kMostNaps = 600;  // longer than a takeover
+  for (int naps = 0; naps < kMostNaps; ++naps) {
+    if (Answer answer = Ask(handle, question); answer.reply.error != EINPROGRESS) return answer;
+    syscall(SYS_nanosleep, &kNap, nullptr);
+  }
+  return {{.error = EADDRNOTAVAIL}};
+}
+
 // Which association the message is for. One to a new address opens it (RFC 6458, 3.1.3).
 Answer Aim(const Handle& handle, const Directions& directions, int send_flags) {
   const SocketSlot& slot = handle.slot();
@@ -108,10 +119,10 @@ Answer Aim(const Handle& handle, const Directions& directions, int send_flags) {
   if (Belongs(handle, hint) && TheCommons().SlotOf(hint).peer == *directions.destination) return {{.value = hint}};
   if (TheCommons().muted) return {{.error = ENETDOWN}};
   const auto peer = std::as_bytes(std::span(&directions.peer, 1));
-  Answer answer = Ask(handle, {.call = Call::kResolve,
-                               .first = (send_flags & kEndings) == 0,
-                               .second = IsAtWork(),
-                               .argument = peer.first(sizeof(sctp_initmsg) + directions.addresses_size)});
+  Answer answer = AskUntilKnown(handle, {.call = Call::kResolve,
+                                         .first = (send_flags & kEndings) == 0,
+                                         .second = IsAtWork(),
+                                         .argument = peer.first(sizeof(sctp_initmsg) + directions.addresses_size)});
   PlugIfAsked(handle, answer.reply);
   return answer;
 }

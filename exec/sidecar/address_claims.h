@@ -43,8 +43,7 @@ class AddressClaims {
   enum class Claim { kListed, kMaybeDialled, kProven };
 
   static Claim ClaimOf(const Association& association, const IpAddress& ip) {
-    // RFC 9260, 5.4.
-    if (ip == association.peers.front() || std::ranges::count(association.dialled, ip) != 0) return Claim::kProven;
+    if (association.HasProven(ip)) return Claim::kProven;
     return association.up.context != 0 && association.dialled.empty() ? Claim::kMaybeDialled : Claim::kListed;
   }
 

@@ -75,7 +75,21 @@ struct Association : std::enable_shared_from_this<Association> {
   std::string Describe() const { return fmt::format("{} port {}", peers.front().ToString(), up.peer_port); }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
-  bool IsMeantBy(const IpAddress& ip) const { return Lists(ip) && !contested.contains(ip); }
+  const client::PathFigures* PathTo(const IpAddress& ip) const {
+    if (!figures) return nullptr;
+    const auto leads_there = [&](const client::PathFigures& path) { return IpAddress::Parse(path.peer_address) == ip; };
+    const auto found = std::ranges::find_if(figures->paths, leads_there);
+    return found != figures->paths.end() ? &*found : nullptr;
+  }
+  // RFC 9260, 5.4. A peer may list any address. It is the peer's if the handshake came from there, the program has
+  // dialled it, or a heartbeat to it has been answered.
+  bool HasProven(const IpAddress& ip) const {
+    if (!Lists(ip)) return false;
+    const client::PathFigures* const path = PathTo(ip);
+    return up.association == 0 || ip == peers.front() || std::ranges::count(dialled, ip) != 0 ||
+           (path && path->confirmed);
+  }
+  bool IsMeantBy(const IpAddress& ip) const { return Lists(ip) && (!contested.contains(ip) || HasProven(ip)); }
   bool HasPeer(const Endpoint& peer) const { return peer.port == up.peer_port && IsMeantBy(IpOf(peer)); }
   // Two associations are one peer's only if each lists the address of the other's handshake, which neither can bring
   // about alone. The addresses of a connect are the program's own word.
@@ -94,7 +108,10 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<IpAddress> dialled;  // by this program, to open it
   std::set<IpAddress> contested;   // of the peers: see AddressClaims
   std::vector<IpAddress> locals;
-  std::set<IpAddress> unreachable;  // of the peers
+  std::set<IpAddress> unreachable;         // of the peers
+  std::optional<client::Figures> figures;  // the gateway's last answer to Inspect
+  bool has_open_inspection = false;
+  Instant came_at = kLongAgo;
   bool inherited = false;
   bool ordered = false;  // while kConnecting: the gateway has been asked
   bool reordered = false;

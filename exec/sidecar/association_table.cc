@@ -1,5 +1,7 @@
 #include "sidecar/association_table.h"
 
+#include "sidecar/inspection.h"
+
 namespace hitless::exec {
 namespace {
 
@@ -29,6 +31,8 @@ AssociationRef AssociationTable::Add(const client::Up& up) {
   association->up = up;
   association->peers = Parse(up.peer_addresses);
   association->locals = Parse(up.local_addresses);
+  for (const IpAddress& ip : Parse(up.unreachable_addresses)) association->unreachable.insert(ip);
+  association->came_at = Now();
   if (const auto ordered = connecting.find(up.context); ordered != connecting.end()) {
     association->dialled = ordered->second->peers;
   }
@@ -123,11 +127,11 @@ bool AssociationTable::AreRanksTelling(const Association& attempt) const {
   return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *ranks.rbegin() < wanted.size();
 }
 
-std::vector<AssociationRef> AssociationTable::ChooseFor(const Association& attempt) {
+std::vector<AssociationRef> AssociationTable::ChooseFor(const Association& attempt, client::Client* gateway) {
   const Socket& socket = *attempt.socket;
   std::vector<AssociationRef> fitting;
   for (const auto& [id, candidate] : unclaimed) {
-    if (Fits(attempt, *candidate)) fitting.push_back(candidate);
+    if (!HasOnlyListed(gateway, *candidate, attempt) && Fits(attempt, *candidate)) fitting.push_back(candidate);
   }
   if (fitting.empty()) return {};
   const std::vector<AssociationRef> of_any_rank = fitting;
@@ -145,6 +149,17 @@ std::vector<AssociationRef> AssociationTable::ChooseFor(const Association& attem
     HoldBack({std::ranges::find(among, chosen) + 1, among.end()}, chosen);
   }
   return fitting;
+}
+
+// Nothing in a connect says which of the program's links it is for, so such a choice cannot be checked.
+bool AssociationTable::RestsOnOrder(const Association& attempt, const Association& chosen) const {
+  const uint16_t rank = chosen.transcript.rank();
+  if (attempt.socket->port_is_chosen || rank == kRankOfChosenPort) return false;
+  const auto is_rival = [&](const auto& entry) {
+    const Association& other = *entry.second;
+    return &other != &chosen && !other.down && other.transcript.rank() != kRankOfChosenPort && Fits(attempt, other);
+  };
+  return rank != attempt.transcript.rank() || (!chosen.down && std::ranges::any_of(unclaimed, is_rival));
 }
 
 // The program asks for that link's later associations only after the end of this one, so no data may wait for them.

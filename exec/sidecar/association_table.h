@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "hitless/client.h"
 #include "sidecar/address_claims.h"
 #include "sidecar/aftermath.h"
 #include "sidecar/socket.h"
@@ -27,7 +28,8 @@ class AssociationTable {
   uint16_t RankOf(const Association& attempt) const;
   // The unclaimed associations of which one is to take the place of that attempt, the chosen one first. If that has
   // ended, the others wait until the program has connected again.
-  std::vector<AssociationRef> ChooseFor(const Association& attempt);
+  std::vector<AssociationRef> ChooseFor(const Association& attempt, client::Client* gateway);
+  bool RestsOnOrder(const Association& attempt, const Association& chosen) const;
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
 
   absl::flat_hash_map<client::Association, AssociationRef> all;

@@ -40,20 +40,8 @@ int CheckPeer(const Socket& socket, const std::vector<Endpoint>& peer) {
 }
 
 void OnName(const Socket& socket, Visit& visit) {
-  const Association* const association = socket.style == Style::kOneToMany ? nullptr : socket.only();
-  if (visit.request.first != 0) {
-    const std::optional<Endpoint>& peer = socket.last_peer;
-    if (!peer) return visit.caller.Finish(ENOTCONN);
-    return visit.caller.Give({}, ViewOf(socket.Name(IpOf(*peer), peer->port)));
-  }
-  const SocketAddress any{.v6 = {.sin6_family = static_cast<sa_family_t>(socket.family)}};
-  IpAddress ip = socket.bound.empty() ? IpOf(Endpoint::Of(any)) : socket.bound.front();
-  for (const IpAddress& local : association ? association->locals : std::vector<IpAddress>()) {
-    if (local.family() != association->peers.front().family()) continue;
-    ip = local;
-    break;
-  }
-  visit.caller.Give({}, ViewOf(socket.Name(ip, socket.port_in_use)));
+  if (visit.request.first == 0) return visit.caller.Give({}, ViewOf(socket.OwnName()));
+  socket.last_peer ? visit.caller.Give({}, ViewOf(socket.PeersName())) : visit.caller.Finish(ENOTCONN);
 }
 
 }  // namespace
@@ -267,8 +255,18 @@ Reply Calls::Resolve(Socket& socket, const Visit& visit) {
   std::memcpy(&init, visit.argument.data(), sizeof init);
   const std::vector<Endpoint> peer = Unpack(ByteView(visit.argument).subspan(sizeof init));
   if (peer.empty()) return {.error = EINVAL};
+  const bool many = socket.style == Style::kOneToMany;
+  const bool is_in_doubt = many && MayYetBeProven(context_.gateway(), socket, peer.front());
   const Association* const existing = FindByPeer(socket, peer.front());
-  if (!existing && socket.style != Style::kOneToMany && socket.state != Socket::State::kFresh) {
+  const bool is_proven = existing && existing->HasProven(IpOf(peer.front()));
+  if (is_in_doubt && !(is_proven && !existing->down)) return {.error = EINPROGRESS};
+  if (many && existing && existing->is_up() && !is_proven) {
+    context_.complaints.Add(
+        fmt::format("The peer at {} lists {}, but has not answered there. A send to that address fails.",
+                    existing->peers.front().ToString(), IpOf(peer.front()).ToString()));
+    return {.error = EADDRNOTAVAIL};
+  }
+  if (!existing && !many && socket.state != Socket::State::kFresh) {
     return {.error = socket.state == Socket::State::kEnded ? EPIPE : EADDRNOTAVAIL};
   }
   if (!existing && visit.request.first == 0) return {.error = EINVAL};
@@ -354,6 +352,7 @@ void Calls::OnOption(Socket& socket, Visit& visit) {
   OptionCall call{socket,
                   context_.commons,
                   context_.complaints,
+                  context_.gateway(),
                   visit.request.first,
                   visit.request.second,
                   std::move(visit.argument)};

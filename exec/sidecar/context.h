@@ -30,6 +30,7 @@ struct Context {
   Context(const Context&) = delete;
 
   bool can_commit() const { return succession.is_owner() && !ownership.has_lost_state(); }
+  client::Client* gateway() { return uplink ? &uplink->client() : nullptr; }
   uint64_t NewOrderContext() { return random() | 1; }
 
   const Settings& settings;

@@ -1,8 +1,6 @@
 #include "sidecar/door.h"
 
 #include <fcntl.h>
-#include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <random>
@@ -31,12 +29,7 @@ ucred WhoIs(const Descriptor& connection) {
 
 uid_t UserOf(const Descriptor& connection) { return WhoIs(connection).uid; }
 
-// An empty message reads like the end, and a call may lie behind it.
-bool IsSpent(int line) {
-  pollfd watch{line, POLLRDHUP};
-  int waiting = 0;
-  return poll(&watch, 1, 0) > 0 && ioctl(line, FIONREAD, &waiting) == 0 && waiting == 0;
-}
+Descriptor Accept(int listener) { return Descriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)); }
 
 void CloseWithoutWaiting(Descriptor connection) {
   const host::Impatience impatience;
@@ -62,18 +55,6 @@ Door::Door(Poller& poller, Handler handler)
   }
   poller_.Watch(listener_.get(), Poller::Source::kDoor, listener_.get());
   OpenPrivately();
-  OpenLine();
-}
-
-// A datagram socket would not do: whoever inherits one can connect it elsewhere, for the program too.
-void Door::OpenLine() {
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return;
-  line_ = Descriptor(ends[0]);
-  programs_line_ = Descriptor(ends[1]);
-  socklen_t size = sizeof line_cookie_;
-  getsockopt(programs_line_.get(), SOL_SOCKET, SO_COOKIE, &line_cookie_, &size);
-  poller_.Watch(line_.get(), Poller::Source::kDoor, line_.get());
 }
 
 // Without a folder to begin in, the abstract address must do.
@@ -96,34 +77,12 @@ void Door::OpenPrivately() {
 std::map<std::string, std::string> Door::environment() const {
   return {{kAddressVariable, address_},
           {kTokenVariable, token_},
-          {kLineVariable, std::to_string(line_cookie_)},
           {kPathVariable, private_name_ ? fmt::format("/proc/{}/fd/{}", getpid(), private_name_.get()) : ""}};
 }
 
 Door::~Door() {
   CloseWithoutWaiting(std::move(listener_));
-  CloseWithoutWaiting(std::move(line_));
   for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
-}
-
-// The program's children inherit the line, so nothing that comes over it without the token may become ours.
-Descriptor Door::Accept(int listener) {
-  if (listener != line_.get()) return Descriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  if (!Descriptor(dup(listener))) return {};  // as accept would, and before the connection is lost
-  const host::Impatience impatience;
-  Token token{};
-  const ssize_t seen = recv(listener, token.data(), token.size(), MSG_DONTWAIT | MSG_PEEK);
-  if (seen == 0 && IsSpent(listener)) {
-    poller_.Forget(listener);  // A child has shut it down.
-    line_ = Descriptor();
-    return {};
-  }
-  msghdr message{};
-  Enclosure enclosure;
-  if (std::ranges::equal(token, token_)) enclosure.Expect(message);
-  if (recvmsg(listener, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return {};
-  const Descriptor surplus(Enclosure::Of(message, 1));
-  return Descriptor(Enclosure::Of(message));
 }
 
 void Door::OnKnock(int listener) {
@@ -136,11 +95,17 @@ void Door::OnKnock(int listener) {
                                      : CloseWithoutWaiting(std::move(unlucky));
     spare_ = Spare();
   }
-  if (!connection || Hear(connection)) return;
+  if (!connection) return;
+  const pid_t process = WhoIs(connection).pid;
+  Admit(std::move(connection), process);
+}
+
+void Door::Admit(Descriptor connection, pid_t process) {
+  if (Hear(connection, process)) return;
   const int number = connection.get();
   const uid_t user = UserOf(connection);
   poller_.Watch(number, Poller::Source::kCaller, number);
-  silent_.emplace(number, Silent{std::move(connection), user, ++arrivals_});
+  silent_.emplace(number, Silent{std::move(connection), user, process, ++arrivals_});
   if (!users_.contains(user) || silent_.size() > kMostSilent) MakeRoom();
 }
 
@@ -163,11 +128,12 @@ void Door::OnRequest(int connection) {
   auto waiting = silent_.extract(connection);
   if (!waiting) return;
   poller_.Forget(connection);
-  if (!Hear(waiting.mapped().connection)) CloseWithoutWaiting(std::move(waiting.mapped().connection));
+  if (!Hear(waiting.mapped().connection, waiting.mapped().process))
+    CloseWithoutWaiting(std::move(waiting.mapped().connection));
 }
 
 // Returns false if the request has not come yet.
-bool Door::Hear(Descriptor& connection) {
+bool Door::Hear(Descriptor& connection, pid_t process) {
   static std::array<uint8_t, kMaxArgument> argument;
   Request request;
   // Nothing that a stranger encloses may become ours.
@@ -177,8 +143,7 @@ bool Door::Hear(Descriptor& connection) {
     CloseWithoutWaiting(std::move(connection));
     return true;
   }
-  const ucred caller = WhoIs(connection);
-  users_.insert(caller.uid);
+  users_.insert(UserOf(connection));
   iovec pieces[] = {{&request, sizeof request}, {argument.data(), argument.size()}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
   Enclosure enclosure;
@@ -190,16 +155,12 @@ bool Door::Hear(Descriptor& connection) {
     Log("The preloaded library is of another version. Restart the program, to finish the upgrade.");
     return true;
   }
-  if (request.call == Call::kLine) {
-    Caller(std::move(connection)).Give({}, {}, programs_line_.get());
-    return true;
-  }
   handler_({request,
             {argument.begin(), argument.begin() + (size - sizeof request)},
             std::move(programs_end),
             std::move(enclosed),
             Caller(std::move(connection)),
-            caller.pid});
+            process});
   return true;
 }
 

@@ -21,19 +21,19 @@ class Door {
   std::map<std::string, std::string> environment() const;  // by which the library finds it
 
   void OnKnock(int listener);
+  void Admit(Descriptor connection, pid_t process);  // also for one that the fence has made
   void OnRequest(int connection);
 
  private:
   struct Silent {
     Descriptor connection;
     uid_t user = 0;
+    pid_t process = 0;
     uint64_t number = 0;  // in the order of arrival
   };
 
   void OpenPrivately();
-  void OpenLine();
-  Descriptor Accept(int listener);
-  bool Hear(Descriptor& connection);
+  bool Hear(Descriptor& connection, pid_t process);
   void MakeRoom();
 
   Poller& poller_;
@@ -42,10 +42,8 @@ class Door {
   std::string token_;
   Descriptor listener_;
   Descriptor private_listener_;
-  Descriptor private_name_;          // It is in no folder, so only /proc leads there.
-  Descriptor line_, programs_line_;  // its two ends
-  uint64_t line_cookie_ = 0;
-  Descriptor spare_;  // so that a caller can be told when we are out of descriptors
+  Descriptor private_name_;  // It is in no folder, so only /proc leads there.
+  Descriptor spare_;         // so that a caller can be told when we are out of descriptors
   std::map<int, Silent> silent_;
   uint64_t arrivals_ = 0;
   std::set<uid_t> users_{geteuid()};  // ours, and those who have shown the token

@@ -1,6 +1,7 @@
 #include "sidecar/lifecycle.h"
 
 #include "sidecar/context.h"
+#include "sidecar/replay_order.h"
 
 namespace hitless::exec {
 namespace {
@@ -213,7 +214,8 @@ void Lifecycle::OnOverdue(Association& unclaimed) {
 }
 
 void Lifecycle::OfferAllToListeners() {
-  for (const auto& [id, association] : std::map(context_.associations.unclaimed)) OfferToListener(*association);
+  for (const AssociationRef& association : InReplayOrder(context_.associations.unclaimed))
+    OfferToListener(*association);
 }
 
 // One that a predecessor had connected waits for a connect, unless a one-to-many socket stands for the whole port.
@@ -272,8 +274,15 @@ void Lifecycle::Chain(Association& earlier, Association& association, Socket& so
 bool Lifecycle::ClaimFor(Association& connecting) {
   Socket* const socket = connecting.socket;
   if (!socket) return false;
-  const std::vector<AssociationRef> fitting = context_.associations.ChooseFor(connecting);
+  const std::vector<AssociationRef> fitting = context_.associations.ChooseFor(connecting, context_.gateway());
   if (fitting.empty()) return false;
+  if (context_.associations.RestsOnOrder(connecting, *fitting.front())) {
+    ++context_.counters.links_matched_by_order;
+    context_.complaints.Add(
+        fmt::format("The program had several links to {} port {}, from ports that it does not bind. It is given them "
+                    "by their order, so they may be swapped.",
+                    connecting.peers.front().ToString(), connecting.up.peer_port));
+  }
   if (socket->style == Socket::Style::kOneToMany) {
     for (auto each = fitting.begin(); (*each)->down && each + 1 != fitting.end() && !context_.associations.IsFull();
          ++each) {
@@ -364,6 +373,9 @@ void Lifecycle::Open(Association& association, sctp_sac_state announcement) {
   association.last_used = context_.now;
   if (socket.style != Socket::Style::kOneToMany) socket.state = Socket::State::kConnected;
   context_.sockets.Give(socket, AssociationChange(socket, association, announcement));
+  for (const IpAddress& ip : association.unreachable) {
+    context_.sockets.Give(socket, AddressChange(socket, association, ip, SCTP_ADDR_UNREACHABLE));
+  }
   context_.sockets.Unplug(socket);
   context_.outflow.Grant(association);
   context_.replays.Begin(association);

@@ -218,7 +218,7 @@ class Supervisor : private OpenWork {
   Commons& commons_;
   int commons_file_;
   Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
-  Fence fence_{poller_, *this, commons_.fence, commons_file_};
+  Fence fence_{poller_, *this, commons_.fence, commons_file_, std::bind_front(&Door::Admit, &door_)};
   Threads threads_{commons_, poller_};
   bool sees_effects_ = true;
   std::optional<Stack> stack_;

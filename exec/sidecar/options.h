@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sidecar/inspection.h"
 #include "sidecar/socket.h"
 
 // Socket options (RFC 6458, 8). Each is honoured, or fails, or is accepted with a complaint. docs/exec.md has the list.
@@ -23,6 +24,7 @@ struct OptionCall {
   Socket& socket;
   Commons& commons;
   Complaints& complaints;
+  client::Client* gateway;  // null once the program has handed over
   int level;
   int name;
   Bytes value;  // the caller's buffer; a get leaves the answer there

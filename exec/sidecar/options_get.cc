@@ -37,30 +37,57 @@ void Store(const SocketAddress& address, void* storage) {
   std::memcpy(storage, &address, address.size());
 }
 
+uint32_t Milliseconds(std::chrono::microseconds time) {
+  return std::chrono::round<std::chrono::milliseconds>(time).count();
+}
+
+// The call must not fail for want of a gateway, since a program would give the association up.
+void Refresh(const OptionCall& call, Association& association) {
+  if (Inspect(call.gateway, association) || !association.is_up()) return;
+  call.complaints.Add("No gateway has answered in time, so SCTP_STATUS has given earlier figures, or nominal ones.");
+}
+
 sctp_paddrinfo PathInfo(const OptionCall& call, const Association& association, const IpAddress& peer) {
-  call.complaints.Add("Windows and round trips in SCTP_STATUS are nominal: `hitless associations` has the real ones.");
   sctp_paddrinfo info{.spinfo_assoc_id = association.id,
                       .spinfo_state = association.unreachable.contains(peer) ? SCTP_INACTIVE : SCTP_ACTIVE,
                       .spinfo_cwnd = 3 * kUsualMtu,
                       .spinfo_rto = InForce(call, &association, &client::Tuning::rto_initial_ms),
                       .spinfo_mtu = kUsualMtu};
+  if (const client::PathFigures* const path = association.PathTo(peer)) {
+    info.spinfo_state = !path->up ? SCTP_INACTIVE : path->confirmed ? SCTP_ACTIVE : SCTP_UNCONFIRMED;
+    info.spinfo_cwnd = path->congestion_window;
+    info.spinfo_srtt = Milliseconds(path->round_trip);
+    info.spinfo_rto = Milliseconds(path->rto);
+    info.spinfo_mtu = path->mtu;
+  }
   Store(call.socket.Name(peer, association.up.peer_port), static_cast<void*>(&info.spinfo_address));
   return info;
 }
 
+const IpAddress& PrimaryOf(const Association& association) {
+  const auto found = std::ranges::find_if(association.peers, [&](const IpAddress& ip) {
+    return association.PathTo(ip) && association.PathTo(ip)->primary;
+  });
+  return found != association.peers.end() ? *found : association.peers.front();
+}
+
 int GetStatus(OptionCall& call) {
-  return GiveAbout<sctp_status>(call, [&](sctp_status& status, const Association* association) {
+  return GiveAbout<sctp_status>(call, [&](sctp_status& status, Association* association) {
     if (!association) return EINVAL;
+    Refresh(call, *association);
+    const client::Figures figures = association->figures.value_or(client::Figures{.peer_window = kSocketBuffer});
     const bool connecting = association->state == Association::State::kConnecting;
-    status = {.sstat_assoc_id = association->id,
-              .sstat_state = connecting                    ? SCTP_COOKIE_WAIT
-                             : association->shut_down_here ? SCTP_SHUTDOWN_PENDING
-                                                           : SCTP_ESTABLISHED,
-              .sstat_rwnd = kSocketBuffer,
-              .sstat_instrms = association->up.inbound_streams,
-              .sstat_outstrms = association->up.outbound_streams,
-              .sstat_fragmentation_point = kFragmentationPoint,
-              .sstat_primary = PathInfo(call, *association, association->peers.front())};
+    status = {
+        .sstat_assoc_id = association->id,
+        .sstat_state = connecting                    ? SCTP_COOKIE_WAIT
+                       : association->shut_down_here ? SCTP_SHUTDOWN_PENDING
+                                                     : SCTP_ESTABLISHED,
+        .sstat_rwnd = figures.peer_window,
+        .sstat_unackdata = static_cast<uint16_t>(std::min<uint32_t>(figures.unacknowledged_chunks, UINT16_MAX)),
+        .sstat_instrms = association->up.inbound_streams,
+        .sstat_outstrms = association->up.outbound_streams,
+        .sstat_fragmentation_point = figures.fragment_size != 0 ? figures.fragment_size : uint32_t{kFragmentationPoint},
+        .sstat_primary = PathInfo(call, *association, PrimaryOf(*association))};
     return 0;
   });
 }
@@ -74,12 +101,14 @@ int GetPathInfo(OptionCall& call) {
   const auto rank = [&](const Association& each) {
     return std::pair(each.id == asked->spinfo_assoc_id, each.HasPeer(peer));
   };
-  const Association* found = nullptr;
+  Association* found = nullptr;
   for (const auto& [id, each] : call.socket.associations) {
     if (each->up.peer_port != peer.port || !each->Lists(IpOf(peer))) continue;
     if (!found || rank(*each) > rank(*found)) found = each.get();
   }
-  return found ? Give(call, PathInfo(call, *found, IpOf(peer))) : EINVAL;
+  if (!found) return EINVAL;
+  Refresh(call, *found);
+  return Give(call, PathInfo(call, *found, IpOf(peer)));
 }
 
 // RFC 6458, 9.3 and 9.5.
@@ -138,12 +167,13 @@ std::optional<int> GetTuning(OptionCall& call) {
         return 0;
       });
     case SCTP_ASSOCINFO:
-      return GiveAbout<sctp_assocparams>(call, [&](sctp_assocparams& given, const Association* of) {
+      return GiveAbout<sctp_assocparams>(call, [&](sctp_assocparams& given, Association* of) {
+        if (of) Refresh(call, *of);
         const uint32_t window = of ? kSocketBuffer : 0;
         given = {given.sasoc_assoc_id,
                  InForce(call, of, &Tuning::association_max_retransmissions),
                  static_cast<uint16_t>(of ? of->peers.size() : 0),
-                 window,
+                 of && of->figures ? of->figures->peer_window : window,
                  window,
                  kUsualCookieLifeMs};
         return 0;
@@ -195,7 +225,7 @@ std::optional<int> GetDefault(OptionCall& call) {
       });
     case SCTP_PRIMARY_ADDR:
       return GiveAbout<sctp_prim>(call, [&](sctp_prim& primary, const Association* of) {
-        if (of) Store(call.socket.Name(of->peers.front(), of->up.peer_port), static_cast<void*>(&primary.ssp_addr));
+        if (of) Store(call.socket.Name(PrimaryOf(*of), of->up.peer_port), static_cast<void*>(&primary.ssp_addr));
         return of ? 0 : EINVAL;
       });
   }

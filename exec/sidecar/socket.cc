@@ -29,7 +29,18 @@ Record Notification(const Socket& socket, Association& association, sctp_sn_type
 
 }  // namespace
 
+SocketAddress Socket::OwnName() const {
+  const Association* const association = style == Style::kOneToMany ? nullptr : only();
+  for (const IpAddress& local : association ? association->locals : std::vector<IpAddress>()) {
+    if (local.family() == association->peers.front().family()) return Name(local, port_in_use);
+  }
+  const SocketAddress any{.v6 = {.sin6_family = static_cast<sa_family_t>(family)}};
+  return Name(bound.empty() ? IpOf(Endpoint::Of(any)) : bound.front(), port_in_use);
+}
+
 void Socket::Publish() {
+  const bool has_names = style != Style::kOneToMany && last_peer && only() && !only()->locals.empty();
+  slot.names.Store(has_names ? SocketNames::Both{OwnName(), PeersName()} : SocketNames::Both{});
   slot.one_to_many = style == Style::kOneToMany;
   slot.accepting = style == Style::kOneToOne && state == State::kListening;
   slot.only = style != Style::kOneToMany && only() ? only()->id : 0;

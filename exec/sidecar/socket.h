@@ -44,6 +44,8 @@ struct Socket {
   SocketAddress Name(const IpAddress& ip, uint16_t at) const {
     return ToSocketAddress(ip, at, family == AF_INET6 && options.maps_ipv4);
   }
+  SocketAddress OwnName() const;
+  SocketAddress PeersName() const { return Name(IpOf(*last_peer), last_peer->port); }
   Association* only() const { return associations.empty() ? nullptr : associations.begin()->second.get(); }
   // Tells the library what it must know of the options and the state.
   void Publish();

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import resource
-import select
 import signal
 import socket
 import struct
@@ -14,8 +13,6 @@ from pathlib import Path
 
 import pytest
 from places import *
-
-LINE = 200  # the descriptor that a program gets when it changes its root
 
 # For each line that it reads, it makes calls that the sidecar must answer.
 _PROGRAM = """
@@ -103,50 +100,35 @@ while True:
 """
 
 
-def connected_sockets(process):
-    own = set()
-    with contextlib.suppress(FileNotFoundError):
-        own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if 2 < int(each.name) < LINE}
-    rows = [row.split() for row in Path("/proc/net/unix").read_text().splitlines()]
-    return {row[6] for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"}
-
-
-def has_placed_a_call(process):
-    """A way that fails has a connected socket too, but only for a moment."""
-    before = connected_sockets(process)
-    time.sleep(0.5 if before else 0)
-    return before & connected_sockets(process)
-
-
-_OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to it.")
-
-
 @pytest.mark.parametrize(
     "first",
     [
         "os.chroot('/')",
         "os.chroot('/usr')",
         "os.closerange(3, 1000); os.chroot('/usr')",
-        pytest.param("os.chroot('/usr'); os.closerange(3, 1000)", marks=_OUT_OF_REACH),
-        pytest.param(f"os.chroot('/usr'); socket.socket(fileno=os.dup({LINE})).shutdown(2)", marks=_OUT_OF_REACH),
+        "os.chroot('/usr'); os.closerange(3, 1000)",
     ],
 )
 def test_the_programs_calls_do_not_queue_behind_a_strangers(run, first):
-    """The sidecar takes one call from each of its addresses in turn."""
-    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"{first}; print(", 1))
-    sidecar.address = b"\0" + sidecar.stdout.readline().strip()
-    sidecar.send_signal(signal.SIGSTOP)
-    with contextlib.ExitStack() as stack:
-        stack.callback(sidecar.send_signal, signal.SIGCONT)
-        os.waitid(os.P_PID, sidecar.pid, os.WSTOPPED | os.WNOWAIT)  # Until then it may yet make room in its queue.
-        with pytest.raises(BlockingIOError):
-            while True:  # until its queue is full
-                with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK) as caller:
-                    caller.connect(sidecar.address)
-        program = int(Path(f"/proc/{sidecar.pid}/task/{sidecar.pid}/children").read_text())
-        sidecar.tell("")
-        eventually(lambda: has_placed_a_call(program), timeout_s=5)
+    """In a network namespace of its own, it cannot reach the address at which strangers queue."""
+    leave = "import ctypes; assert ctypes.CDLL(None).unshare(0x40000000) == 0"
+    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"{leave}; {first}; print(", 1))
+    sidecar.stdout.readline()
+    sidecar.tell("")
     assert sidecar.stdout.readline() == b"answered\n"
+
+
+def test_a_program_that_has_changed_its_root_leaves_its_children_no_way_to_the_sidecar_to_abuse(run):
+    text = """
+import os, socket
+socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP).close()
+own = os.open("/proc/self/fd", os.O_RDONLY)
+before = os.listdir(own)
+os.chroot("/usr")
+socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP).close()
+print(os.listdir(own) == before, flush=True)
+"""
+    assert run(sys.executable, "-c", text).stdout.readline() == b"True\n"
 
 
 def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):
@@ -161,60 +143,3 @@ def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):
         for flood in floods:
             flood.kill()
             flood.wait()
-
-
-# A helper that the program runs as another user, and without the token, inherits the descriptor too.
-@pytest.mark.parametrize("abuse", ["connect", "shutdown", "enclose"])
-def test_a_child_cannot_abuse_the_descriptor_of_a_program_that_has_changed_its_root(run, abuse):
-    first = f"""
-zero = os.open("/dev/zero", os.O_RDONLY)
-os.chroot("/usr")
-line = socket.socket(fileno=os.dup({LINE}))
-thief = socket.socket(socket.AF_UNIX, line.type)
-thief.bind("")
-if line.type != socket.SOCK_DGRAM:
-    thief.listen()
-if {abuse == "connect"}:
-    line.connect_ex(thief.getsockname())
-if {abuse == "shutdown"}:
-    line.shutdown(socket.SHUT_RDWR)
-if {abuse == "enclose"}:
-    socket.send_fds(line, [b""], [zero])
-    socket.send_fds(line, [b"x"], [zero, zero])
-"""
-    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"{first}print(", 1))
-    sidecar.stdout.readline()
-    sidecar.tell("")
-    assert select.select([sidecar.stdout], [], [], TIMEOUT_S)[0] and sidecar.stdout.readline() == b"answered\n"
-    assert descriptors_of(sidecar, "/dev/zero") == []
-    eventually(lambda: Path(f"/proc/{sidecar.pid}/stat").read_text().split()[2] == "S")
-
-
-def test_a_child_that_shuts_the_descriptor_down_fails_no_call_that_is_on_its_way(run):
-    text = f"""
-import fcntl, os, socket, sys, termios, threading, time
-sctp = lambda: socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP)
-kept = sctp()
-os.chroot("/usr")
-line = socket.socket(fileno=os.dup({LINE}))
-queued = lambda: fcntl.ioctl(line, termios.TIOCOUTQ, bytes(4))
-print("ready", flush=True)
-sys.stdin.readline()
-line.send(b"")
-def shut_down(before):
-    while queued() == before:
-        time.sleep(0.01)
-    line.shutdown(socket.SHUT_RDWR)
-    print("shut down", flush=True)
-threading.Thread(target=shut_down, args=[queued()]).start()
-sctp()
-print("answered", flush=True)
-"""
-    sidecar = run(sys.executable, "-c", text)
-    sidecar.stdout.readline()
-    sidecar.send_signal(signal.SIGSTOP)
-    eventually(lambda: Path(f"/proc/{sidecar.pid}/stat").read_text().split()[2] == "T")
-    sidecar.tell("")
-    sidecar.stdout.readline()
-    sidecar.send_signal(signal.SIGCONT)
-    assert sidecar.stdout.readline() == b"answered\n"

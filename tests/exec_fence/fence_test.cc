@@ -48,7 +48,7 @@ class FenceTest : public ::testing::Test {
     fflush(nullptr);
     const Descriptor output(open((folder / "output").c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
     dup2(output.get(), STDOUT_FILENO);
-    fence.emplace(poller, work, commons, commons_file.get());
+    fence.emplace(poller, work, commons, commons_file.get(), [](Descriptor, pid_t) {});
   }
   ~FenceTest() override {
     if (child != 0) kill(child, SIGKILL), waitpid(child, nullptr, 0);

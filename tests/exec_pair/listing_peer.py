@@ -42,7 +42,7 @@ class ListingPeer:
     """One association. Its handshake uses the first address, it also has `has`, and it lists `lists` besides."""
 
     def __init__(self, port, address, has=(), lists=()):
-        self.got, self.is_up = [], False
+        self.got, self.is_up, self.deaf_at = [], False, None
         self._port, self._listed = port, [address, *has, *lists]
         self._sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in (address, *has)]
         for each, own in zip(self._sockets, self._listed):
@@ -94,7 +94,7 @@ class ListingPeer:
             for each in select.select(self._sockets, [], [], 0.01)[0]:
                 packet, sender = each.recvfrom(1 << 16)
                 their_port, port, tag = struct.unpack_from(">HHI", packet)
-                if port == self._port and tag in (0, self._tag):
+                if port == self._port and tag in (0, self._tag) and each.getsockname()[0] != self.deaf_at:
                     for kind, value in _unpack(packet[12:]):
                         self._on_chunk(kind >> 8, value, sender, their_port)
 

@@ -23,7 +23,7 @@ volatile int ours, jumps;
 char text[40000];
 sigjmp_buf out;
 void Jump(int number) { siglongjmp(out, 1); }
-void Name() { getsockname(ours, (void*)text, &(socklen_t){99}); }
+void Ask() { getsockopt(ours, SOL_SOCKET, SO_TYPE, text, &(socklen_t){4}); }
 int main(int count, char** words) {
   struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
   int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
@@ -44,7 +44,7 @@ def descriptors_of(program):
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="Only there does the library see where a jump lands.")
-@pytest.mark.parametrize("call", ["Name()", "write(ours, text, 9)", "write(ours, text, sizeof text)"])
+@pytest.mark.parametrize("call", ["Ask()", "write(ours, text, 9)", "write(ours, text, sizeof text)"])
 def test_jumps_out_of_a_call_leak_nothing(run, peer, port, tmp_path, call):
     program, _ = run(compiled(tmp_path, JUMPER, f"-DCALL={call}", "-DJUMPS=300")), peer.connect(port)
     program.await_saying("ready")
@@ -106,7 +106,9 @@ int main(int count, char** words) {
 """
 
 
-@pytest.mark.parametrize("call", ["getsockname(ours, (void*)text, &(socklen_t){9})", "write(ours, text, 9) - 9"])
+@pytest.mark.parametrize(
+    "call", ["getsockopt(ours, SOL_SOCKET, SO_TYPE, text, &(socklen_t){4})", "write(ours, text, 9) - 9"]
+)
 @pytest.mark.parametrize("handler", ["Switch", "Stay"])
 def test_a_call_goes_on_if_its_handler_jumps_and_comes_back(run, peer, port, tmp_path, call, handler):
     options = f"-DCALL=(int)({call})", f"-DHANDLER={handler}", "-U_FORTIFY_SOURCE"

@@ -22,6 +22,7 @@ for number, ours in sorted(links.items()):
 time.sleep(100)
 """
 IN_TURN = "links = {number: link(number) for number in range(6)}"
+TWO = "links = {number: link(number) for number in range(2)}"
 AT_ONCE = "links = {number: link(number, blocking=False) for number in range(6)}"
 ONE_ANEW = IN_TURN + "; links[1].close(); links[1] = link(1)"
 EACH_RENEWED = IN_TURN + "\nfor number in range(6): new = link(number); links[number].close(); links[number] = new"
@@ -153,3 +154,26 @@ def test_a_gap_in_the_ranks_is_not_taken_for_a_link_that_is_down(lab, run, peer,
     peer.await_messages(goodbyes + 12)
     streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
     assert sorted(filter(None, streams)) == [[b"a %d" % n, b"b %d" % n] for n in range(6)] + [[b"bye"]] * goodbyes
+
+
+@pytest.mark.parametrize("connect, bound, reported", [(IN_TURN, None, True), (TWO, 1, False)], ids=["alike", "bound"])
+def test_links_that_only_their_order_tells_apart_are_reported(run, peer, port, connect, bound, reported):
+    peer.listen(port)
+    first = run(LINKS.format(who="a", connect=connect, bound=bound))
+    first.await_saying("asked")
+    first.stop()
+    second = run(LINKS.format(who="b", connect=connect, bound=bound))
+    second.await_saying("asked")
+    second.stop()
+    assert ("they may be swapped" in second.log(), "links_matched_by_order" in second.log()) == (reported, reported)
+
+
+def test_a_link_that_may_have_moved_up_into_the_place_of_an_ended_one_is_reported(lab, run, peer, port):
+    peer.listen(port)
+    first = run(LINKS.format(who="a", connect=TWO, bound=None))
+    peer.await_messages(2)
+    peer.client.shutdown(next(each.association for each in peer.of(hitless.Message) if each.payload == b"a 0"))
+    await_links(lab, port, 1)
+    first.stop()
+    second = run(LINKS.format(who="b", connect=TWO, bound=None))
+    eventually(lambda: "they may be swapped" in second.log())

@@ -1,17 +1,19 @@
 """A peer may list any address in its handshake. That gives it nothing of another peer's."""
 
+import errno
+
 import pytest
 from lab import eventually
 
 ONE, TWO, ALSO, PRIVATE = "192.0.2.21", "192.0.2.22", "192.0.2.23", "192.0.2.29"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-exec-listed-address.md")
 # It says what it reads. It answers that where it came from, or at the address that follows an "@".
 ECHO = """
 ours = listening(kind=socket.SOCK_SEQPACKET)
 while True:
     message, address = ours.recvfrom(100)
     say("read", message.decode())
-    ours.sendto(message, (message.partition(b"@")[2].decode() or address[0], PORT))
+    try: ours.sendto(message, (message.partition(b"@")[2].decode() or address[0], PORT))
+    except OSError as error: say("refused", error.errno)
 """
 LINKS = """
 links = {{address: sctp() for address in {addresses}}}
@@ -44,12 +46,13 @@ def test_each_peer_gets_its_own_answers_whatever_it_lists(run, listing, first, s
 
 
 def test_an_address_goes_to_its_owner_as_soon_as_that_has_come(run, listing):
-    run(ECHO)
+    program = run(ECHO)
     one = listing(ONE, lists=[TWO]).connect()
-    exchange(one, b"before@" + TWO.encode())
+    one.send(b"before@" + TWO.encode())
+    program.await_saying("refused")
     two = listing(TWO).connect()
     exchange(two, b"two")
-    assert b"two" not in one.got
+    assert one.got == []
 
 
 def test_a_late_answer_does_not_go_to_a_peer_that_has_listed_its_address(run, listing):
@@ -76,10 +79,8 @@ def test_a_multihomed_peer_is_one_peer_at_each_of_its_addresses(run, listing):
     eventually(lambda: b"again@" + ONE.encode() in later.got)
 
 
-@pytest.mark.parametrize(
-    "address, lists", [pytest.param(ALSO, [], marks=OPEN), (TWO, [ALSO])], ids=["its own", "listed"]
-)
-@pytest.mark.parametrize("succeeded", [False, pytest.param(True, marks=OPEN)], ids=["same program", "successor"])
+@pytest.mark.parametrize("address, lists", [(ALSO, []), (TWO, [ALSO])], ids=["its own", "listed"])
+@pytest.mark.parametrize("succeeded", [False, True], ids=["same program", "successor"])
 def test_an_association_that_has_ended_takes_no_address_from_a_newcomer(run, listing, address, lists, succeeded):
     """The program reads nothing. When it is told to, it writes to the newcomer's addresses."""
     text = """
@@ -137,10 +138,21 @@ def test_a_successors_connect_is_not_given_a_peer_that_has_listed_its_address(ru
     assert [each.decode() for each in one.got + two.got] == [f"a {ONE}", f"b {ONE}", f"a {dialled}", f"b {dialled}"]
 
 
-@OPEN
 def test_a_peer_does_not_get_what_is_sent_to_an_absent_peer_whose_address_it_lists(run, listing):
-    run(ECHO)
+    program = run(ECHO)
     one, absent = listing(ONE, lists=[TWO]).connect(), listing(TWO)
     one.send(b"for another@" + TWO.encode())
-    eventually(lambda: one.got or absent.got)
-    assert one.got == []
+    assert program.await_saying("refused") == [str(errno.EADDRNOTAVAIL)]
+    exchange(one, b"its own")
+    assert (one.got, absent.got) == ([b"its own"], [])
+    assert f"The peer at {ONE} lists {TWO}" in program.log()
+
+
+def test_a_successors_connect_to_a_new_peer_is_not_given_one_that_has_listed_its_address(run, listing):
+    one, two = listing(ONE, lists=[TWO]), listing(TWO)
+    first = run(LINKS.format(who="a", addresses=[ONE]))
+    eventually(lambda: one.got)
+    first.stop()
+    run(LINKS.format(who="b", addresses=[TWO, ONE]))
+    eventually(lambda: len(one.got + two.got) == 3)
+    assert [each.decode() for each in one.got + two.got] == [f"a {ONE}", f"b {ONE}", f"b {TWO}"]

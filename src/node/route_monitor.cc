@@ -119,6 +119,11 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     address->should_work |= !expected.empty();
     address->listed_at = context_.watch.awake();
   }
+  peer.other_names.clear();
+  for (const sctp::PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed && address.ip != sctp::NameOfPeer(tcb))
+      peer.other_names.push_back(Subject::OfPeer(address.ip));
+  }
   peer.port = tcb.identity.peer_port;
   peer.dscp = tcb.group.dscp;
   peer.packet_size = tcb.max_packet_size();
@@ -315,7 +320,7 @@ bool RouteMonitor::Settle(const IpAddress& name, Peer& peer) {
 }
 
 void RouteMonitor::Report(Subject subject, Outcome outcome, const IpAddress& name, const Peer& peer) {
-  context_.peer_checks.OnRound(subject, outcome, {name, peer.voter, IsComparable(peer)});
+  context_.peer_checks.OnRound(subject, outcome, {name, peer.voter, IsComparable(peer), peer.other_names});
   if (context_.MateIsCurrent()) return;
   if (const auto mates = pair::OutcomeOfEarlierMate(context_.mate.node_status(), subject))
     context_.peer_checks.OnMatesRound(subject, *mates);

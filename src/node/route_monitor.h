@@ -60,6 +60,7 @@ class RouteMonitor {
     bool is_unsettled = false;   // The last round was excused.
     Tallies tallies;
     std::vector<Address> addresses;
+    decltype(pair::ProbedPeer::other_names) other_names;
   };
   using Peers = absl::btree_map<IpAddress, Peer>;
 

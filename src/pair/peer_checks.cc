@@ -65,6 +65,14 @@ void PeerChecks::Note(Side side, Subject subject, Entry& entry, Outcome outcome)
   // So it shows only that a fault is over which stateless probes had found too.
   const auto twin = entries_.find({subject.hash, !subject.stateless});
   if (twin != entries_.end() && (!subject.stateless || did_worse)) twin->second.comparison.Clear(side);
+  // A peer that has come back under another name is not going to answer under the former.
+  for (const Subject name : entry.peer.other_names) {
+    for (const bool stateless : {false, true}) {
+      const auto former = entries_.find({name.hash, stateless});
+      if (!subject.stateless && former != entries_.end() && !former->second.is_required)
+        former->second.comparison.Clear(side);
+    }
+  }
 }
 
 void PeerChecks::Require(const IpAddress& peer, bool is_required, bool is_new) {

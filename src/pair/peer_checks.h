@@ -28,6 +28,8 @@ struct ProbedPeer {
   IpAddress name;
   uint32_t voter = 0;         // stands for one peer, whatever its addresses
   bool is_comparable = true;  // Otherwise its silence to one machine says nothing of that machine.
+  absl::InlinedVector<Subject, 2>
+      other_names;  // which it would have had if it had dialled from another of its addresses
 };
 
 // Compares the two machines' probes of the peers. Only the primary's conclusions are the pair's. The standby makes the

@@ -46,12 +46,15 @@ void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mat
   }
   const bool misses_peers = misses_live_peers || standby.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
   if (standby.reach == Reach::kAnswered && !misses_peers) {
+    is_asked_ = false;
     if (state_ != State::kLent) Enter(State::kLent);
     if (watch_.AwakeSince(entered_at_) >= kFirstWait) wait_ = kFirstWait;  // A new verdict would have come by now.
   } else if (state_ == State::kWithheld) {
     const bool has_no_cause = they_have_died && !standby.half_works;
     const bool is_due = needs_mate || watch_.AwakeSince(entered_at_) >= wait_;
-    if (!is_due && !has_no_cause) return;
+    const bool is_wanted = is_asked_ && watch_.AwakeSince(entered_at_) >= kAddressMove;
+    if (!is_due && !has_no_cause && !is_wanted) return;
+    is_asked_ = false;
     // Peers that come and go must not lengthen the wait again and again.
     if (is_due || wait_ == kFirstWait) wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kOnTrial);

@@ -22,10 +22,8 @@ class HoldDown {
   // `does_better` if it reaches a peer that the standby misses. Otherwise the standby's verdict is on peers that have
   // died since. To withhold the address then helps nobody, and only by probing can the standby wear that verdict off.
   void Step(bool is_on_segment, const PeerReach& standby, bool needs_mate, bool does_better);
-  // For an operator who is waiting. The waits go on as they were.
-  void TryNow() {
-    if (state_ != State::kLent) Enter(State::kOnTrial);
-  }
+  // For an operator who is waiting. A trial that is under way may have begun before the mend, so another follows it.
+  void TryNow() { is_asked_ = true; }
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:
@@ -44,6 +42,7 @@ class HoldDown {
   AwakeTime on_segment_at_ = kLongAgoAwake;
   AwakeTime did_better_at_ = kLongAgoAwake;
   bool missed_live_peers_ = false;  // at the last step
+  bool is_asked_ = false;
   Duration wait_{};
   std::optional<uint32_t> lost_before_trial_;  // of its probes, once the address had arrived
 };

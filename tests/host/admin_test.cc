@@ -192,22 +192,13 @@ std::string SignAsFirstVersion(std::string_view challenge, std::string_view path
   return fmt::format("{:02x}", fmt::join(Authenticator(Key{}.Derive("admin")).Sign(AsBytes(message)), ""));
 }
 
-TEST(ChallengerTest, FirstVersionCommandsAndIsCommandedButGivesAnImpostorNothing) {
+TEST(ChallengerTest, FormOfTheFirstVersionIsNeitherAdmittedNorSigned) {
   Challenger challenger(Key{});
   const Instant now;
-  for (int repeats = 0; repeats < 2; ++repeats) {
-    const std::string signature = SignAsFirstVersion(challenger.Current(now), "/drain", "{}");
-    EXPECT_TRUE(challenger.Admit(now, signature, "/drain", "{}"));
-    EXPECT_FALSE(challenger.Admit(now, signature, "/drain", "{}"));
-  }
+  EXPECT_FALSE(challenger.Admit(now, SignAsFirstVersion(challenger.Current(now), "/drain", "{}"), "/drain", "{}"));
   const std::string tricked = SignAsFirstVersion(challenger.Current(now) + "\n/block\n{}", "/settings", "{}");
   EXPECT_FALSE(challenger.Admit(now, tricked, "/block", "{}\n/settings\n{}"));
-
-  const std::string without_name = challenger.Current(now).substr(0, 32);
-  const std::string signature = SignCommand({}, without_name, "/drain", "{}", "pair/a").value();
-  EXPECT_EQ(signature, SignAsFirstVersion(without_name, "/drain", "{}"));
-  EXPECT_FALSE(challenger.Admit(now, signature, "/drain", "{}"));
-  EXPECT_FALSE(challenger.Admit(now, signature + " ", "/drain", "{}"));
+  EXPECT_EQ(SignCommand({}, challenger.Current(now).substr(0, 32), "/drain", "{}", "pair/a"), std::nullopt);
 }
 
 TEST(ChallengerTest, CommandsThatCrossDoNotUseUpEachOthersChallenge) {

@@ -44,8 +44,7 @@ std::optional<std::string> SignCommand(const Key& pair_key, std::string_view cha
                                        std::string_view body, std::optional<std::string_view> addressee) {
   if (!BeginsWithWord(challenge) || !IsOneLine(challenge)) return std::nullopt;
   const std::string_view name = challenge.substr(kWordSize);
-  if (name.empty()) return SignatureOf(pair_key, challenge, "", path, body);
-  if (addressee && name != fmt::format(" {}", *addressee)) return std::nullopt;
+  if (name.empty() || (addressee && name != fmt::format(" {}", *addressee))) return std::nullopt;
   const std::string nonce = " " + RandomWord();
   return SignatureOf(pair_key, challenge, nonce, path, body) + nonce;
 }
@@ -62,7 +61,7 @@ void Challenger::SetName(std::string addressee) {
 
 std::string Challenger::Current(Instant now) {
   const std::lock_guard lock(mutex_);
-  if (challenges_.empty() || !challenges_.front().is_offered || now - challenges_.front().issued > kReplacedAfter) {
+  if (challenges_.empty() || now - challenges_.front().issued > kReplacedAfter) {
     challenges_.push_front({RandomWord() + " " + name_, now});
     if (challenges_.size() > kMostChallenges) challenges_.pop_back();
   }
@@ -72,7 +71,7 @@ std::string Challenger::Current(Instant now) {
 bool Challenger::Admit(Instant now, std::string_view header, std::string_view path, std::string_view body) {
   if (!BeginsWithWord(header) || !IsOneLine(body)) return false;
   const std::string_view signature = header.substr(0, kWordSize), nonce = header.substr(kWordSize);
-  if (!nonce.empty() && (nonce.size() != 1 + kWordSize || nonce.front() != ' ')) return false;
+  if (nonce.size() != 1 + kWordSize || nonce.front() != ' ') return false;
   const std::lock_guard lock(mutex_);
   for (Challenge& challenge : challenges_) {
     const auto signed_it = [&](const Key& key) {
@@ -80,7 +79,6 @@ bool Challenger::Admit(Instant now, std::string_view header, std::string_view pa
              0;
     };
     if (now - challenge.issued > kExpiresAfter || std::ranges::none_of(keys_, signed_it)) continue;
-    if (nonce.empty()) challenge.is_offered = false;  // That sender could not give the same command again.
     return challenge.used.emplace(signature).second;
   }
   return false;

@@ -15,9 +15,6 @@ namespace hitless::host {
 //   the challenge   RANDOM PAIR/NODE
 //   the header      SIGNATURE RANDOM
 //   what is signed  the challenge and the header's " RANDOM", a newline, the path, a newline, and the body
-//
-// Version 1.0.0 has only the first word of each. Either version can command the other, and an impostor gains nothing by
-// seeming to be that one: no later gateway gives a challenge without its name.
 inline constexpr char kSignatureHeader[] = "Hitless-Signature";
 
 std::string AddresseeName(const Config& config, const Machine& machine);
@@ -41,7 +38,6 @@ class Challenger {
     std::string text;
     Instant issued;
     std::set<std::string, std::less<>> used;  // signatures
-    bool is_offered = true;
   };
 
   std::mutex mutex_;

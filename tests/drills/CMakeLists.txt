@@ -15,12 +15,13 @@ function(hitless_drill name workload)
 endfunction()
 
 file(GLOB workloads CONFIGURE_DEPENDS *.toml)
-list(FILTER workloads EXCLUDE REGEX "twins-apart|stale-twin|rogue|spares")
+list(FILTER workloads EXCLUDE REGEX "both-processes|twins-apart|stale-twin|rogue|spares")
 foreach(path ${workloads})
   cmake_path(GET path STEM name)
   hitless_drill(${name} ${name})
 endforeach()
 
+add_drill(both-processes both-processes)  # With memory alone there is nothing to resume.
 hitless_drill(lean pause --lean 1)
 hitless_drill(single bad-network --single)
 hitless_drill(etcd power-off --arbiter etcd)

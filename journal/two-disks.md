@@ -22,7 +22,30 @@ A disk that hung for 200 ms in every 2 s took the p99 to 190 ms. And the standby
 | The first of two | As quick as the grace, in a prototype (p99 1.3 to 1.4 ms against 1.2 to 1.5 at half load). But one disk that survives alone then always lacks something. |
 | **The first, and the second unless it is 2 ms behind** | Chosen. |
 
-@@FIGURES
+## Measured
+
+The drill's two disks are loop devices on one virtual disk, which builds were using meanwhile. So compare within a row, and not with other entries. The runs had a quarter of the rated load on four cores, for 12 s, once each.
+`tests/drills/stuttering_disk.cc` hangs one disk for 200 ms in every 2 s. Cells are p99 and worst in ms, and the chunks that peers resent.
+
+| rule | no fault | the primary's disk hangs | the standby's |
+| --- | --- | --- | --- |
+| d15bcc54 | | 198, 221; 4,243 | |
+| wait for both (830ac1bd, `wal.wait_for_both`) | | 193, 216; 3,926 | 195, 226; 4,157 |
+| first disk, with the grace | 16, 41; 0 | 20, 30; 0 | 18, 28; 0 |
+| the same without the arbiter | | 29, 111; 73 | 19, 33; 0 |
+| first disk, a later series on a busier host | 24, 114; 205 | 16, 57; 0 | 16, 50; 0 |
+| the same without the arbiter | | 17, 44; 0 | 17, 36; 0 |
+| memory alone, in each series | 2.4, 17; 0 and 7.4, 17; 0 | | |
+
+So a hanging disk costs no more than the host's own noise, and waiting for both costs the whole hang, on either disk. With no fault the two rules could not be told apart: at the rated load the p99 was 22 and 25 ms with the grace, and 23 and 12 waiting for both.
+Waiting for both would let a primary that returns alone resume. That helps only when both machines die, one stays away, and the peers outwait the other. A disk's hiccups are far more common, so that rule lost, and was removed.
+
+The p99 of 16 to 25 ms in the first series was not the commit rule, as we first suspected, but [the writer's real-time priority](recycled-wal-files.md). Without it, alternating runs gave 5.2 and 5.5 ms against 161 and 24. The later series is without it.
+On a quiet machine with slower syncs, the rated load then had a p99 of 4.2, 4.8 and 3.8 ms, against 7.2, 6.4 and 7.6 at d15bcc54, and 1.7 with memory alone. That is 2.2 to 2.8 times memory alone, where 1.6 was the aim.
+
+Both processes were killed and started 250 ms later, 11 times. The pair served 4 ms after the start in the run that was traced. No association ended, and the worst wait was 737 to 824 ms.
+A standby's disk that froze for 1.5 s in every 4 was a flaw in each of 13 readings, a second apart.
+A pair rolled from d15bcc54 and back at half the rated load with no restart. Its worst wait was 336 ms, against 379 when d15bcc54 rolled to itself.
 
 ## What the model found
 
@@ -56,6 +79,7 @@ Those took 2 to 6 minutes each, so `make test` runs one fact and two steps (`BOU
 
 - With unsynced sectors lost in any order, a segment could lose its header and keep a later batch. That batch said that the end of the segment before was durable, which reads as corruption. A batch now vouches only for its own segment.
 - The simulator's first check of a promotion failed on a paused node that woke as the primary of an epoch that was over. It reveals nothing, so the check now waits for the first output.
+- The first rule for a slow disk judged a write's whole wait, which is two syncs, against the limit for one. The simulator found a pair with legal timers that was never protected.
 - The test harness lost the writes of a stalled disk and then went on writing, which no disk does. It had not mattered while a stalled WAL was always given up.
 
 ## What it costs

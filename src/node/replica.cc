@@ -36,6 +36,7 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       resumptions = std::move(ended->resumptions);
       associations.RestateOrphans(std::move(ended->orphans));
       mailboxes.RestateReleases(std::move(ended->releases));
+      associations.RestateCounters(ended->counters);
       whole = true;
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);

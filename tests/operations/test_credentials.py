@@ -74,7 +74,7 @@ def test_check_refuses_each_certificate_that_could_not_serve(certified):
     site.office.shell("cd site/a; cp ca.key gateway.key")
     assert "is not the key of" in _check(site.a)
     authority = site.a.config.parent / "ca.pem"
-    authority.write_bytes(authority.read_bytes() + b"\xef\xbb\xbf" + authority.read_bytes())
+    authority.write_bytes(authority.read_bytes() + b"# a comment with no line end" + authority.read_bytes())
     assert "ca.pem: a certificate in it cannot be read" in _check(site.a)
     site.office.shell("cd site/a; openssl x509 -in ca.pem -outform der -out new; mv new ca.pem")
     assert "ca.pem: it holds no certificate" in _check(site.a)

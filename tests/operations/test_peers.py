@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from rig import PEER, eventually
+from rig import PEER, await_protection, eventually
 
 _NAMES = f"""
 [peer.east]
@@ -52,6 +52,23 @@ def test_a_peer_is_counted_blocked_and_reset_by_name_through_a_takeover(make_sit
     survivor.ask("block", "--peer", "east")
     eventually(lambda: not _ports(survivor))
     assert "blocked" in survivor.text("peers")
+
+
+def test_a_named_peers_counters_do_not_fall_when_a_machine_that_rejoined_takes_over(make_site):
+    site = make_site(steering="adoption", settings=_NAMES)
+    site.start()
+    site.start_peer([2905] * 3)
+    site.await_associations(3)
+    primary, standby = (site.a, site.b) if site.a.get("/primary")[0] == 200 else (site.b, site.a)
+    primary.ask("block", "--peer", "east")
+    eventually(lambda: not _ports(primary))
+    standby.kill()
+    standby.start()
+    await_protection(primary, standby)
+    primary.kill()
+    eventually(lambda: standby.get("/primary")[0] == 200)
+    counters = _peers(standby)["east"]["counters"]
+    assert (counters["associations_opened"], counters["associations_failed"]) == (3, 3)
 
 
 def _lone_gateway_with_names(make_site):

@@ -99,7 +99,7 @@ absl::Status Certificates::Try(Use use, WallTime now) const {
       return Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends");
     if (certificates.size() < CountBeginnings(*file)) {
       return Unusable(
-          *file, "a certificate in it cannot be read; each must begin on a line of its own, after no byte order mark");
+          *file, "a certificate in it cannot be read; each must begin on a line of its own");
     }
     if (file == &certificate_file) status.Update(TryOwn(*this, certificates.front().get(), use));
   }

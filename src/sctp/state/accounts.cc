@@ -12,6 +12,21 @@ PeerAccount* PeerAccounts::Find(const IpAddress& unnamed) const {
   return found == by_address_.end() ? nullptr : found->second.get();
 }
 
+std::vector<NamedCounters> PeerAccounts::CountersOfNamed() const {
+  std::vector<NamedCounters> all;
+  all.reserve(by_name_.size());
+  for (const auto& [name, account] : by_name_) all.push_back({name, account->counters});
+  return all;
+}
+
+void PeerAccounts::Restate(std::span<const NamedCounters> all) {
+  for (const auto& [name, counters] : all) {
+    std::shared_ptr<PeerAccount>& account = by_name_[name];
+    if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = {.name = name}});
+    account->counters = counters;
+  }
+}
+
 AccountTie PeerAccounts::Join(const Affiliation& peer) {
   std::shared_ptr<PeerAccount>& account = peer.name.empty() ? by_address_[peer.origin] : by_name_[peer.name];
   if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = peer});

@@ -9,7 +9,8 @@
 
 namespace hitless::sctp {
 
-// Since this copy of the state was begun. A standby counts what the facts show: the first six.
+// A standby counts what the facts show: the first six. A snapshot carries those of a named peer, so they run on through
+// the lineage. All others count since this copy of the state was begun.
 struct PeerCounters {
   uint64_t associations_opened = 0;
   uint64_t associations_failed = 0;
@@ -41,6 +42,18 @@ struct PeerCounters {
   }
 };
 
+// What a snapshot says of a named peer's counters.
+struct NamedCounters {
+  std::string name;
+  PeerCounters counters;
+
+  static void Fields(auto& self, auto&& visit) {
+    auto& of = self.counters;
+    visit(self.name, of.associations_opened, of.associations_failed, of.messages_received, of.bytes_received,
+          of.messages_sent, of.bytes_sent);
+  }
+};
+
 // Messages that were delivered and are not yet consumed.
 struct Unread {
   size_t bytes = 0;     // in Charge() units
@@ -68,7 +81,7 @@ struct AccountTie {
   std::shared_ptr<PeerAccount> account;
 };
 
-// The accounts of a store. They follow from its associations, so no fact or snapshot mentions them. That of a named
+// The accounts of a store. They follow from its associations, so a snapshot has only counters. That of a named
 // peer lasts, for its counters; any other only while it holds something.
 class PeerAccounts {
  public:
@@ -76,6 +89,9 @@ class PeerAccounts {
   PeerAccount* Find(const IpAddress& unnamed) const;
   size_t peers_with_associations() const { return peers_with_associations_; }
   const auto& unnamed() const { return by_address_; }
+
+  std::vector<NamedCounters> CountersOfNamed() const;
+  void Restate(std::span<const NamedCounters> all);
 
   AccountTie Join(const Affiliation& peer);
   void Leave(const AccountTie& tie);

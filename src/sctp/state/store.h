@@ -64,6 +64,7 @@ class Store {
   const Tombstones& tombstones() const { return tombstones_; }
   const Orphans& orphans() const { return orphans_; }
   const PeerAccounts& accounts() const { return accounts_; }
+  void RestateCounters(std::span<const NamedCounters> all) { accounts_.Restate(all); }
   const Directives& directives() const { return directives_; }
   // The answers before the TCB's own to ASCONFs that may be repeated in one packet with it (RFC 5061, 5.2).
   std::span<const PeerAsconf> EarlierAsconfsOf(AssociationId id) const;

@@ -31,7 +31,7 @@ anybody knows what the file is for, and a commit never waits for a change of met
 - **A chain, and not one file for each segment.** A segment has no bound, and its first life would be slow unless 160 MiB were written at every start.
   The stamp has an offset and not an index, so a file can end anywhere. The writer thus changes files between two syncs, at no cost, and leaves a growing file as soon as the stock has one.
 - **A segment exists while its first file does.** Removing the last file first would let a crash leave an earlier state of a WAL that the record still names.
-- **Buffered writes.** `O_DIRECT` was no faster here (below), does not work on every file system, and hides a missing sync from the drill's power cut.
+- **Buffered writes.** `O_DIRECT` gained little (below), does not work on every file system, and hides a missing sync from the drill's power cut.
 
 ## A sync that has failed
 
@@ -48,3 +48,25 @@ Now such a segment is read, so that it can be spooled, and is never resumed. A s
 | recycled, buffered | 1.58, and 1.54 without real-time priority |
 | recycled, `O_DIRECT` and `fdatasync` | 2.78, and 2.47 without real-time priority |
 | memory alone | 0.80 |
+
+Those runs could not show a p99, and that hid a mistake: the writer kept its real-time priority, although a prototype's syncs had stalled with it on loop devices. The cause of those stalls is still unknown.
+
+On a quiet machine of 32 cores, whose one disk takes 1.5 to 2 ms to sync and holds both WALs, `rated` ran for 5 s, three times each. Commit 46470aa8, on the branch `wip/files-trial`, has the switches. Cells are p50/p99 in ms.
+
+| writer | files | runs |
+| --- | --- | --- |
+| real-time | d15bcc54: one growing WAL | 4.0/7.2, 6.4 and 7.6 |
+| real-time | two growing WALs | 4.4/15.0, 4.5/15.2, 4.2/9.0 |
+| real-time | 16 MiB in stock, refilled at once | 6.9/20.0, 7.5/22.2, 6.6/20.8 |
+| real-time | the same, never refilled under traffic | 4.8/17.4, 4.5/17.6, 3.2/8.6 |
+| real-time | 96 MiB in stock, never refilled under traffic | 4.8/17.6, 3.2/17.1, 3.5/17.6 |
+| **ordinary** | **16 MiB in stock, refilled at once** | **2.2/4.2, 1.9/4.8, 1.9/3.8** |
+| ordinary | 96 MiB in stock, never refilled under traffic | 2.0/4.0, 1.9/3.0, 2.0/4.4 |
+| ordinary | the same, with `O_DIRECT` | 1.8/2.8, 1.8/3.2, 2.0/3.6 |
+| | memory alone | 1.0/1.7 |
+
+The first guess was that filling the stock held up commits. The priority was nearly all of it. The p99 is now 2.2 to 2.8 times that of memory alone, so the aim of 1.6 is missed on that disk.
+A larger stock gains little, and only until the first segment has been recycled, so every start would write 96 MiB for a few seconds' sake.
+`O_DIRECT` may gain another half millisecond, but the runs overlap. It is the next thing to try, once the drill's power cut can lose a direct write.
+
+The writer still has the process's niceness of -10. If neighbours starve it all the same, that looks like a late disk, and the mate's disk carries the commits.

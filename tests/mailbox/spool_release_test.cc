@@ -295,6 +295,23 @@ TEST_F(SpoolCopies, SparesProvisionalOneGoesOnlyForWholeLaterCopiesOfItsOwnBranc
   EXPECT_FALSE(stays_beside({{.epoch = {3}}}));
 }
 
+// A node inspects only a shelf that asks for it, and a copy under way holds up every other.
+TEST_F(SpoolCopies, OneWhoseMachineFallsSilentIsGivenUpThoughThePrimaryHasNoFile) {
+  struct : EventLog {
+    void Write(Severity, std::string_view, std::string_view) override {}
+  } silence;
+  sim::SpoolFolder folder;
+  spool::Shelf primary(folder, silence);
+  primary.Execute(spool::Inspect{});
+  primary.Execute(spool::View{.standing = spool::Standing::kPrimary, .living = kSecond, .memory = kMiB});
+  spool::Call call;
+  AppendRecord(call.message, spool::exchange::Message{.spools = {{{.application = "app", .lineage = kFirst}}}});
+  primary.Execute(call);
+  ASSERT_TRUE(primary.TakeReport().is_fetching);
+  for (int seconds = 0; seconds < 10 && primary.TakeReport().has_files; ++seconds) primary.Execute(spool::Inspect{});
+  EXPECT_FALSE(primary.TakeReport().is_fetching);
+}
+
 class LibraryOfVersion1 : public SpoolCopies {
  protected:
   // Returns the reason of any refusal.

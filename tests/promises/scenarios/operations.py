@@ -162,7 +162,7 @@ SCENARIOS = {
     ),
     # Spools that either version has written beside the other are read once both machines run the later one.
     "upgrade-spool": Scenario(
-        [f"{fault}; wait 3; {ROLL[0]}; until whole; {ROLL[2]}" for fault in SPOOL],
+        [f"{fault.removesuffix('; read')}; wait 3; {ROLL[0]}; read; until whole; {ROLL[2]}" for fault in SPOOL],
         seconds=0,
         config=COLD,
         old=("a",),

@@ -57,6 +57,13 @@ TEST_F(BlackHole, SoundPathCostsTwoProbes) {
   EXPECT_LE(gateway.counters.packets_sent, 6u);  // with the handshake's two, and two regular heartbeats
 }
 
+TEST_F(BlackHole, PeersOwnProbeIsAnsweredWithoutComplaint) {
+  Open();
+  peer.Send(peer.Heartbeat() + peer.Plain(kPad, Bytes(1000)));
+  EXPECT_EQ(peer.Take(), Lines{"HEARTBEAT ACK"});
+  EXPECT_FALSE(Logged("unrecognized_chunk"));
+}
+
 TEST_F(BlackHole, IsFoundBeforeTheFirstLargeMessageWhoseFragmentsASuccessorKeeps) {
   mtu = 1400;
   Open();

@@ -72,6 +72,7 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
     case ChunkType::kAsconf:
     case ChunkType::kAsconfAck:
       return OnAsconf(chunk, reading);
+    case ChunkType::kPad:        // RFC 4820, 3
     case ChunkType::kInitAck:    // RFC 9260, 5.2.3
     case ChunkType::kCookieAck:  // RFC 9260, 5.2.5
       break;

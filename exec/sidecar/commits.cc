@@ -80,6 +80,7 @@ void Commits::OnRead(const Association& association, bool is_message, Errand err
   cadence_.OnRead(context_.now);
   if (!is_message) return;
   ++balance_;
+  last_read_ = context_.now;
   if (context_.succession.is_owner()) unanswered_.OnRead(errand);
   has_uncommitted_reads_ |= !association.forgotten && !association.lost;
   if (association.forgotten && !association.lost) VoidUntilRest();  // It is a successor's.
@@ -246,8 +247,15 @@ void Commits::Tick() {
   if (!context_.can_commit() || context_.succession.is_over()) return;
   const std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    const bool is_at_work = association->socket && std::ranges::count(at_work, association->socket->index) != 0;
-    const size_t count = association->reads.WriteOff(context_.now, is_at_work);
+    const Socket* const socket = association->socket;
+    const bool is_at_work = socket && std::ranges::count(at_work, socket->index) != 0;
+    using enum Reads::Spared;
+    // A program that hangs, is stopped or dumps its core leaves its input unread. Its reads do not age meanwhile.
+    const bool is_behind = socket && socket->pipe.has_unread();
+    const size_t count =
+        association->reads.WriteOff(is_behind ? last_read_ : context_.now, !cadence_.is_restless() ? kAll
+                                                                           : is_at_work            ? kLast
+                                                                                                   : kNone);
     if (count == 0) continue;
     context_.counters.reads_written_off += count;
     context_.complaints.Add(

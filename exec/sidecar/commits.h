@@ -78,6 +78,7 @@ class Commits {
   Unanswered unanswered_;
   std::vector<Errand> uncounted_writes_;  // until the reads before them have been collected
   Instant last_stir_ = kLongAgo;
+  Instant last_read_ = kLongAgo;
 
   Mark collected_;
   Mark committed_;

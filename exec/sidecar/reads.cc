@@ -152,7 +152,7 @@ void Reads::Finish(Entry& entry) {
   if (entry.state != Standing::kNoMessage) entry.state = Standing::kFinished;
 }
 
-size_t Reads::WriteOff(Instant now, bool keeps_last) {
+size_t Reads::WriteOff(Instant now, Spared spared) {
   size_t count = 0, held_up = charge_;
   for (Entry& entry : entries_) {
     if (entry.state == Standing::kFresh || IsOpen(entry)) {
@@ -160,7 +160,9 @@ size_t Reads::WriteOff(Instant now, bool keeps_last) {
       const Duration allowed = held_up > kMostCharge ? 0s
                                : held_up > kPressure ? patience.under_pressure
                                                      : patience.longest;
-      if (now < entry.read_at + allowed || (keeps_last && &entry == &entries_.back())) break;
+      const bool is_spared =
+          spared == Spared::kAll ? !IsOpen(entry) : spared == Spared::kLast && &entry == &entries_.back();
+      if (now < entry.read_at + allowed || is_spared) break;
       Finish(entry);
       ++count;
     }

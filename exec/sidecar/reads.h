@@ -28,6 +28,8 @@ class Reads {
     std::optional<ReadMark> mark;  // if a successor would need another than it has
     bool is_whole = true;          // `most` has left nothing out
   };
+  // Of the fresh messages.
+  enum class Spared { kNone, kLast, kAll };
   struct Entry {
     enum class State : uint8_t {
       kNoMessage,
@@ -68,9 +70,9 @@ class Reads {
 
   Plan PlanFor(const Terms& terms) const;
   void OnCommitted(const Terms& terms, const Plan& plan);
-  // Unconsumed messages fill the receive window, so none may stay unfinished for ever. `keeps_last`: a thread is still
-  // at work on the association. Returns how many now count as finished.
-  size_t WriteOff(Instant now, bool keeps_last);
+  // Unconsumed messages fill the receive window, so none may stay unfinished for ever. Returns how many now count as
+  // finished.
+  size_t WriteOff(Instant now, Spared spared);
   // Has the fresh messages count as finished, and hands each to `take`.
   void TakeFresh(auto&& take) {
     for (Entry& entry : entries_) {

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 
 import hitless
 import pytest
@@ -154,6 +155,28 @@ def test_a_program_that_never_rests_is_served_beyond_a_receive_window(run, peer,
         peer.send(association, (b"%d" % number).ljust(20000))
     assert [int(each) for each in peer.await_messages(300)] == list(range(300))
     assert "older reads count as finished" in program.log()
+
+
+def test_the_reads_of_a_program_that_hangs_are_not_written_off(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]
+held = [ours.recv(100) for _ in range(3)]
+select.select([ours], [], [], 0)
+say_unfenced("hanging")
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+    idle = run("door = listening(); time.sleep(100)")
+    association = peer.connect(port)
+    messages = [b"%d" % number for number in range(500)]
+    for each in messages:
+        peer.send(association, each)
+    idle.stop()
+    first = run(text)
+    first.await_saying("hanging")
+    time.sleep(1.5)
+    first.crash()
+    answers = answers_of_a_successor(run, peer, association)
+    assert aside.payloads() + answers == messages
 
 
 def test_an_effect_does_not_wait_for_a_stuck_peer(run, peer, port, tmp_path):

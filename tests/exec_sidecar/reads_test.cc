@@ -117,18 +117,23 @@ TEST_F(ReadsTest, WhatOneCommitCannotConsumeIsMarkedAsFinished) {
 TEST_F(ReadsTest, DoubtIsWrittenOffAfterASecondButNotTheMessageThatAThreadHolds) {
   Read(1);
   Read(2);
-  EXPECT_EQ(reads.WriteOff(now + 999ms, /*keeps_last=*/true), 0U);
-  EXPECT_EQ(reads.WriteOff(now + 1h, /*keeps_last=*/true), 1U);
+  EXPECT_EQ(reads.WriteOff(now + 999ms, Reads::Spared::kLast), 0U);
+  EXPECT_EQ(reads.WriteOff(now + 1h, Reads::Spared::kLast), 1U);
   Commit(kDoubtful);
   EXPECT_THAT(FatesThrough(2), ElementsAre(kInDoubt));
 }
 
+TEST_F(ReadsTest, NoFreshMessageIsWrittenOffWhileARestIsAwaited) {
+  Read(1, 2 * kMiB);
+  EXPECT_EQ(reads.WriteOff(now + 1h, Reads::Spared::kAll), 0U);
+}
+
 TEST_F(ReadsTest, AnOpenRequestNeverClosesTheWindow) {
   ReadRequest(1);
-  EXPECT_EQ(reads.WriteOff(now + 29s, /*keeps_last=*/false), 0U);
+  EXPECT_EQ(reads.WriteOff(now + 29s, Reads::Spared::kAll), 0U);
   Read(2, kMiB);
   Commit(kClean);
-  EXPECT_EQ(reads.WriteOff(now, /*keeps_last=*/false), 1U);
+  EXPECT_EQ(reads.WriteOff(now, Reads::Spared::kAll), 1U);
   Commit(kClean);
   EXPECT_EQ(consumed, 2U);
 }

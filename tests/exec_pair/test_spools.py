@@ -1,0 +1,50 @@
+"""The messages of a spool join those that are set aside."""
+
+import json
+
+import lab as the_lab
+import pytest
+from lab import TIMEOUT_S, eventually
+
+ADDRESS = "192.0.2.31"
+READER = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    say("read", ours.recv(100).decode())
+"""
+
+
+@pytest.fixture
+def gateway(lab, monkeypatch):
+    """One without a WAL, which spools its state when it is stopped."""
+    monkeypatch.setattr(the_lab, "SERVICE", [ADDRESS])
+    monkeypatch.setattr(the_lab, "_SINGLE", the_lab._SINGLE + "wal.always = false\n")
+    lab.add_single("t", ADDRESS, "203.0.113.31")
+    yield ["-g", lab.endpoint("t")]
+    lab.kill("t")
+
+
+def spools(lab):
+    return json.loads(lab.command("t", "spool", "list", "--json") or "null")
+
+
+def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside):
+    first, association = run(READER), peer.connect(port)
+    peer.send(association, b"finished")
+    first.await_saying("read")
+    first.stop()
+    messages = [b"%d" % number for number in range(2000)]
+    for each in messages:
+        peer.send(association, each)
+    eventually(lambda: lab.status("t")["counters"]["sctp"]["messages_received"] == 1 + len(messages))
+    lab.processes["t"].terminate()
+    lab.processes["t"].wait(TIMEOUT_S)
+    lab.start("t")
+    eventually(lambda: spools(lab))
+
+    second = run(READER)
+    assert aside.await_payloads(len(messages), "state_lost") == messages
+    eventually(lambda: spools(lab) == [])
+    peer.connect(port)
+    aside.command("feed", "--all")
+    assert [each.encode() for each in second.await_saying("read", len(messages))] == messages

@@ -1,6 +1,6 @@
 # When the pair lost its state, `hitless exec` threw away messages of which it had the last copy
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** A program was 3,000 messages behind when the standby died, and then the primary with its disk. It read the 278 that its socket held, and then `ECONNRESET`.
 The sidecar had all the others, and no machine had a spool. Nothing counted them.
@@ -23,3 +23,5 @@ A wait without a limit would let a hung program keep the living associations too
 Attacked: three stalled readers, of both styles, each with 1,500 messages unread when the state was lost, and a peer that came back from the same port. Each read all once and in order.
 The wait was attacked in both styles with a twin, while that peer went on sending: a second `SIGTERM`, a reader that never reads, a crash, a killed sidecar, and a twin that owns the next lineage. The living association lost only a killed program's last read.
 A close during the wait was attacked with none, some or all of 20 living messages read. The successor got just the rest.
+
+**How it ended.** The backlog is [set aside](exec-set-aside.md) when the loss becomes known, and removed as the program finishes it. `test_a_successor_can_be_fed_the_backlog*` has a crash of the program and a killed sidecar.

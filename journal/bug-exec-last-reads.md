@@ -37,3 +37,6 @@ Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_l
 
 Attacked: three times. Restarts [waited in vain](bug-exec-restart-waits-in-vain.md), a slow peer that had room just when the time was up saw a hole, and a busy program lost its associations of S1AP, and those to which it only sent heartbeats. All are mended.
 The 29 payload protocols agree with Wireshark's copy of the registry, and are read in the order of the wire.
+
+**How it ended.** [Output commit](exec-output-commit.md) undoes the reads of a program that dies, or sets them aside if they may have had an effect. So the first row of the table was wrong: the two programs differ in their other system calls.
+The overtime and `--rest-for` are gone. The other rows stand, and that entry says what is done and reported for each. `test_what_a_program_had_just_read*` passes.

@@ -20,3 +20,5 @@ A send that must not block waits through a takeover. `hitless-drill --exec` give
 
 Attacked: with 24 threads on a full one-to-many socket, under signals, through takeovers, a pause and a switchover; and with the death of both gateways, a deposition, an abort, `SO_SNDTIMEO` and SIGTERM while `send` waited.
 It broke once: `SCTP_SENDALL` waited for a slow peer on a socket that must not block, and no signal ended that. It is now refused unless all have room (`test_a_full_one_to_many_socket_...`).
+
+**How it ended.** [Output commit](exec-output-commit.md) has replaced the receipts and `--write-behind`. A send returns at once if it has credit, and nothing outside the program can learn of it until it is safe.

@@ -12,3 +12,5 @@ That run's records were not kept, so this is inferred from its numbers. The test
 **Test.** `test_every_open_request_of_a_program_that_dies_is_counted_however_long_ago_it_was_read`.
 
 **Cost.** Requests that the program has dropped on purpose, at any time, are counted too. In other protocols the count is still an estimate by time.
+
+**How it ended.** The count is gone. With [output commit](exec-output-commit.md) the open requests themselves reach the successor.

@@ -1,6 +1,6 @@
 # Under `hitless exec`, a relay that reads a message in pieces forwards some twice
 
-Review: new. Found by a tester. Status: open.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** A relay with a buffer of 8 KiB was killed, or restarted, in the middle of a message of 56 KiB. Its successor began the message anew, so the peer got the first pieces twice. Nothing counts that.
 
@@ -19,3 +19,6 @@ To go on at the offset would lose nothing, but a successor that reads a header f
 **Tests.** `test_a_relay_*forwards_no_piece*` in `tests/exec_pair/test_pieces.py` are expected to fail. Two others there fail with the second attempt: `*[unrelated-write]` and `*leaves_a_begun_message*`.
 
 Attacked: the undoing is whole. Nothing of the second attempt is left in the code, and the tests of the other fixes in bbe5d3f1 still pass.
+
+**How it ended.** With [output commit](exec-output-commit.md) the first write or effect that follows a piece or a peek marks that message, and a successor [sets it aside](exec-set-aside.md) whole.
+No piece is repeated and no message is dropped. The price is that a program which reads a header and then sends a heartbeat needs the operator to feed that message back. `tests/exec_pair/test_pieces.py` has both.

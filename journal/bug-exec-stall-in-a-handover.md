@@ -1,6 +1,6 @@
 # Under `hitless exec`, a stall of the machine used up a program's time to finish
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** All processes were paused for 1.3 s during a planned restart. The program was then cut off in the middle of an answer, its association stayed up, and the peer saw a hole.
 
@@ -19,3 +19,6 @@ A send that waits for the pair earns no overtime and does not mark its associati
 `test_reads.py` failed in two of two runs with random pauses of 1.3 and 2.5 s, and then in none of six, of 0.7 to 2.5 s.
 
 **Cost.** A handover takes longer by the time for which the sidecar was paused or starved, up to those 10 s. A stall early in the overtime still makes an answer's parts seem further apart, so an event loop's answer may be cut without a shutdown, as before.
+
+**How it ended.** With [output commit](exec-output-commit.md) a send does not wait for the pair, and the time in which an effect or a fenced send does is not counted. `test_a_stall_of_the_gateways_alone*` passes in both modes.
+If the program alone stalls beyond `--finish-within`, the request that it holds is set aside. The rules are tested without sleeps in `DrainingTest`.

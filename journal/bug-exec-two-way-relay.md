@@ -28,3 +28,6 @@ Expected to fail: `test_an_answer_is_not_read_before_an_earlier_request_of_its_s
 Attacked: twice. A disconnect's answer passed a request, an answer passed a message that was half read at a peel-off, answers that had been taken back were not given again once no request was open, and a stuck peer stopped all answers.
 A successor with another `--replay` read answers again, or skipped one that had not passed (`test_each_answer_is_read_once_though*`). A program that closed its socket on an answer lost the request which that had passed (`test_a_request_is_not_lost_if*`).
 All are mended. Restarts with short reads, under overload and beside a takeover or a switchover, lost and repeated nothing. A kill during the restart repeated nothing.
+
+**How it ended.** A request now stays unconsumed until it is answered, and a successor is given it again with the T flag ([output commit](exec-output-commit.md)). So no answer is lost, however late: `test_a_planned_restart_loses_no_answer_that_is_held_up` passes.
+Answers still pass requests in a planned restart, and are counted as `answers_read_early`. Without that, each restart of a relay with requests both ways would repeat requests, and the argument above shows that one of the two must be.

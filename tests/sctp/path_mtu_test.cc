@@ -60,7 +60,7 @@ TEST_F(BlackHole, SoundPathCostsTwoProbes) {
 TEST_F(BlackHole, PeersOwnProbeIsAnsweredWithoutComplaint) {
   Open();
   peer.Send(peer.Heartbeat() + peer.Plain(kPad, Bytes(1000)));
-  EXPECT_EQ(peer.Take(), Lines{"HEARTBEAT ACK"});
+  EXPECT_EQ(peer.Take(kHeartbeatAck), Lines{"HEARTBEAT-ACK"});
   EXPECT_FALSE(Logged("unrecognized_chunk"));
 }
 

@@ -108,6 +108,7 @@ uint64_t Tenure::FirstIdAfter(int64_t time_ns) const {
 void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
   if (event.As<client::Accepted>() != nullptr) return;  // It has done its job by waking us.
   if (const auto* writable = event.As<client::Writable>()) {
+    if (writable->association == 0) no_room_until_ns_ = std::min(no_room_until_ns_, now_ns);
     return writable->association == 0 ? outbox_.UnblockAll()
                                       : outbox_.Unblock(directory_.IndexOf(writable->association));
   }

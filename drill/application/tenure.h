@@ -101,6 +101,7 @@ class Tenure {
 
   bool CollectConfirmations();
   bool HasRoom() const;
+  bool MaySend(int64_t now_ns) const { return orders_.origin_ns && now_ns >= no_room_until_ns_; }
   bool QueueWhatIsDue(int64_t now_ns);
   client::Status Commit();
   client::Result CommitShare();
@@ -127,7 +128,8 @@ class Tenure {
   size_t unconfirmed_bytes_ = 0;
   size_t width_ = Outbox::kMostQueues;  // Of the next batch, in associations.
   int64_t resting_until_ns_ = 0;
-  int64_t held_until_ns_;  // What fell due before this was not late by this program's own doing.
+  int64_t no_room_until_ns_ = 0;  // For any send.
+  int64_t held_until_ns_;         // What fell due before this was not late by this program's own doing.
   int64_t next_unblock_ns_ = 0;
 
   // The commit in hand.

@@ -21,6 +21,7 @@ constexpr int64_t kRestPerQueueNs = 2'000;
 // While the events are left unread, so are those that tell of confirmations and of room.
 constexpr int64_t kConfirmationPollNs = 1'000'000;
 constexpr int64_t kRoomPollNs = 100'000'000;
+constexpr int64_t kNoRoomPollNs = 10'000'000;
 constexpr int64_t kSlowCallNs = 1'000'000;
 
 }  // namespace
@@ -31,7 +32,7 @@ std::optional<int64_t> Tenure::Work() {
   const int64_t now_ns = NowNs();
   if (between_lineages_) return now_ns + kRoomPollNs;
   if (spool_ && orders_.reading) ReadSpool(now_ns);
-  if (was_held) held_until_ns_ = now_ns;
+  if (was_held || no_room_until_ns_ > held_until_ns_) held_until_ns_ = now_ns;
   if (!orders_.reading && now_ns >= next_unblock_ns_) {
     outbox_.UnblockAll();
     next_unblock_ns_ = now_ns + kRoomPollNs;
@@ -40,7 +41,7 @@ std::optional<int64_t> Tenure::Work() {
   if (now_ns >= resting_until_ns_) {
     for (size_t commits = 0; commits < kMostCommitsInTurn && !deposed && HasRoom(); ++commits) {
       QueueWhatIsDue(now_ns);
-      if (!uncommitted_ && !(outbox_.has_ready() && orders_.origin_ns)) break;
+      if (!uncommitted_ && !(outbox_.has_ready() && MaySend(now_ns))) break;
       deposed = Commit() == Status::kNotOwner;
       resting_until_ns_ = now_ns + kRestNs * workers_ + kRestPerQueueNs * std::ssize(bookmark_);
     }
@@ -102,7 +103,7 @@ bool Tenure::QueueWhatIsDue(int64_t now_ns) {
 // A commit is refused whole if any of its associations is full. Halving the batch finds out which.
 Status Tenure::Commit() {
   const int64_t now_ns = NowNs();
-  const size_t queues = outbox_.Take(orders_.origin_ns ? width_ : 0, batch_);
+  const size_t queues = outbox_.Take(MaySend(now_ns) ? width_ : 0, batch_);
   const Checkpoint before = checkpoint_;
   ++checkpoint_.commit;
   checkpoint_.counts.sent += batch_.size();
@@ -128,9 +129,14 @@ Status Tenure::Commit() {
   record_.Withdraw(batch_.size() + 1);
   checkpoint_ = before;
   outbox_.PutBack(batch_);
+  held_until_ns_ = now_ns;
+  // The whole application has no room. To blame an association would cost that one its turn.
+  if (result.status == Status::kQueueFull && result.full == 0) {
+    no_room_until_ns_ = now_ns + kNoRoomPollNs;
+    return result.status;
+  }
   if (queues == 1) outbox_.BlockFirst();
   width_ = std::max<size_t>(queues / 2, 1);
-  held_until_ns_ = now_ns;
   return result.status;
 }
 
@@ -182,7 +188,8 @@ void Tenure::PrepareCheckpoint() {
 int64_t Tenure::NextWork(int64_t now_ns) const {
   int64_t next_ns = now_ns + (unconfirmed_.empty() && !spool_ ? kRoomPollNs : kConfirmationPollNs);
   if (!HasRoom()) return next_ns;
-  if (uncommitted_ || (outbox_.has_ready() && orders_.origin_ns)) return resting_until_ns_;
+  if (uncommitted_) return resting_until_ns_;
+  if (outbox_.has_ready() && orders_.origin_ns) return std::max(resting_until_ns_, no_room_until_ns_);
   if (const peer::Entry* message = outbox_.Next(); message != nullptr && orders_.origin_ns) {
     next_ns = std::min(next_ns, *orders_.origin_ns + message->due_ns);
     if (share_) next_ns = std::max(next_ns, now_ns + kRestNs * workers_);  // Most likely it is another's.

@@ -36,6 +36,8 @@ class Throttle {
 
   bool is_idle() const { return state_ == State::kIdle; }
   bool limits() const { return state_ == State::kLimiting; }
+  // Whether input has lately waited so long that a peer's timer may fire before its SACK comes.
+  bool outlasts_timers() const { return !is_idle() && last_least_wait_ + sack_delay_ > 3 * kTargetWait; }
   Duration sack_delay() const { return sack_delay_; }
 
  private:

@@ -11,16 +11,19 @@ void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, I
   const auto local = absl::c_find(tcb.local_addresses, incoming.route.local) - tcb.local_addresses.begin();
   const Ends ends{static_cast<uint8_t>(local),
                   static_cast<uint8_t>(tcb.addresses.IndexOf(incoming.route.remote).value())};
+  // A peer that we have kept waiting resends by another way. To test its paths for that would double the work.
+  const bool is_our_doing = paths.are_answers_late();
   if (ends != came_ || incoming.through_mate() != came_through_mate_) {
     // The peer may have given up on the old way, or found the new one working again.
     for (Path& path : paths.all()) {
+      if (is_our_doing && path.errors == 0) continue;
       if (came_.AreOf(path) || (ends.AreOf(path) && path.errors > 0)) paths.Suspect(path, kWorthAsking);
     }
     came_ = ends;
     came_through_mate_ = incoming.through_mate();
     came_since_ = now;
   }
-  if (!duplicate) return;
+  if (!duplicate || is_our_doing) return;
   for (Path& path : paths.all()) {
     if (last_taken_.AreOf(path)) paths.Suspect(path, kDoubted);
   }

@@ -33,6 +33,7 @@ class MateFeed {
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
+  void GuaranteeSnapshot(bool guaranteed) { follower_.feed().pacer().SetGuaranteed(guaranteed); }
   AwakeTime piece_carried_at() const { return piece_carried_at_; }
   Duration round_trip() const { return round_trip_; }
   pair::Incarnation incarnation() const { return incarnation_; }

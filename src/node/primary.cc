@@ -248,10 +248,16 @@ pair::Progress Primary::progress() const {
   return progress;
 }
 
+// While much is held, the quickest way to a standby is to let the applications read it at full speed.
 void Primary::NoteCatchUp() {
+  constexpr size_t kMostHeldToYield = 128 * kMiB;
   const AwakeTime awake = context_.watch.awake();
-  if (!session() || durability_.mate_gates()) return catch_up_.Note(awake, 0s, 0s);
-  catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
+  if (!session() || durability_.mate_gates() || mate_->follower().snapshot_size() > kMostHeldToYield) {
+    catch_up_.Stop();
+  } else {
+    catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
+  }
+  if (mate_) mate_->GuaranteeSnapshot(catch_up_.paces());
 }
 
 void Primary::HandOverIfStarved() {

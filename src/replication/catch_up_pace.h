@@ -13,7 +13,7 @@ namespace hitless::replication {
 // soon as it stands still. And if it falls far behind all the same, no mate is waited for again for a while.
 class CatchUpPace {
  public:
-  // `delay` is of the oldest batch that the mate has not acknowledged, and zero if no mate is catching up.
+  // `delay` is of the oldest batch that the mate has not acknowledged.
   // `carried_at` is when the link last carried a good part of a batch.
   void Note(AwakeTime awake, Duration delay, Duration round_trip, AwakeTime carried_at = kLongAgoAwake) {
     if (std::exchange(oldest_, awake - delay) != awake - delay) moved_at_ = awake;
@@ -27,6 +27,12 @@ class CatchUpPace {
     if (falls_behind && delay > kBehind + 2 * round_trip && delay <= kHopeless) return Enter(State::kPaced, awake);
     if (delay > kPrompt + 2 * round_trip) entered_at_ = awake;
     if (awake >= entered_at_ + kFreeAfter) state_ = State::kFree;
+  }
+
+  // While no mate is catching up.
+  void Stop() {
+    if (state_ == State::kPaced) state_ = State::kFree;
+    looked_at_delay_ = 0s;
   }
 
   bool paces() const { return state_ == State::kPaced && moves_; }

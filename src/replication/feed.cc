@@ -8,6 +8,7 @@ const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake, 
   if (!std::exchange(wants_receipt_, false) && open_.empty()) return nullptr;
   sealed_ = sealed_.next();
   backlog_ += open_.size();
+  pacer_.OnSealed(open_.size() - std::min(open_.size(), snapshot_bytes), snapshot_bytes);
   pacer_.OnSent(snapshot_bytes);
   ByteBuffer facts = TakeContent(open_, spares_, unacknowledged_.size());
   return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes, through});

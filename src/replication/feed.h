@@ -52,8 +52,7 @@ class Feed {
   Position sealed() const { return sealed_; }
   Position acknowledged() const { return acknowledged_; }
   Pacer& pacer() { return pacer_; }
-  // A log that fills the link would leave a snapshot no room, so that may always be a part of the turn's batch.
-  size_t snapshot_allowance() const { return std::max(pacer_.allowance(), pacer_.LeastBeside(open_.size())); }
+  size_t snapshot_allowance() const { return pacer_.allowance(); }
 
  private:
   ByteBuffer open_;

@@ -18,7 +18,13 @@ constexpr Duration kPeriod = 500ms;
 size_t Pacer::allowance() const {
   // The first batch may be the only one that ever meets no queue, so its delay should not be mostly its own length.
   const bool first = in_flight_ == 0 && least_delay_ == Duration::max();
-  return std::min(first ? kLeastWindow : kPerTurn, window_ - std::min(window_, in_flight_));
+  const size_t room = std::max<size_t>(window_ - std::min(window_, in_flight_), std::max<int64_t>(earned_, 0));
+  return std::min(first ? kLeastWindow : kPerTurn, room);
+}
+
+void Pacer::OnSealed(size_t live_bytes, size_t snapshot_bytes) {
+  const int64_t change = static_cast<int64_t>(live_bytes / 2) - static_cast<int64_t>(snapshot_bytes);
+  earned_ = guaranteed_ ? std::clamp<int64_t>(earned_ + change, -int64_t{kGreatestWindow}, kPerTurn) : 0;
 }
 
 void Pacer::OnAcknowledged(size_t bytes, Duration delay, AwakeTime awake) {

@@ -15,8 +15,11 @@ class Pacer {
   // How many bytes of snapshot this turn may add.
   size_t allowance() const;
 
-  // However long the queue, a turn that has `bytes` in all may have this much snapshot among them.
-  static size_t LeastBeside(size_t bytes) { return bytes / 3; }
+  // A log that fills the link leaves a snapshot no room. While new work yields to it, the snapshot therefore earns a
+  // third of the link, however long the queue.
+  void SetGuaranteed(bool guaranteed) { guaranteed_ = guaranteed; }
+  // For every batch.
+  void OnSealed(size_t live_bytes, size_t snapshot_bytes);
 
   // A batch may be this much later without having met a queue, as when it waits for a loss to be mended.
   void Tolerate(Duration lateness) { tolerated_ = lateness; }
@@ -29,6 +32,8 @@ class Pacer {
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
+  bool guaranteed_ = false;
+  int64_t earned_ = 0;  // bytes; one step of a snapshot may overdraw it
   Duration tolerated_{};
   Duration least_delay_ = Duration::max();
   AwakeTime prompt_at_ = kLongAgoAwake;  // when a batch last met no queue

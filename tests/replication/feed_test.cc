@@ -7,6 +7,24 @@ namespace {
 
 constexpr AwakeTime kOpenedAt{100s};
 
+// Each step of this snapshot is sixteen times a turn's live facts, and nothing is acknowledged.
+TEST(Pacer, SnapshotThatIsGuaranteedTakesAThirdOfAFullLinkAndNoMore) {
+  for (const bool guaranteed : {false, true}) {
+    constexpr size_t kLive = 500, kStep = 8000;
+    constexpr int kTurns = 10'000;
+    Pacer pacer;
+    pacer.SetGuaranteed(guaranteed);
+    pacer.OnSent(16 * kMiB);
+    size_t sent = 0;
+    for (int turn = 0; turn < kTurns; ++turn) {
+      const size_t snapshot = pacer.allowance() > 0 ? kStep : 0;
+      pacer.OnSealed(kLive, snapshot);
+      sent += snapshot;
+    }
+    EXPECT_NEAR(sent, guaranteed ? kTurns * kLive / 2 : 0, kStep);
+  }
+}
+
 TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
   Feed feed;
   for (const uint64_t index : {4, 5}) {

@@ -1,6 +1,6 @@
 # A lowered receive limit made peers abort
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** The application was 40 MB behind, and a `reload` set `receive_memory` to 16 MiB, or `peer_receive_memory` to 4 MiB. The first peer aborted 3.6 s later, and dozens followed.
 
@@ -18,3 +18,5 @@ A successor does not know the former limit. It does the same where unread messag
 Attacked: a successor took no probes from a few large peers, each of which held a little more than its half of the new limit. An overdrawn node now shows that their limits were lowered too: `*OfAFewLargePeers`.
 
 Attacked: with 40 MB held and a limit of 8 or 12 MiB, a kill, a switchover, and a power cut followed by a switchover lost no association.
+
+**How it ended.** The primary's heartbeats say that it is overdrawn, and a successor that hears that, has other limits or comes from a WAL counts the reserve from what it holds (`LoweredLimit.SuccessorThatHoldsAFifthTooMuchEndsNoAssociation`).

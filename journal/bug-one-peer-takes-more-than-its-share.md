@@ -20,3 +20,5 @@ A cap that follows the application's rate would not do either: a window that has
 
 **Left to try.** A fair order: keep each peer's messages apart, and number them in turn only as they are offered. Deliveries are now numbered as they arrive, and the log, the snapshots, the rejoin and the spool rest on that, so it could not pair with 1.0.0.
 The 65,536 that are offered ahead would have to shrink too. The test would then move to the mailbox, since at the engine it and `BusyPeer...` have the same input. It has not been built.
+
+**Since then,** a peer may have as much unread as the application reads of it in half a second (`sctp::UnreadLimits`, `ReassemblyMemory.QuietPeerDoesNotWaitBehindAllThatAnotherHasSent`). A flood that comes while the application reads nothing, or within the first half second, still gets its windows, and is read first.

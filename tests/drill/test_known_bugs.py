@@ -83,8 +83,7 @@ def simulate(kind, seed):
     subprocess.run([simulator, "--class", kind, "--seed", str(seed), "--seeds", "1"], check=True)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-load-costs-the-standby.md; any change may shift the dice")
-@pytest.mark.parametrize("seed", [3978])
+@pytest.mark.parametrize("seed", [mended(3978)])
 def test_surges_keep_the_three_seconds(seed):
     simulate("surges", seed)
 

@@ -199,7 +199,7 @@ void AddProcess(const Report& report, Scrape& scrape) {
   scrape.Gauge("spare_capacity_ratio", "What the primary would have left if it served alone", report.spare_capacity());
   scrape.Gauge("starved", "Whether other programs fill this machine's cores", report.status.starved);
   scrape.Counter("loop_stalls", "Times that the loop was held up for half a lease", report.loop.stalls);
-  scrape.Counter("flipped_bits", "Bits of held messages that had flipped, and were put right", Payload::repairs());
+  scrape.Counter("payload_repairs", "Bits of held messages that had flipped, and were put right", Payload::repairs());
   scrape.Counter("packets_received", "Peers' packets read from the kernel", report.packets_received);
   scrape.Counter("packets_sent", "Packets handed over for the peers", report.packets_sent);
   scrape.Counter("packets_not_sent", "Packets for the peers that were dropped here", report.packets_not_sent);

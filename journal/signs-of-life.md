@@ -1,0 +1,10 @@
+# Signs of life while output is held
+
+**Decision.** Once no output has left for 250 ms, the primary answers a HEARTBEAT at once, and DATA with a COOKIE ACK. Neither reveals a fact, and both need the lease. It stops after 12 s.
+
+**The problem.** A lone primary whose disk froze for 1.5 s lost hundreds of associations, nearly all with carrier timers, which bear 0.7 s of silence.
+
+**Why not a SACK with a closed window.** It would have to repeat exactly the last one that was released, with its gap blocks, or look old or like reneging. The store has gone on since, so every SACK would have to be remembered as it leaves.
+And it would not help: usrsctp [clears its count of timeouts](bug-full-memory-costs-associations.md) only for a SACK of new DATA, and Linux only while one chunk is outstanding. A COOKIE ACK clears usrsctp's, up to its limit of 30 sends.
+
+**Linux** ignores the COOKIE ACK, so only the answers to its heartbeats help it. That was not measured.

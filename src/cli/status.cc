@@ -113,6 +113,14 @@ void PrintSpools(const Node& node) {
   }
 }
 
+// The first line names the checks that keep the pair from being protected. These do not, but have shown nothing.
+void PrintUntested(const Json& status) {
+  for (const Json& check : status.value("checks", Json::array())) {
+    if (check.at("check") == "some-peers" && check.at("result") == "nothing-to-test")
+      PrintRow("untested", Text(check.at("node")) + "'s way to the peers: no association can show it");
+  }
+}
+
 std::string ExposureIn(const Json& methods) {
   if (methods.is_null() || methods.at("exposed") == 0) return "";
   return fmt::format("; {} associations are EXPOSED, and may stall for over 3 s if a machine dies",
@@ -138,6 +146,7 @@ void Print(const Pair& pair, const Json& self, bool away) {
   }
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (primary.ok()) PrintLoad(*(*primary)->status);
+  PrintUntested(self);
   for (const Node& node : pair.nodes) PrintMemoryAlone(node);
   for (const Node& node : pair.nodes) PrintSpools(node);
   self.at("failover_method").is_null() ? PrintRow("failover", "unknown: the primary does not answer")

@@ -137,6 +137,4 @@ bool LossComparison::LosesMuch(Side side) const {
   return lately.spells >= kLeastSpells && lately.rate() >= kHeavyRate;
 }
 
-double LossComparison::RateOf(Side side) const { return InLast(kLongestWindow / 4, side).rate(); }
-
 }  // namespace hitless::pair

@@ -36,8 +36,6 @@ class LossComparison {
   Loss of(Side side) const { return blames_[Index(side)].loss; }
   // Whatever the mate does, which may be unable to probe.
   bool LosesMuch(Side side) const;
-  // The share of its probes that it has lost in the last minute or so.
-  double RateOf(Side side) const;
 
  private:
   struct Totals {

@@ -1,6 +1,6 @@
 # One application kept the role moving
 
-Review: B22. Found by an outside review. Status: partly mended.
+Review: B22. Found by an outside review. Status: mended.
 
 **How it showed.** One of two applications spoke only to whichever machine was the standby. That made 15 switchovers in 20 s, for everybody.
 
@@ -18,3 +18,5 @@ Review: B22. Found by an outside review. Status: partly mended.
 *Left to try:* a standby that relays an application's connection to the primary would serve both. It has not been built.
 
 Attacked: twice, and it broke both times. An application that spoke to the primary again just before the swap was never counted, so the reason is now noted when the primary asks. Then the failed attempt above was undone. The doubling broke too: an honest application that had once been followed shared a rogue's ten minutes from then on. Only those followed last now wait longer. `HonestApplication.*` fails with the failed attempt put back.
+
+**How it ended.** The pause now doubles without a cap and is never forgiven ([one verdict](one-verdict.md)). The first switchover is a limit, since an honest application gives the same input.

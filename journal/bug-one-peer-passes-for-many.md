@@ -1,6 +1,6 @@
 # One peer passed for many, and forced switchovers
 
-Review: B22, X4. Found by an outside review. Status: partly mended.
+Review: B22, X4. Found by an outside review. Status: mended.
 
 **How it showed.** A peer put a made-up address first on each of 15 associations, by ASCONF, and ignored the primary's large probes. That made 28 switchovers in 20 s. One of only two peers could also force one, by losing most of the primary's probes.
 
@@ -22,3 +22,5 @@ The rule must therefore move the role for both or for neither, and for neither w
 Left to try is a standby that adopts the primary's address. The same peer could then move that address in place of the role, which would cost the others no less.
 
 Attacked: an application could [do the same](bug-one-application-moves-the-role.md). The outside check's `block` passed. The rule for two peers was only read, and kept: a verdict of loss also makes a standby ignore the honest one.
+
+**How it ended.** The pause now doubles without a cap and is never forgiven ([one verdict](one-verdict.md)). The first switchover is a limit, since an honest peer gives the same packets.

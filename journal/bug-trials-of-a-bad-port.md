@@ -43,3 +43,5 @@ To confirm at 12 ms was tried: it left the share as it was, and made 26 verdicts
 Attacked: equal rate limits on both machines, and loss that both share, convicted nobody. Loss of 15% on one machine keeps it at 176 probes a second for as long as it lasts, where it sent 76. With carrier peers, the mate was killed while either machine played dead, and 0.4 s after that had ended. No association was lost, and none waited over 1.5 s; without the fix they waited 4.9 s.
 `NarrowWay.AnswersAgainAsSoleSurvivor*` keeps one of those cases. A flapping verdict was only read.
 The gentle probes were attacked with real gateways and an idle usrsctp peer: a limit of 70 packets a second on the primary or on both, and shared loss of 10%, convicted nobody. Loss of 45% moved the role in 0.9 s.
+
+**How it ended.** Quick probes now need four losses of gentle ones within a second, which mends the rate limit ([one verdict](one-verdict.md)). Probes can still be lucky.

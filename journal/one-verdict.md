@@ -1,0 +1,82 @@
+# One verdict on health
+
+**Decision.** Each node only measures, and the primary alone judges, from checks that have a result and an age.
+The probes of the two machines are compared in pairs of rounds over a sliding window, and one rule moves the role.
+The answers became true, but the code did not become smaller.
+
+## The problem
+
+"Protected" meant that no flaw was known. A test that had never been made counted as passed. Each node judged itself, the two combined their flags, and each command added exceptions of its own.
+Twelve wrong answers were open, seven of them with a test that was expected to fail.
+
+## What each step gained
+
+| step | by itself |
+| --- | --- |
+| Checks with ages, and a verdict in the heartbeat | The nodes cannot disagree, even about a check that one does not know. `drain` lost its four rules. The disk, the spool and the route each became one line. |
+| One rule for the role | Three rules and two timers became a comparison of what each machine would lack. A pause that doubles without a cap allows one application twenty switchovers a year on each machine, where it had one every two minutes. |
+| Each node reports the outcomes of its rounds | The Bloom filter, the paged list and the vouching went. A subject that the mate has not reported is unknown, where it had counted as answered. Shared faults are no longer blamed on one machine. |
+| Stateless probes are a subject of their own | Five flags about handshakes and echoes went. |
+| One test of loss, over windows of 0.4 s to 200 s | It replaced the trial and the tally. One loss in thirty is reported within two minutes; before, it never was. |
+| A late node probes on, and counts only answers | It stays protected while its answers are half a second late. One that reads none is untested, and keeps its role. |
+
+A heartbeat carries the latest 48 outcomes, each for at least 12 ms. That needs no paging, however many peers there are.
+
+## Quick probes and rate limits
+
+A port that loses 36% should be blamed within a second, before a peer's second timeout. But quick probes can exceed a rate limit, and cause the loss that they find.
+The limit here is 70 packets a second, of which traffic takes 30, and one packet in 200 is lost anyway.
+
+| design | blamed late, of 200 | behind the limit |
+| --- | --- | --- |
+| d15bcc54: any gentle loss allows 2 s of quick probes | at most 10 | called faulty 18% of the time |
+| Each loss buys 4 quick probes, beside ten a second (bdbc001e) | 32 | not blamed in 2 runs |
+| The same, buying 6 or 8 | 15, 12 | not blamed in 2 runs each |
+| Buying 4, beside one every 50, 48 or 40 ms | 10, 8, 4 | blamed in 2 runs of 2, 0 of 12, and 6 of 12 |
+| Four losses within a second allow quick probes; gentle ones every 40 ms | 41 | never blamed in 12 runs |
+| The same, and the standby hears of the primary's retransmissions | 10 | never blamed in 12 runs |
+| **The same, every 36 ms** | **5** | **never blamed in 12 runs** |
+| Every 32 ms | not measured | blamed in 4 runs of 12 |
+
+**A wrong guess** was that a chance loss could not keep bought probes going. Once the bucket is empty, each probe buys four more. So that design passed or failed by luck.
+A lower limit than this one, or four chance losses in a second, can still have a sound machine blamed.
+
+## What the simulator found
+
+The class `verdicts` begins a fault of 12 s, and cuts a machine's power if the pair goes on saying "protected". At first 20 seeds of 200 failed, and three of those by the test's own mistake. In the end 1 of 1,200 did.
+
+- Blame on an association's probes outlived a cut that stateless probes had seen end. A stateless answer now clears it, if those had failed too.
+- A standby that was held down forgot an address before it could be cleared there. It now asks once more.
+- A multihomed peer came back under its other address, and left blame on the first. That was 1% of the seeds.
+- Probes that met the end of an association counted as loss, so a port was never cleared amid churn.
+- A trial of a held-down standby was too short for the 48 answers that cleared heavy loss. It takes 32 at most.
+- An outage that both machines shared passed for light loss of one, because runs of up to eight losses counted as scattered, however long they took. They must now end within 300 ms. A unit test found this one.
+
+The seed that is left (570) stays unprotected for over 5 s after heavy loss with adoption; it was not traced. A disk that had failed is left out of the 5 s.
+Two more stalls were seen once each in 300 seeds, and neither is mended. One took 3,012 ms, with a whole signaling network cut; the class no longer times that case.
+The other took 3,090 ms, with `wal.always` off and a disk that was slow but passed its trial.
+
+## Peers that take only one address
+
+A NAT or a firewall may admit only the address that the peer has dialled. With adoption a crash is hitless there, but the standby was blamed for ever.
+
+| option | |
+| --- | --- |
+| A peer is no evidence until one of its associations has been answered on both sides, and then for good | A peer that dials either address in turn was blamed for ever. The primary, cut off just as the first association opened, kept its role: 1 of 512 `cuts` seeds. |
+| **The same, for 10 s; and a primary that was not handed its role gives way all the same** | 300 `walls` seeds and 512 `cuts` seeds pass. It costs one needless switchover if every peer takes only the standby's address. |
+| The primary borrows the standby's address, to see whether the peer ignores the address or the machine | It would tell the two apart where the standby is the one in doubt. Not built. |
+
+So with adoption, a port that was broken before a peer ever answered it goes unreported, unless it has lost ARP too. Before, it was reported.
+
+## The size
+
+The aim was much less code. The files that measure and judge health, with the commands' rules, had 2,918 lines and have about 3,250.
+Of those, 131 translate for a mate of d15bcc54, and go with it. The ages, the repeated checks, the paths' states and the peers that take one address are new.
+**Our wrong guess** was that one comparison would make the special cases fall away. It did for the comparison, but each of these still holds up a stall or an answer that a test demands:
+
+| what could go | what it would cost |
+| --- | --- |
+| Ignoring peers, so that they leave a bad port | Without adoption, a peer waited 4.6 s where it waits 1.3 s. |
+| Stateless probes of peers that have left | A broken port would pass for sound amid churn. |
+| The hold-down | Peers with factory timers waited 15 s where they wait 2 s. |
+| The small probes | A primary that is cut off would give way after 0.6 s and not 0.1 s, and carrier peers abort after 0.7 s. The witnesses need them too. |

@@ -35,8 +35,9 @@ The limit here is 70 packets a second, of which traffic takes 30, and one packet
 | Buying 4, beside one every 50, 48 or 40 ms | 10, 8, 4 | blamed in 2 runs of 2, 0 of 12, and 6 of 12 |
 | Four losses within a second allow quick probes; gentle ones every 40 ms | 41 | never blamed in 12 runs |
 | The same, and the standby hears of the primary's retransmissions | 10 | never blamed in 12 runs |
-| **The same, every 36 ms** | **5** | **never blamed in 12 runs** |
+| The same, every 36 ms | 5, and 13 after unrelated changes | never blamed in 12 runs |
 | Every 32 ms | not measured | blamed in 4 runs of 12 |
+| **Every 36 ms, with a burst after a quiet time.** Bursts of 4 and 6 were measured, and we took 5 | 3 and 6; 0 and 0 | never blamed in 12 runs each |
 
 **A wrong guess** was that a chance loss could not keep bought probes going. Once the bucket is empty, each probe buys four more. So that design passed or failed by luck.
 A lower limit than this one, or four chance losses in a second, can still have a sound machine blamed.

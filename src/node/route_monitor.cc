@@ -212,8 +212,7 @@ void RouteMonitor::ProbeForLoss(const sctp::Store& store) {
   const sctp::Counters& engine = context_.counters.sctp;
   counts_.retransmissions =
       static_cast<uint8_t>(engine.retransmission_timeouts + engine.duplicate_chunks + engine.fast_retransmits);
-  if (context_.watch.AwakeSince(probed_for_loss_at_) < context_.peer_checks.loss().PauseBetweenProbes()) return;
-  probed_for_loss_at_ = context_.watch.awake();
+  if (!context_.peer_checks.loss().PollProbe()) return;
   auto next = peers_.upper_bound(last_probed_for_loss_);
   for (size_t tries = 0; tries < std::min(peers_.size(), kAssociationsPerStep); ++tries, ++next) {
     if (next == peers_.end()) next = peers_.begin();

@@ -99,7 +99,6 @@ class RouteMonitor {
   uint32_t last_voter_to_answer_ = 0;
   AwakeTime several_answered_at_ = kLongAgoAwake;
   IpAddress last_probed_for_loss_;
-  AwakeTime probed_for_loss_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::node

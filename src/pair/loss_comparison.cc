@@ -27,6 +27,7 @@ constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby 
 
 constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
+constexpr int kGentleBurst = 5;
 constexpr Duration kQuickPause = 4ms;
 constexpr Duration kPauseOnceLossy = 24ms;
 
@@ -53,6 +54,17 @@ void LossComparison::Step(const std::array<LossCounts, 2>& counts) {
   if (is_first) samples_.assign(2, std::array(samples_.back()));
   if (both_lose()) both_lost_at_ = watch_.awake();
   for (const Side side : kSides) Judge(side);
+}
+
+// A limit allows a short burst after a quiet time. So the first sign of loss is followed by a few probes at once.
+bool LossComparison::PollProbe() {
+  const AwakeTime now = watch_.awake();
+  if (now < probed_at_ + kQuickPause) return false;
+  const Duration pause = PauseBetweenProbes();
+  if (now < probed_at_ + pause && (pause == kRoutinePause || now < gentle_at_)) return false;
+  probed_at_ = now;
+  gentle_at_ = std::clamp(gentle_at_, now - kGentleBurst * kGentlePause, now) + kGentlePause;
+  return true;
 }
 
 // Quick probes could exceed a rate limit, and so cause the loss that they find. So they begin only when one machine has

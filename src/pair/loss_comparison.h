@@ -30,8 +30,8 @@ class LossComparison {
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
 
-  // Of those that measure loss.
-  Duration PauseBetweenProbes() const;
+  // Whether this machine is to send another of the probes that measure loss.
+  bool PollProbe();
 
   Loss of(Side side) const { return blames_[Index(side)].loss; }
   // Whatever the mate does, which may be unable to probe.
@@ -54,12 +54,15 @@ class LossComparison {
   };
 
   Totals InLast(size_t samples, Side side) const;
+  Duration PauseBetweenProbes() const;
   void Judge(Side side);
   void Set(Side side, Loss loss, double rate);
   bool both_lose() const;
 
   const Watch& watch_;
   std::deque<std::array<Totals, 2>> samples_;  // ten a second; the last is of the present
+  AwakeTime probed_at_ = kLongAgoAwake;
+  AwakeTime gentle_at_ = kLongAgoAwake;  // when the next probe would keep to the gentle rate
   AwakeTime sampled_at_ = kLongAgoAwake;
   AwakeTime answered_at_ = kLongAgoAwake;  // to either machine
   AwakeTime both_lost_at_ = kLongAgoAwake;

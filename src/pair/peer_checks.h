@@ -70,6 +70,7 @@ class PeerChecks {
   // Whether there are peers, and each may be taking only one of the pair's addresses.
   bool cannot_compare() const { return found_.has_incomparable && !found_.has_comparable; }
   const LossComparison& loss() const { return loss_; }
+  LossComparison& loss() { return loss_; }
 
   // For the probing, and the heartbeats.
   const std::vector<Urgent>& urgent() const { return found_.urgent; }

@@ -26,3 +26,6 @@ Attacked: a single gateway filled its disk, and is mended. The rig's `lone-disk`
 **An attempt that failed.** We let the gate of a lone primary with a failed WAL pass output that follows only an owner's claim. The test above then passed, but the attempt failed two other unit cases.
 Once any peer had sent a message, the claim waited behind that, and nobody attached. And after a restart the WAL named the former owner again, though its successor had been confirmed: two instances had then been told that they own the mailbox.
 A release may also wait for a commit, which needs the disk in any case. So it was undone.
+
+**Later.** [The pair now owns its spools](pair-owns-its-spools.md), and one that would take the WAL's room stays in memory, where it is read and copied. The tests are `UnsavedSpool.StaysInMemory*` and `SpoolCopies.SpoolThatWouldTake*`.
+A disk that something else has filled still stops a lone primary.

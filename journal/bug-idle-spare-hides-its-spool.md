@@ -1,6 +1,6 @@
 # A spare's spool raised no alert, and reaches no application
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** A site was shut down in order while a spare was the primary, and the spares were started last, as the guide said. The pair made a cold start.
 11,941 SACKed messages then lay in the spare's spool, and nothing said so.
@@ -24,3 +24,6 @@ The [runbook](../docs/runbook.md#hitlessspoolwaiting) has the operator copy the 
 **Cost.** Each scrape lists a folder for each pair that the machine has served, and reads the first frame of each spool.
 
 Attacked: a spare whose disk had failed a spool refused `reclaim --force`, showed the spool once it was displaced, and wrote it later. One whose first write hangs is reclaimed, and shows nothing.
+
+**How it ended.** [The pair now owns its spools](pair-owns-its-spools.md), and a spare hands its own to the primary. `late-spare` passes, and the simulator no longer has an operator bring the spare in.
+The quick test is `test_idle_spares_spool_reaches_both_nodes*`.

@@ -1,6 +1,6 @@
 # A spool's release succeeded though the gateway had refused it
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended.
 
 **How it showed.** Two twins read a spool, the owner was paused now and then, and no machine failed. In two runs of six, both acted on one batch, each after a release that had succeeded.
 
@@ -35,3 +35,6 @@ A cursor, `ReleaseSpool` and `SpoolOpened` gain 16 bytes for each other spool, w
 If it is cut short, one more `Spooled` comes, with nothing to read.
 
 Attacked: with a spool on each machine, twins that were paused or killed some 80 times lost and repeated nothing in nine runs. But what was released while one machine was away came again from its spool, though the successor reached both.
+
+**How it ended.** [The pair now owns its spools](pair-owns-its-spools.md), and a release is a fact in the log, by names. The claim above that no fix is possible held only while releases lived beside the files.
+The tests are `SpoolReleases.*` and `Spools.ReleaseWhileAMachineWasAway*`. Those of one machine's refusal went with that protocol.

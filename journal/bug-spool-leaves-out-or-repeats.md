@@ -39,7 +39,7 @@ It is no better with an owner that is within reach, and would tell the reader wh
 So such a word would only make the repeat rarer, and at the price of a loss: that commit's checkpoint is only in a process which is now the twin, and must throw its state away at the next `Resumed`. Nothing was built.
 An application that acts only on accepted commits has no repeat, since `AwaitAcceptance` says `kStateLost` for this one.
 
-**Open: the spool of a machine that was away repeats to a successor what was released meanwhile.** The messages are flagged and have their names. [One fix lost a message](bug-refused-release-succeeds.md), and another is left to try.
+**Mended: the spool of a machine that was away repeated to a successor what was released meanwhile.** [A release is now a fact in the log](pair-owns-its-spools.md).
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.
 Attacked again: since only the last owner is told `exact`, the rig excused a message that was missing from a successor's spool. It now takes the gateways' word for which spools are exact, and finds such a planted loss.

@@ -15,3 +15,5 @@ The thread reports a spool before it writes. After 10 s without a report, the sp
 **Cost.** The three commands may wait for 30 s, even with `--force`, and refuse a spool that takes longer than that to write.
 
 **Left alone.** For the first 10 s of a hang the pair may say "protected", so that a disk which merely stalls does not make the verdict flicker.
+
+**Later.** [The pair now owns its spools](pair-owns-its-spools.md). A spool is a flaw until both disks have it, so those 10 s are gone. A disk that hangs counts as failed after 5 s, and the spool is then read and copied from memory.

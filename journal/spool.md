@@ -3,6 +3,8 @@
 **Decision.** Nothing of an ended lineage enters an application's events. Each node writes what it has left to a spool on its disk, which the application reads
 apart and releases. Every message has a name that is the same in every copy, so a repeat can be told and nothing need be held back.
 
+The spools now [belong to the pair](pair-owns-its-spools.md), and the primary merges them.
+
 ## The problem
 
 [Salvage](salvage.md) put what was left of a lineage into the event stream, whose promise is exactly once and in order. But the commit cursor may have died with the

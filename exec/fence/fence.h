@@ -30,8 +30,6 @@ class Fence {
   // Once no fate can change any more. It passes on the rest of the output.
   void Finish();
 
-  // A thread that waits here sleeps, but is not at rest. Ask this after looking at the threads.
-  bool HasWaiters() const { return !waiters_.empty() || filter_.HasCall(); }
   // The program has asked for what it cannot be given. The reason has been logged.
   bool must_end_program() const { return must_end_program_; }
 

@@ -24,7 +24,6 @@ class Filter {
   int AwaitInstalled();
 
   int descriptor() const { return listener_.get(); }
-  bool HasCall() const;
   std::optional<seccomp_notif> Next() const;
   // Both return false if the caller is no longer waiting.
   bool Continue(uint64_t call) const;
@@ -33,6 +32,8 @@ class Filter {
   bool ReturnCopy(uint64_t call, const Descriptor& descriptor) const;
 
  private:
+  bool HasCall() const;
+
   std::vector<sock_filter> instructions_;
   Descriptor parents_end_, childs_end_;
   Descriptor listener_;

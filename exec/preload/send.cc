@@ -98,14 +98,20 @@ bool Belongs(const Handle& handle, sctp_assoc_t id) {
 }
 
 // The sidecar says EINPROGRESS while it cannot tell yet whether an address is that of the peer which has listed it.
+// The thread counts as at work while it naps, or the sidecar would take the program to have finished with its reads.
 Answer AskUntilKnown(const Handle& handle, const Question& question) {
   constexpr timespec kNap{0, 5'000'000};
   constexpr int kMostNaps = 600;  // longer than a takeover
-  for (int naps = 0; naps < kMostNaps; ++naps) {
-    if (Answer answer = Ask(handle, question); answer.reply.error != EINPROGRESS) return answer;
+  const bool was_at_work = IsAtWork();
+  Answer answer = Ask(handle, question);
+  for (int naps = 0; naps < kMostNaps && answer.reply.error == EINPROGRESS; ++naps) {
+    if (!IsAtWork()) BeginWork(handle.index);
     syscall(SYS_nanosleep, &kNap, nullptr);
+    answer = Ask(handle, question);
   }
-  return {{.error = EADDRNOTAVAIL}};
+  if (!was_at_work) EndWork();
+  if (answer.reply.error == EINPROGRESS) answer.reply.error = EADDRNOTAVAIL;
+  return answer;
 }
 
 // Which association the message is for. One to a new address opens it (RFC 6458, 3.1.3).

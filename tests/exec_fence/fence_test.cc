@@ -79,7 +79,7 @@ class FenceTest : public ::testing::Test {
   bool IsStopped(const std::function<void()>& program) {
     Start(program);
     RunUntil([&] { return work.effects != 0; });
-    return child != 0 && fence->HasWaiters();
+    return child != 0;
   }
   void RunToEnd() {
     RunUntil([] { return false; });

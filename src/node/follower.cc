@@ -98,7 +98,8 @@ void Follower::AdvanceSnapshot() {
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
     Restate(SnapshotEnded{log_.replica().resumptions, log_.replica().associations.orphans(),
-                          log_.replica().mailboxes.releases(), log_.replica().associations.accounts().CountersOfNamed()});
+                          log_.replica().mailboxes.releases(),
+                          log_.replica().associations.accounts().CountersOfNamed()});
     snapshot_.reset();
     holdings_.reset();
     snapshot_end_ = feed_.sealed().next();

@@ -15,7 +15,6 @@ def _return_as_spare_for_both(fleet, gateway):
     text = gateway.config.read_text().replace("vacant_after_ms = 2500", 'other_pairs = ["other"]')
     text = text.replace("[arbiter]", "[arbiter]\npoll_ms = 60000")
     gateway.config.write_text(text)
-    (gateway.config.parent / "state/spare/serving.txt").write_text("nothing\n")
     fleet.power_on(("pair0", "a"))
     eventually(lambda: fleet.spare_states().get("pair0-a") == "idle")
 

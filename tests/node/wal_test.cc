@@ -493,16 +493,18 @@ TEST_P(FullWalAfterARestoration, LosesNothingAndIsNotResumedOnceTheStandbyCouldT
 INSTANTIATE_TEST_SUITE_P(AtAnyMoment, FullWalAfterARestoration,
                          testing::Combine(testing::Values(0, 1, 2, 3, 4, 6, 8, 12, 24, 100, 600), testing::Bool()));
 
-TEST_F(WalAfterARestoration, ThatHasStoppedALonePrimaryIsGivenUpWhenTheMateReturns) {
+TEST_F(WalAfterARestoration, ThatHasStoppedALonePrimaryIsErasedOnceTheMatesDiskHasMore) {
   pair.arbiter() = former;
   pair.Kill(Side::kB);
   pair.RunFor(1s);
   pair.sound_disk = Side::kB;
   pair.disk_full = true;
   ASSERT_FALSE(IsSackedWithin(1s));
-  pair.arbiter() = {.arbiter = 2};
+  former = std::exchange(pair.arbiter(), {.arbiter = 2});
   pair.Start(Side::kB);
-  EXPECT_TRUE(IsSackedWithin(3s));
+  ASSERT_TRUE(IsSackedWithin(3s));
+  pair.arbiter() = former;
+  EXPECT_NE(RestartPrimary(), pair::Reason::kResumed);
 }
 
 TEST_F(WalAfterARestoration, ThatHangsStopsNothing) {

@@ -37,6 +37,9 @@ The drill's two disks are loop devices on one virtual disk, which builds were us
 | the same without the arbiter | | 17, 44; 0 | 17, 36; 0 |
 | memory alone, in each series | 2.4, 17; 0 and 7.4, 17; 0 | | |
 
+At the full rated load on eight cores, once each: 18, 116 and 55 resends with the primary's disk hanging and no arbiter; 10, 32 and none with the standby's; 6.6, 17 and none with memory alone.
+The run with no fault had 276, 632 and 463. We suppose that the virtual disk stalled both WALs, and did not trace it. The target of 4 ms and 35 ms has therefore not been shown.
+
 So a hanging disk costs no more than the host's own noise, and waiting for both costs the whole hang, on either disk. With no fault the two rules could not be told apart: at the rated load the p99 was 22 and 25 ms with the grace, and 23 and 12 waiting for both.
 Waiting for both would let a primary that returns alone resume. That helps only when both machines die, one stays away, and the peers outwait the other. A disk's hiccups are far more common, so that rule lost, and was removed.
 
@@ -45,7 +48,7 @@ On a quiet machine with slower syncs, the rated load then had a p99 of 4.2, 4.8 
 
 Both processes were killed and started 250 ms later, 11 times. The pair served 4 ms after the start in the run that was traced. No association ended, and the worst wait was 737 to 824 ms.
 A standby's disk that froze for 1.5 s in every 4 was a flaw in each of 13 readings, a second apart.
-A pair rolled from d15bcc54 and back at half the rated load with no restart. Its worst wait was 336 ms, against 379 when d15bcc54 rolled to itself.
+A pair rolled from d15bcc54 and back at half the rated load with no restart. Its worst wait was 336 ms, against 379 when d15bcc54 rolled to itself. At the full load it also had no restart, and waited 333 ms.
 
 ## What the model found
 

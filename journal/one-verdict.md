@@ -64,10 +64,11 @@ A NAT or a firewall may admit only the address that the peer has dialled. With a
 | option | |
 | --- | --- |
 | A peer is no evidence until one of its associations has been answered on both sides, and then for good | A peer that dials either address in turn was blamed for ever. The primary, cut off just as the first association opened, kept its role: 1 of 512 `cuts` seeds. |
-| **The same, for 10 s; and a primary that was not handed its role gives way all the same** | 300 `walls` seeds and 512 `cuts` seeds pass. It costs one needless switchover if every peer takes only the standby's address. |
+| The same, for 10 s; and a primary that was not handed its role gives way all the same (eb5e920b) | 300 `walls` seeds and 512 `cuts` seeds pass. But a standby whose firewall had blocked SCTP from its start passed for protected, which d15bcc54 reported. |
+| **The same, but the machine stays untested** | No role moves back and no address is held down, and nothing false is said. A sound pair behind such a peer says "unprotected". |
 | The primary borrows the standby's address, to see whether the peer ignores the address or the machine | It would tell the two apart where the standby is the one in doubt. Not built. |
 
-So with adoption, a port that was broken before a peer ever answered it goes unreported, unless it has lost ARP too. Before, it was reported.
+Each fault in the simulator waits for a protected pair, so only the tests with real processes have such a peer now.
 
 ## The size
 

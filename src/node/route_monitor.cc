@@ -131,7 +131,8 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
 }
 
 // A NAT or a firewall may let a peer hear only the address that it has dialled. With adoption that is enough, because a
-// survivor sends from that address. Such a peer ignores a sound machine just as it would a broken one.
+// survivor sends from that address. Such a peer ignores a sound machine just as it would a broken one, so that machine
+// is not blamed, but stays untested.
 bool RouteMonitor::IsComparable(const Peer& peer) const {
   return context_.watch.AwakeSince(peer.took_both_sides_at) < pair::kEvidenceLasts || context_.steering.is_plain();
 }
@@ -231,7 +232,7 @@ void RouteMonitor::Probe(const sctp::Store& store, const IpAddress& name, Peer& 
   if (tcb) FollowRoutes(peer, *tcb);
   FollowAssociation(store, name, peer, tcb);
   const auto has_way = [&](Side side) { return !sctp::RoutesToProbe(config, side, *tcb).empty(); };
-  context_.peer_checks.Require(name, tcb && IsComparable(peer) && std::ranges::all_of(kSides, has_way),
+  context_.peer_checks.Require(name, tcb && std::ranges::all_of(kSides, has_way),
                                /*is_new=*/true);
   peer.probed_at = context_.watch.awake();
   peer.sent_at = context_.watch.now();

@@ -201,7 +201,7 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
   if (!paired_as_ || (side != self() && mate.role < pair::Role::kStandby)) return {};
   if (side != self() && !context_.MateIsCurrent()) return pair::ReachOfEarlierMate(mate);
   pair::PeerReach found = context_.peer_checks.of(side);
-  if (found.reach == pair::Reach::kCutOff && MayBeShutOut(side)) found.reach = pair::Reach::kNobodyAnswers;
+  if (found.reach == pair::Reach::kCutOff && MayBeShutOut(side)) found.reach = pair::Reach::kUntested;
   return found;
 }
 
@@ -263,10 +263,6 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
   const pair::Fitness& mates = context_.mate.node_status().fitness;
   const pair::Fitness &primary = is_primary ? fitness_ : mates, &standby = is_primary ? mates : fitness_;
   pair::Findings &of_primary = findings[Index(Other(standbys))], &of_standby = findings[Index(standbys)];
-  // Where no peer can speak for the standby's port, its segment must.
-  if (is_primary && context_.peer_checks.cannot_compare() && context_.steering.both_adopt() &&
-      !context_.mate.node_status().hears_segment)
-    of_standby.Note(Check::kPeers, false);
   pair::CompareSettings(primary, standby, of_primary, of_standby);
   // Either node may have seen a silence that the other has not. A flaw towards the peers says all that there is to say.
   const auto has_flaw = [](const pair::Findings& machine) {

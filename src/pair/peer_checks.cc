@@ -193,7 +193,7 @@ void PeerChecks::Visit(Subject subject, const Entry& entry) {
     if (votes && found_.machines[Index(side)].misses_peers)
       machine.takes_only_small[entry.peer.voter] |= takes_only_small;
   }
-  survey_.has_comparable |= entry.is_required;
+  survey_.has_comparable |= entry.is_required && entry.peer.is_comparable;
   survey_.has_incomparable |= !entry.peer.is_comparable;
   survey_.does_better |= comparison.Blames(Other(self_), now) && comparison.DoesWorse(Other(self_));
   if (const std::optional<Duration> pause = PauseFor(entry)) survey_.urgent.push_back({entry.peer.name, *pause});

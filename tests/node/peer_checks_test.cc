@@ -278,6 +278,21 @@ TEST_F(Probes, StandbySaysWhatItsPrimarySays) {
   EXPECT_EQ(standbys.why_unprotected, site_->verdict().WhyUnprotected());
 }
 
+// A firewall on the standby, or one before the peers that admits only the address that they have dialled.
+TEST_F(Probes, StandbyThatNoPeerHasEverAnsweredIsUntestedAndIsNotHandedTheRole) {
+  for (const int peers : {1, 3}) {
+    site_ = std::make_unique<ProbedPair>(peers, /*adoption=*/true, /*never_answered=*/Side::kB);
+    site_->Run(1s);
+    EXPECT_FALSE(site_->Ever(is_protected_, 15s));
+    EXPECT_FALSE(site_->verdict().AllowsSwitchover());
+    ASSERT_EQ(site_->pair.Switchover(Side::kA), std::nullopt);
+    site_->Run(100ms);
+    EXPECT_FALSE(site_->Ever([&] { return is_protected_() || site_->primary() != Side::kB; }, 5s));
+    Lose(0, 0);
+    EXPECT_TRUE(site_->Ever(is_protected_, 2s));
+  }
+}
+
 // It judges for itself, and has no name for some flaws. But it heeds a primary that is in doubt about it.
 TEST_F(Probes, StandbyOfTheEarlierVersionIsToldOfAnyFlaw) {
   Form(3);

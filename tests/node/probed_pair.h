@@ -20,7 +20,8 @@ class ProbedPair {
     bool is_full_size = false;
   };
 
-  explicit ProbedPair(int peers = 1, bool adoption = false) {
+  explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt) {
+    is_answered = [=](const Probe& probe) { return probe.from != never_answered; };
     pair.tick = kTick;
     pair.adoption = adoption;
     pair.on_packet = [this](Side from, const sim::Packet& packet) { OnPacket(from, packet); };
@@ -68,7 +69,7 @@ class ProbedPair {
   pair::Verdict verdict() const { return pair.node(primary()).status().verdict; }
 
   fuzz::SmallPair pair;
-  std::function<bool(const Probe&)> is_answered = [](const Probe&) { return true; };
+  std::function<bool(const Probe&)> is_answered;
   std::function<void()> on_tick = [] {};
   std::array<Duration, 2> round_trip{};  // by Side
   std::array<int, 2> full_size_probes{};

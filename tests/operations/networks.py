@@ -4,7 +4,6 @@ from contextlib import closing
 
 import pytest
 from far_peer import FarPeer, add_router, cut_power, load_rules
-from rig import await_protection
 
 
 def chain(hook, priority, rules, kind="filter"):
@@ -42,10 +41,9 @@ def expect_to_survive(site, fault, stack, *options, **more):
     site.start()
     with closing(FarPeer(site, site.router, stack, *options, **more)) as peer:
         peer.await_echoes(20)
-        await_protection(site.a, site.b)
         if fault == "crash":
             cut_power(site, "a")
         else:
-            site.a.ask("switchover")
+            site.a.ask("switchover", "--force")
             assert site.a.status()["epoch"] == 2
         peer.expect_every_echo()

@@ -36,10 +36,8 @@ void Faults::CrashBehindLatentFault() {
   run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
 
   const Instant ends = run_.now() + kLatentFaultLasts;
-  std::vector<Fault> choice = {nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk};
-  if (!site_.plan.has_single_homed_peer())
-    choice.insert(choice.end(), {&Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
-  const Fault fault = choice[dice_.Below(choice.size())];
+  const auto fault = dice_.OneOf<Fault>({nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk,
+                                         &Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
   least_length_ = kLatentFaultLasts;
   if (fault != nullptr) (this->*fault)(*site_.machines[dice_.Below(2)]);
   least_length_ = 0s;

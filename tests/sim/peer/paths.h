@@ -12,7 +12,6 @@ enum class Wall : uint8_t {
   kNone,
   kDropsUnasked,    // what comes from an address that the peer has not written to
   kRejectsUnasked,  // the same, with an ABORT, as a NAT does that has an SCTP stack
-  kOnlyDialled,     // it drops all, both ways, but for the address of the peer's latest INIT
 };
 
 // How one peer is set up. Its timeouts do not adapt: they start at `rto_min` and double.

@@ -56,9 +56,6 @@ struct Storm {
 // All that a seed decides before its run begins.
 struct Plan {
   static Plan Draw(Dice& dice, std::optional<Class> kind);
-  // It hears only one of the pair's addresses, so nothing shows whether the other machine could reach it. The faults of
-  // one machine's way to the peers are then beyond the promises.
-  bool has_single_homed_peer() const { return std::ranges::count(peers, Wall::kOnlyDialled, &PeerProfile::wall) > 0; }
   std::string ToString() const;
 
   Class kind = Class::kSingle;

@@ -26,7 +26,8 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
 
 void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   if (first_loss_ > 0 && LosesFirst(packet)) return;
-  if (walls_[peer.port].LetsOut(peer.wall, to, packet)) Deliver(peer, to, packet);
+  walls_[peer.port].OnSent(to);
+  Deliver(peer, to, packet);
 }
 
 void Segment::ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes) {

@@ -11,13 +11,7 @@ namespace hitless::sim {
 // What a peer's Wall knows: which of the gateway's addresses the peer has written to.
 class PeersWall {
  public:
-  // Each returns whether the packet passes.
-  bool LetsOut(Wall wall, const IpAddress& to, const Packet& packet) {
-    // A peer that dials anew may have chosen the other address.
-    if (wall == Wall::kOnlyDialled && packet.Has(ChunkType::kInit)) written_to_ = {to};
-    if (wall != Wall::kOnlyDialled) written_to_.insert(to);
-    return written_to_.contains(to);
-  }
+  void OnSent(const IpAddress& to) { written_to_.insert(to); }
   bool LetsIn(Wall wall, const IpAddress& from) const { return wall == Wall::kNone || written_to_.contains(from); }
 
  private:

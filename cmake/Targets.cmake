@@ -24,8 +24,8 @@ function(hitless_layer name)
   endforeach()
 endfunction()
 
-# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder. A
-# second test demands that the cases named KnownBug... still fail.
+# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder. The
+# cases named KnownBug... are left to the test known_bugs.
 function(hitless_unit_tests name)
   file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cc)
   add_executable(${name}_tests ${sources})
@@ -33,7 +33,7 @@ function(hitless_unit_tests name)
   target_compile_options(${name}_tests PRIVATE -O0 -g1)  # The suite must build on two cores.
   target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1 --gtest_filter=-*.KnownBug*)
-  add_test(NAME known_bugs/${name} COMMAND ${PROJECT_SOURCE_DIR}/tools/expect-failures.sh $<TARGET_FILE:${name}_tests>)
+  set_property(GLOBAL APPEND PROPERTY HITLESS_UNIT_TESTS $<TARGET_FILE:${name}_tests>)
 endfunction()
 
 # hitless_python_tests(NAME [CORES n] [TIMEOUT seconds] [WAITS] [LIBRARY] [DRILL] [LAUNCHER word...]) makes a test

@@ -4,6 +4,10 @@ foreach(suite ${suites})
   add_subdirectory(${folder})
 endforeach()
 
+get_property(unit_tests GLOBAL PROPERTY HITLESS_UNIT_TESTS)
+add_test(NAME known_bugs COMMAND ${PROJECT_SOURCE_DIR}/tools/expect_failures.py ${unit_tests})
+set_tests_properties(known_bugs PROPERTIES PROCESSORS 2)
+
 # All that a test with the label `waits` may need: on a small machine, nothing else has been built when it runs.
 add_custom_target(programs)
 add_dependencies(programs hitless hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua

@@ -45,7 +45,10 @@ def test_the_answer_to_a_disconnect_passes_no_request(start, peer, port):
     assert first.await_saying("read", 3)[2] == DISCONNECT_ANSWER.hex()
 
 
-@pytest.mark.xfail(reason="In stream order, a relay with requests both ways would never have all its answers.")
+@pytest.mark.xfail(
+    reason="In stream order, a relay with requests both ways would never have all its answers.",
+    shows="diameter(REQUEST, 1).hex()",
+)
 def test_an_answer_is_not_read_before_an_earlier_request_of_its_stream(start, peer, port):
     first, association = leaving_reader(start, peer, port)
     peer.send(association, diameter(REQUEST, 1))

@@ -29,7 +29,9 @@ EACH_RENEWED = IN_TURN + "\nfor number in range(6): new = link(number); links[nu
 ONE_SHUT_DOWN = IN_TURN + "; links[1].shutdown(socket.SHUT_WR); links[1] = link(1)"
 LAST_RENEWED = IN_TURN + "; new = link(5); links[5].shutdown(socket.SHUT_WR); links[5] = new"
 LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
-UNKNOWABLE = pytest.mark.xfail(strict=True, reason="journal/bug-exec-links-swapped.md")
+UNKNOWABLE = pytest.mark.xfail(
+    strict=True, reason="journal/bug-exec-links-swapped.md", shows="sorted(filter(None, streams)) =="
+)
 BY_CHANCE = pytest.mark.xfail(run=False, reason="journal/bug-exec-links-swapped.md")
 
 

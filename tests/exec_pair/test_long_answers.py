@@ -128,7 +128,10 @@ while True:
     assert len(got) >= 10 and got == list(range(len(got)))
 
 
-@pytest.mark.xfail(reason="A stream without end looks like a long answer, which must not be cut unseen.")
+@pytest.mark.xfail(
+    reason="A stream without end looks like a long answer, which must not be cut unseen.",
+    shows=("NoAssociation", "peer.of(hitless.Down) == []"),
+)
 def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port):
     text = """
 ours = listening().accept()[0]
@@ -187,7 +190,15 @@ while True:
 @pytest.mark.parametrize("loop", [False, True], ids=["thread", "loop"])
 @pytest.mark.parametrize(
     "protocol",
-    ["none", pytest.param("m3ua", marks=pytest.mark.xfail(reason="It looks like an ASP with traffic of its own."))],
+    [
+        "none",
+        pytest.param(
+            "m3ua",
+            marks=pytest.mark.xfail(
+                reason="It looks like an ASP with traffic of its own.", shows="got == list(range(len(got)))"
+            ),
+        ),
+    ],
 )
 def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run, peer, port, loop, protocol):
     first = run(SLOW_ANSWER % loop, "--replay", protocol)
@@ -248,7 +259,12 @@ while True:
     [
         pytest.param(18, 0.002, id="s1ap"),
         pytest.param(0, 0.2, id="heartbeats"),
-        pytest.param(0, 0.002, id="stream", marks=pytest.mark.xfail(reason="It looks like a long answer.")),
+        pytest.param(
+            0,
+            0.002,
+            id="stream",
+            marks=pytest.mark.xfail(reason="It looks like a long answer.", shows="Shutting the association down"),
+        ),
     ],
 )
 def test_a_planned_restart_keeps_the_association_of_a_busy_program(run, peer, port, payload_protocol, every_s):

@@ -240,6 +240,7 @@ TEST_F(Hoarding, QueuedSendsOfOneApplicationDoNotLockOutAnother) {
 }
 
 // Only the library keeps to that limit.
+// Fails with: outbound_bytes()) <= (2 * kMiB)
 TEST_F(Refusals, KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary) {
   a().config.peer_send_memory = 64 * kKiB;
   id = a().replica->Open("app", 1024 * kMiB);

@@ -222,6 +222,7 @@ TEST_F(Stalls, RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat) {
 }
 
 // journal/bug-handshake-and-close.md
+// Fails with: (Count(ChunkType::kAbort)) > (0u)
 TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
   pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
   pair.Form();

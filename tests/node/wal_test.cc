@@ -525,6 +525,7 @@ TEST_F(WalAfterARestoration, IsNotCalledProtectedUntilTheStandbyIsNamed) {
 }
 
 // The standby cannot tell that from a primary that has gone on alone: journal/bug-arbiter-reset-twice.md
+// Fails with: former.record->lineage
 TEST_F(WalAfterARestoration, KnownBugPrimaryThatDiesBeforeTheAdmissionIsTakenOver) {
   AwaitRestoration();
   pair.Kill(Side::kA);

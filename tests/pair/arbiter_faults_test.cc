@@ -95,6 +95,7 @@ TEST_F(DeathInFailsafeMode, OfOneThatDidIsNot) {
 }
 
 // The primary's machine fails, so there is no death notice: journal/bug-failsafe-mode-after-one-late-read.md
+// Fails with: RoleOf(b_)
 TEST_F(Pair, KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt) {
   const Lineage lineage = world_.store.record->lineage;
   a_->reaches_arbiter = b_->reaches_arbiter = false;

@@ -93,6 +93,7 @@ TEST_F(CutOffPrimary, ThatKnowsNoPeerLosesToAStandbyThatIsAnswered) {
 }
 
 // journal/bug-wrong-node-wins.md
+// Fails with: Winner()
 TEST_F(CutOffPrimary, KnownBugLosesThoughNeitherHasEverHeardOfAPeer) { EXPECT_EQ(Winner(), Side::kB); }
 
 TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {

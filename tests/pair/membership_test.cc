@@ -505,6 +505,7 @@ TEST_F(FollowerReturns, JustAfterTheArbiterHasDied) {
   EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());
 }
 
+// Fails with: GoesOnWhenItDiesInTheOutage()
 TEST_F(FollowerReturns, KnownBugAndTheArbiterDiesOverItsAdmission) {
   a_->swaps_reach_arbiter = false;
   EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());

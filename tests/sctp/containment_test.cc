@@ -121,6 +121,7 @@ TEST_F(Containment, BrokenInvariantOfTheStoreStillEndsTheProcess) {
 }
 
 // A wild pointer cannot be contained, and the survivor is given the same packet.
+// Fails with: Terminated by signal 11
 TEST_F(Containment, KnownBugMemoryErrorInOneAssociationEndsOnlyThatOne) {
   const auto play = [&] {
     gateway.before_event = [raised = false]() mutable {

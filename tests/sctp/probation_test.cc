@@ -151,6 +151,7 @@ TEST_F(OnProbation, PeerThatClosesBeforeItHasAnsweredIsNotAborted) {
   EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
+// Fails with: "DATA 1")) > (0)
 TEST_F(OnProbation, KnownBugPeerThatClosesInTheQuietTimeGetsItsSendsBeforeItGivesUp) {
   Resume({.quiet_time = kLongestPacketLife});
   Answer(0);
@@ -179,6 +180,7 @@ TEST_F(AfterTheQuietTime, SendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently)
 }
 
 // To the gateway, this is what an honest WAL and one lost SACK look like.
+// Fails with: inbox().failed_sends.empty()
 TEST_F(AfterTheQuietTime, KnownBugSendWhoseTsnAForgottenOneHasTakenComesBackThoughThatSackIsLost) {
   Send(1);
   peer.Send(peer.Sack(1));
@@ -212,6 +214,7 @@ TEST_F(AfterTheQuietTime, DuplicateEndsNothingAfterAChangeOfRoles) {
 }
 
 // The WAL was whole, and the network has delivered the new send twice.
+// Fails with: inbox().downs.empty()
 TEST_F(AfterTheQuietTime, KnownBugDuplicateThatTheNetworkMadeEndsNothing) {
   Send(1);
   peer.Send(peer.Sack(1));

@@ -148,6 +148,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReassemblyChaos, ::testing::Range(0, 8));
 class WaitingForALoan : public ManySenders {};
 
 // usrsctp aborts after 30 sends of one chunk; see journal/bug-full-memory-costs-associations.md.
+// Fails with: (most_timeouts) < (30)
 TEST_F(WaitingForALoan, KnownBugProbesAreStillTakenThoughTheQueueIsLong) {
   gateway.config.receive_memory = kMiB;
   loss = 20;

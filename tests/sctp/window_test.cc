@@ -125,6 +125,7 @@ TEST_F(StarvedWindow, PeerWithSeveralChunksOutstandingIsRememberedThoughTheWindo
 }
 
 // journal/bug-full-memory-costs-associations.md
+// Fails with: (MostSendsOfAChunk()) < (10)
 TEST_F(StarvedWindow, KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding) {
   gateway.HandOver();
   EXPECT_LT(MostSendsOfAChunk(), 10);

@@ -4,6 +4,8 @@
 
 **The problem.** A lone primary whose disk froze for 1.5 s lost hundreds of associations, nearly all with carrier timers, which bear 0.7 s of silence.
 
+**Measured,** in one run each, with 400 such usrsctp associations and the disk frozen for 1.5 s in every 4: none ended, where d15bcc54 ended 633. The longest stall was 2.6 s.
+
 **Why not a SACK with a closed window.** It would have to repeat exactly the last one that was released, with its gap blocks, or look old or like reneging. The store has gone on since, so every SACK would have to be remembered as it leaves.
 And it would not help: usrsctp [clears its count of timeouts](bug-full-memory-costs-associations.md) only for a SACK of new DATA, and Linux only while one chunk is outstanding. A COOKIE ACK clears usrsctp's, up to its limit of 30 sends.
 

@@ -30,7 +30,7 @@ Seeds 2 to 4 then passed with gaps of 704 to 784 ms. The primary's memory fell f
 - **Cutting in every period oscillated,** between 5 KB and 290 KB each second, because a cut shows only after one wait.
 - **usrsctp withholds its SACK** while our window holds it back, if our DATA comes from another address than its own goes to. That is so after a takeover with adoption. We did not find the line in its source. A window of one packet did not end it; a wide one does, so the offer doubles from 8 KB. Behind a long queue that fed itself, as the simulator showed, so it stops there.
 - **A quarter of the link for requests** failed `storm-on-a-thin-link` with a gap of 2,336 ms: an application serves all its associations late, while windows slow only the busiest. Two thirds passed, with 936 ms.
-- **The library's new bound on sends** brought that gap back (2,714 ms), and gave 9.7 s at five times the capacity. We believe that the drill's application is the cause: it took a refusal of the whole application for one association's, and skipped that one. It now waits.
+- **The library's new bound on sends** brought that gap back (2,714 ms), and gave 9.7 s at five times the capacity. We believe that the drill's application is the cause: it took a refusal of the whole application for one association's, and skipped that one. It now waits, which is not enough: seeds 2 and 3 of the thin link still fail, with 1,468 and 1,364 ms, and seed 5 of `storm` fails with 3,334. Its own queue is the next suspect, as it goes on filling it while it waits.
 - **A snapshot's share of each turn** let one whole step through, however small the share. In `full-windows` the snapshot then outran the link fourteen times, and the drain took 49 s, against 7. The share is now a credit in bytes, and nothing yields to a catch-up while much is held.
 - **Acknowledgements alone do not show that a catch-up moves.** On a full link they come 300 ms apart, and seed 1 of `storms` never regained its standby.
 - **One large commit passed for a choked link** in 4 of 600 seeds of `surges`. It has a limit of its own.

@@ -29,6 +29,18 @@ Only the first of each group was built. The others were ruled out by thought.
 
 `close` and `shutdown` pass, as does taking input. They tell the other end nothing that the program's death would not.
 
+## What it gains
+
+`tests/exec_pair/test_ledger.py` with `LEDGER_KILLS=1000`: an echo that enters each message in a ledger is offered 2,000 a second, with at most 200 in flight. The three ran side by side on four cores.
+
+| ledger by | messages | entered twice | cut short and not listed | set aside for each kill |
+| --- | --- | --- | --- | --- |
+| `write` | 73,835 | 0 | 0 | 1.9 |
+| stdio | 73,328 | 0 | 0 | 1.9 |
+| TCP | 73,224 | 0 | 0 | 1.9 |
+
+The last column is the mean. An earlier run ended without a result, because the client library was rebuilt under it.
+
 ## What it costs
 
 Microseconds for a call, while nothing is open, on two cores of a busy virtual machine. Three runs each, alternately.

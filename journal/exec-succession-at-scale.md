@@ -24,6 +24,7 @@ osmo-stp, 200 servers of 10 ASPs, 500 messages a second, with sends that do not 
 | replays by age | 5.9 s | 6.3 s |
 | one ASP of each server first | 3.5 s | |
 | and `getsockname` and `getpeername` from shared memory | 2.2 s | 2.3 s |
+| and output commit, with default settings (the worse of two) | 2.0 s | 1.7 s |
 
 osmo-stp announces each server that comes up to every ASP that is active by then. By age that made 203,896 writes, all of which the replay withholds.
 Of the rest, most was round trips: osmo-stp makes seven calls to the sidecar for each association that it accepts, and four of them only asked for its addresses. A fifth of all the time is its own `poll`, since it accepts one association in each turn of its loop.

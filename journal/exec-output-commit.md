@@ -47,17 +47,23 @@ That is 250 ms by default where it was 30, and signaling protocols keep the 30. 
 
 ## Measurements
 
-`drill/exec_bench/bench.py`, with the WALs on one disk and messages of 248 bytes. All processes shared four or five cores of a virtual machine whose other cores and disk were busy, so the rates are floors and the latencies ceilings.
-
-Each figure is one run, at a time when the WAL's writer still had real-time priority, which lengthened every sync.
+`drill/exec_bench/bench.py`, with the WALs on one disk and messages of 248 bytes. All processes shared four to eight cores of a virtual machine whose other cores and disk were busy, so the rates are floors and the latencies ceilings. Each figure is one run.
 
 | | 1.0.0 | output commit |
 | --- | --- | --- |
-| osmo-stp, 60 associations, messages a second | 1,850 | 70,600 on four cores and 78,600 on five. It and the sidecar each took 10 µs a message. |
-| the same at 30,000 a second, p50 / p99 | | 5.8 / 18.6 ms |
+| osmo-stp, 60 associations, messages a second | 925 on four cores; 1,850 on a quieter day | 70,600 and 75,600 on four, 78,600 on five, 86,000 on eight. It and the sidecar each take 10 µs a message. |
+| the same at 30,000 a second, p50 / p99 | | 5.8 / 19, 6.4 / 13, 8.2 / 17 and 9.1 / 17 ms |
+| the same, uneven, through 100 kills, 8 power cuts and 30 restarts | 289 lost in 100 kills at 2,000 a second | none lost, repeated, reordered or set aside. The longest gap was 0.3 s. |
+| osmo-stp, 2,000 associations, offered 30,000 a second | | 28,400 on eight cores, so the queue grew, to a p99 of 387 ms. The program took 32 µs a message. |
+| the same through 3 kills and 2 restarts | | none lost or set aside. A succession took 2.4 to 2.6 s. |
 | freeDiameterd, 60 peers, messages a second | 9,900 | 11,400 |
-| the same at 5,000 a second, p50 / p99 | 9.6 / 27 ms | 22 / 55 ms |
-| an echo that enters each message in a file, messages a second | | 1,140. In 30 kills it entered none twice, and 59 were set aside, among them all 27 without an answer. |
+| the same at 5,000 a second, p50 / p99 | 9.6 / 27 ms | 22 / 55, 26 / 121 and 40 / 71 ms |
+| the same through 11 kills and 11 restarts | | every request answered; 489 marked repeats, all after kills |
+| an echo that enters each message in a file, messages a second | 641 | 701 in the next run, and 1,140 in another |
+| the same through 30 kills by `write`, 20 by stdio and 20 by TCP | | none entered twice. 140 were set aside, among them all 66 without an answer. |
+
+The aims were 100,000 a second with 60 associations, and a p99 under 10 ms with 2,000. Both are missed. The program idles while the sidecar looks and commits, and with 2,000 sockets each of its polls is dear.
+A run with 2,000 associations on five cores overloaded them. The gateway switched over, the waiting twin took the place of the living one, and data paused for 7.6 s. Nothing was lost.
 
 **Threads make a rest dear.** Each look reads one file in `/proc` for each of freeDiameterd's 198 threads, and input waits meanwhile. That doubled its latency and the sidecar's CPU time.
 
@@ -67,6 +73,7 @@ Each figure is one run, at a time when the WAL's writer still had real-time prio
 - A process first told the sidecar of itself by a call that waited. Its first send then blocked while the sidecar was stopped. It now only leaves word.
 - A successor had no credit on an association whose queue was full, so it could not answer its replay, though that answer goes to nobody. The association was aborted. A replay now has credit for one write at a time.
 - Reads were first written off by the clock alone. A program that was stopped or dumped its core for a second then lost its last batch. They now age only while it goes on reading, or has nothing left to read.
+- A wait for the pair first used up none of the time for which input is held. So a thread that sent and wrote to a file without pause starved the readers for good, as the drill's `--exec` showed. The hold now ends as any other does.
 - To learn the pace of an answer from the gap between two writes missed the first gap, which is where a restart most often falls.
 
 ## What no design removes

@@ -83,13 +83,18 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
   if (rest_seen_ && pending.may_rest) return {Commit::kClean};
   rest_seen_ = false;
   output_since_ = pending.has_output ? std::min(output_since_, now) : kNever;
-  if (is_overdue || (pending.has_output && was_restless_)) return {Commit::kDoubtful, now + kQuickestLook};
   if (state_ == State::kFeeding && Allowance(now) == 0) Enter(State::kHolding, now);
   if (state_ == State::kRestless && now >= entered_ + kRestlessFor) Enter(State::kHolding, now);
-  if (pending.awaits_pair) {  // The wait is not the program's.
-    stirred_ = now;
-    if (state_ == State::kHolding) entered_ = now;
-    return {pending.has_output ? Commit::kDoubtful : Commit::kNone, pending.deadline};
+  const bool commits = is_overdue || (pending.has_output && (was_restless_ || pending.awaits_pair));
+  if (commits || pending.awaits_pair) {
+    // No look is made while output cannot wait. A thread may go on so for ever, and must not starve the readers.
+    const bool has_finished_batch = now >= entered_ + kForSleepers && !pending.has_unread && !program.HasThreadAtWork();
+    if (state_ == State::kHolding && (has_finished_batch || IsOutOfPatience(now, Activity::kRunning))) {
+      Enter(State::kRestless, now);
+    }
+    if (pending.awaits_pair) stirred_ = now;
+    if (commits) return {Commit::kDoubtful, now + kQuickestLook};
+    return {Commit::kNone, std::min(pending.deadline, is_restless() ? kNever : now + kForSleepers)};
   }
   if (now < next_look_) return {Commit::kNone, std::min(next_look_, pending.deadline)};
 

@@ -157,6 +157,22 @@ def test_a_program_that_never_rests_is_served_beyond_a_receive_window(run, peer,
     assert "older reads count as finished" in program.log()
 
 
+def test_a_thread_that_has_one_effect_after_another_starves_no_reader(run, peer, port, tmp_path):
+    text = f"""
+ours, ledger = listening().accept()[0], open("{tmp_path}/ledger", "ab", 0)
+def beat():
+    while True:
+        ours.send(b"beat"); ledger.write(b".")
+threading.Thread(target=beat).start()
+for _ in range(1000): ours.recv(100)
+say("read all")
+"""
+    program, association = run(text), peer.connect(port)
+    for _ in range(1000):
+        peer.send(association, b"request")
+    program.await_saying("read all")
+
+
 def test_the_reads_of_a_program_that_hangs_are_not_written_off(run, peer, port, aside):
     text = """
 ours = listening().accept()[0]

@@ -136,11 +136,31 @@ TEST_F(CadenceTest, NothingOfADyingProgramIsCommitted) {
   EXPECT_EQ(RunFor(5s), Commit::kNone);
 }
 
-TEST_F(CadenceTest, AWaitForThePairIsNoRestAndUsesUpNoPatience) {
+TEST_F(CadenceTest, AWaitForThePairIsNoRest) {
   FeedBatch();
   pending.awaits_pair = true;
   EXPECT_EQ(RunFor(5s), Commit::kNone);
+}
+
+TEST_F(CadenceTest, AReaderThatWaitsForThePairIsGivenNoBacklog) {
+  FeedBatch();
+  program.activity = Activity::kAllAtWork;
+  pending.awaits_pair = true;
+  RunFor(90ms);
   EXPECT_EQ(cadence.Allowance(now), 0U);
+}
+
+TEST_F(CadenceTest, AThreadThatHasOneEffectAfterAnotherStarvesNoReader) {
+  FeedBatch();
+  pending.awaits_pair = true;
+  int starved = 0;
+  for (int effect = 0; effect < 1000; ++effect) {
+    pending.deadline = now;
+    ASSERT_EQ(RunFor(0s), Commit::kDoubtful);
+    RunFor(1ms);
+    starved += cadence.Allowance(now) == 0 ? 1 : 0;
+  }
+  EXPECT_LT(starved, 50);
 }
 
 TEST_F(CadenceTest, TheBatchGrowsWithCleanStepsAndShrinksWithEffects) {

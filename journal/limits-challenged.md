@@ -1,0 +1,36 @@
+# The claimed limits, challenged
+
+Of 24 losses and wrong answers that were called limits that no design can remove, 7 stand and 17 are refuted.
+Most of the 17 rest on a constant, on evidence that the proof left out, or on keeping calls up after a second failure, which excuses a restart but never an avoidable loss.
+A model that wrote none of the code made this review by reading alone, so each design below is an argument that has been neither built nor tested.
+
+The claims are those at 185ebb59, in [limits.md](limits.md), [docs/failures.md](../docs/failures.md) and the entries that the rows link to.
+`R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither.
+An item is refuted if a design can remove some of what was called irremovable, at whatever cost, and its row then says what would be left. A refuted item is an open bug or a trade-off; it is not mended.
+
+| id | verdict | the attempt that failed, or the design that would mend it |
+| --- | --- | --- |
+| R118 b (K51): a stale copy repeats its last commits | refuted | The proof says that only the primary's disk is left, but the arbiter is too, and each takeover or resumption already swaps its record. If that swap notes the log index from which the successor goes on, the stale copy knows which of its commits took effect, and gives either the checkpoint or the messages; the doubt returns only if the record is lost as well. |
+| R118 c: two twins keep one message | stands | Noting each change of owner at the arbiter tells the paused owner that it had a twin, but not whether that twin committed or died first. A `Commit` that waits for acceptance only turns the same doubt into a choice between dropping the last copy and giving it again. |
+| K52: a deposed owner reads on in a spool | stands | A lease, or a check before each batch, ends before the application's next instruction, where it can be paused. A release before each batch is handed over loses that batch if the reader dies. |
+| K64: a restarted process gets again what was committed | stands | A lone primary could note at the arbiter what has been consumed, but the checkpoint dies with that primary, so to leave the messages out would lose their effect. To store the checkpoint there too is a third copy, and the same history then takes one failure more. |
+| K226: a spool repeats another worker's commit | stands | Asking the other workers fails for one that is paused between its commit and its answer, which looks the same as one that died before its commit. To wait for it may be to wait for ever. |
+| K10: every copy is destroyed | stands | A third copy on a spare, at the arbiter or in a remote library only raises the number of failures that it takes. That number is a choice, as are memory alone and the 2 ms by which the second disk may lag, but the loss of all copies is not. |
+| N8: a lone primary SACKs after its lineage has ended | refuted | Let a lone primary release a SACK only under a lease from the arbiter or its mate, checked after the commit, and end a lineage only when that lease has run out. It needs clocks of bounded drift and drops calls when both standby and arbiter are dead, but that is a second failure, and the proof itself calls this a choice. |
+| N10: an application names no pair | refuted | Refuse an application for which no pair is named, and let the name come from the key file or the environment, so that only its deployment changes. To admit it is a choice for compatibility; what is left is an operator who gives the wrong name as well as the wrong endpoints. |
+| R112: [a forgotten send takes a TSN](bug-forgotten-send-takes-a-tsn.md) | refuted | The proof assumes that an unproven WAL is resumed, which no promise demands after two failures. Resume after a boot only on evidence from outside the disks, such as a stamp that a lone primary writes to the arbiter before each release, and otherwise report a restart; the price is latency or calls. |
+| R116: [a store that is put back resumes an old WAL](bug-primary-believes-the-former-store.md) | refuted | `Sole` means that the mate's disk does not count, and is read as "nobody can have taken over". Sync a separate mark to the primary's WAL before any standby is admitted, and resume a WAL with that mark only on the mate's word, so that a mate with a bad disk costs a reported restart. |
+| K65: [what a WAL forgot is told only as `WalResumed`](revealed.md) | refuted | It is true that the disk alone cannot tell, but the design for R112 either finds the WAL out or reports `Lost` with messages that may be missing. Messages whose only copy was overwritten stay lost, as in K10. |
+| N7: [a single gateway serves an ended lineage](revealed.md) | refuted | Keep the number of the living lineage outside the disk, in an arbiter or a hardware counter, which is written only when a lineage ends. Without either, spool after a boot and do not resume: the repeats are then flagged, as in K64, and stay out of the event stream. |
+| R106, what is left: [a request held in memory dies with its program](exec-output-commit.md) | refuted | The proof assumes that the sidecar sees only system calls, but an image of the process or its virtual machine at each commit, as in Remus, keeps the held request through a kill or a power cut without knowing what it is. That is hard and slow, and the limit does stand for a program that must start afresh, after an upgrade or a crash of its own. |
+| R108: [an answer passes a request](bug-exec-two-way-relay.md) | refuted | The proof assumes one reader at a time, though a twin is already running. Overlap the two: give each new request to the successor, and give a later answer to the predecessor only once that request has been read, so that the stream is read in order and nothing twice; a program that cannot run twice keeps the limit. |
+| R124: [a successor's links are swapped](bug-exec-links-swapped.md) | stands | The call stack, the thread and the first bytes written can all be the same for two links of a program that starts afresh. To close such links drops sound calls at a plain restart, and a process image helps only where no new program starts. |
+| R126: "protected" behind a narrow or filtered port, with no association | refuted | A peer is not the only source of large packets: the mate can send full-size probes to the service port over the peers' network, and a router can echo them. For a fault further out, which those miss, the pair can withhold "protected" while the check is untested. |
+| R130: ["protected" for 63 s after a route is refused](bug-routes-taken-on-trust.md) | refuted | The 63 s come from `bgp.trial_interval_ms`, and a router that exports its accepted routes, as by BMP, shows a refusal with no trial. A status that runs the trial before it answers, as `drain` does, is right as of the question; only a cached answer must have some age. |
+| K70: [unprotected for 10 s after a missed peer dies](bug-verdict-outlives-a-dead-peer.md) | refuted | The 10 s are a constant. Drop the flaw when that peer's last association has ended, remember the suspicion, and raise the flaw again with its next handshake; while an association lives and neither machine is answered, "unprotected" is no wrong answer. |
+| K137: [a mended standby stays unfit for a minute](hold-down.md) | refuted | Give each machine a test address that no association lists, send the existing stateless probes from it, and begin a trial at their first answer, which costs the peers no timeout. Only a fault of the service address itself still waits for a timed trial, and the minute is a constant. |
+| N6: "protected" for a second after the arbiter is wiped | refuted | The second is `arbiter.poll_ms`. A status that reads the arbiter after it was asked, and before it answers, is never wrong about an earlier wipe, and a watch would cut a cached answer's age to the delay of a packet. |
+| R118 a, what is left: [a release is forgotten](pair-owns-its-spools.md) | refuted | The bounds of 16 lineages, 131,072 associations and 262,144 sends are constants: keep the names on disk until every machine that may hold a copy has reported or has been retired. Releases are off the data path and could also go to the arbiter, and only the destruction of every record of one stands, as in K64. |
+| K58, what is left: a stopping machine loses an unsaved spool | refuted | The spool has somewhere to go: it can stay in the process, or in the run folder for the next one. To exit after 30 s is a choice that frees the last copy, and only a power cut or a forced kill before it has been handed on stands, as in K10. |
+| R127, what is left: loss under 2%, and a machine that a peer has never answered | refuted | The 2% follow from the window and the rate of probes, and more samples find any fixed excess over the mate's loss; only the time that this takes is a limit. A NAT is told from a broken port if the primary probes from the standby's address, as [one-verdict.md](one-verdict.md) notes. |
+| N9, what is left: whether a peer gave up its close | stands | A repeated SHUTDOWN ACK, a HEARTBEAT and an INIT all draw the same answer from a peer that has forgotten the association, however it ended. Its timers do not tell either, since the one packet that differs is lost in each history, and `unconfirmed` says all that can be known. |

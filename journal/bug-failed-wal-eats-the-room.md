@@ -18,7 +18,7 @@ finds over twice the room that the last had, or twice the state. The slack is at
 It took each bit of room before a trial had seen it.
 
 **Still open.** Nothing limits spools. If they leave no room for about three times the state, a lone primary confirms no owner, and only an owner can read and release a spool. Traffic stops, and nothing is lost. The way out is
-`hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. Refusing to write a spool would risk its messages.
+`hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugLonePrimaryWithAFullDiskAttachesAReader` shows it. Refusing to write a spool would risk its messages.
 A reserve that is freed when the WAL fails would have to hold twice the state, for as long as the spool is read.
 
 Attacked: a single gateway filled its disk, and is mended. The rig's `lone-disk` passed.

@@ -13,7 +13,7 @@ Review: B23. Found by an outside review. Status: partly mended.
 **Cost.** None was measured. In that run another peer's echo still took 132 ms at worst, on a crowded host.
 
 **Still open.** One peer can fill an application that is slower than it, and the others' messages wait behind its own. An application's deliveries are one queue, so the cure is a rate for each peer, or a fair order. `peer_receive_memory` bounds the wait.
-`ReassemblyMemory.KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent` shows it.
+`ReassemblyMemory.KnownBugQuietPeerDoesNotWaitBehindAFloodThatCameWhileNothingWasRead` shows it.
 
 **Tried.** The window closed on a peer with 900 unread messages, unless it was the only one. That passes the test, but stops every honest peer of the rated load within two seconds of the application's absence (`ReassemblyMemory.BusyPeerIsNotHeldUpWhileTheApplicationIsAway`).
 A cap that follows the application's rate would not do either: a window that has been advertised is honoured, and the flood is no more than those windows.

@@ -150,17 +150,32 @@ TEST_F(Probes, PortThatLosesHalfIsReportedWithinTwoSecondsAndGivesUpTheRole) {
 }
 
 // It loses a fifth each way, and so 36% of the probes. A peer with RFC 9260's timers repeats itself after a second.
-TEST_F(Probes, LossyPortIsSeldomBlamedLate) {
-  Form(1);
-  int late = 0;
-  for (int fault = 0; fault < 200; ++fault) {
+class LossyPort : public Probes {
+ protected:
+  bool IsBlamedBeforeThePeersTimeout() {
     Lose(0, 36);
     site_->Retransmit();
-    late += site_->Ever(Fails(Side::kB, Check::kLoss), 1s) ? 0 : 1;
+    const bool is_blamed = site_->Ever(Fails(Side::kB, Check::kLoss), 1s);
     Lose(0, 0);
     site_->Run(5s);
+    return is_blamed;
   }
+};
+
+TEST_F(LossyPort, IsSeldomBlamedLate) {
+  Form(1);
+  int late = 0;
+  for (int fault = 0; fault < 200; ++fault) late += IsBlamedBeforeThePeersTimeout() ? 0 : 1;
   EXPECT_LE(late, 10);
+}
+
+// journal/bug-trials-of-a-bad-port.md
+// Fails with: is blamed late
+TEST_F(LossyPort, KnownBugIsNeverConvictedLate) {
+  Form(1);
+  for (int fault = 0; fault < 1000; ++fault) {
+    ASSERT_TRUE(IsBlamedBeforeThePeersTimeout()) << "fault " << fault << " is blamed late";
+  }
 }
 
 TEST_F(Probes, LightLossIsReportedSteadilyAndMovesNoRole) {

@@ -406,9 +406,11 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentByDefault) {
 }
 
 // The parameters are whose disk is late for the end, and whether the primary dies before it could tell of it.
-class SendThatWasCalledNeverSent : public SendBehindABacklog, public testing::WithParamInterface<std::tuple<Side, bool>> {};
+class SendThatWasCalledNeverSent : public SendBehindABacklog,
+                                   public testing::WithParamInterface<std::tuple<Side, bool>> {};
 
-INSTANTIATE_TEST_SUITE_P(Late, SendThatWasCalledNeverSent, testing::Combine(testing::ValuesIn(kSides), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Late, SendThatWasCalledNeverSent,
+                         testing::Combine(testing::ValuesIn(kSides), testing::Bool()));
 
 TEST_P(SendThatWasCalledNeverSent, IsRevivedByNoWalThatIsPutBack) {
   const auto [late, takes_over] = GetParam();
@@ -495,7 +497,6 @@ TEST_F(ProvisionalSpool, IsReplacedByALineageThatReachedItsMark) {
   EXPECT_TRUE(pair.spools.empty());
 }
 
-// The shelf calls a read error damage after so many inspections. Until then, no spool of that lineage can be read.
 TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughTheLineageGoesOn) {
   has_other_peer = true;
   EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);

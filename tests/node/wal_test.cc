@@ -140,6 +140,18 @@ TEST_P(WalWithLittleRoom, KeepsWithinWhatSpoolsHaveLeft) {
   EXPECT_EQ(pair.node(Side::kA).counters().wal_failures, 0u);
 }
 
+// journal/bug-failed-wal-eats-the-room.md
+// Fails with: nobody is attached
+TEST_F(WalOnDisk, KnownBugLonePrimaryWithAFullDiskAttachesAReader) {
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.disk_full = true;
+  pair.Bid(Side::kA, {1}, kMiB);
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.attachments, 1u) << "nobody is attached";
+}
+
 TEST_F(WalOnDisk, OfTheLastPrimaryLeavesASpoolWithoutWhatItsLastCommitConsumed) {
   pair.Form();
   pair.Kill(Side::kB);

@@ -44,7 +44,7 @@ class GatewayAndPeer {
     gateway.Flush();
   }
 
-  Gateway gateway{ListeningConfig()};
+  Gateway gateway{ConfigForScripts()};
   ScriptedPeer peer{gateway};
   AssociationId id;
 };

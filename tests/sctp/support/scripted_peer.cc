@@ -28,9 +28,13 @@ Bytes KeyVector(const wire::Parameters& parameters) {
 }  // namespace
 
 Config ListeningConfig() {
-  return {.addresses = {{{kSideA}, {kSideB}}},
-          .listeners = {{.port = kServicePort, .application = "echo"}},
-          .probes_path_mtu = false};
+  return {.addresses = {{{kSideA}, {kSideB}}}, .listeners = {{.port = kServicePort, .application = "echo"}}};
+}
+
+Config ConfigForScripts() {
+  Config config = ListeningConfig();
+  config.probes_path_mtu = false;
+  return config;
 }
 
 Script operator+(Script first, Script second) {

@@ -16,6 +16,8 @@ inline constexpr uint16_t kServicePort = 2905;
 
 // A pair with one listener on kServicePort.
 Config ListeningConfig();
+// Without probes of the path's MTU, which every script would have to expect.
+Config ConfigForScripts();
 
 using Script = std::function<void(wire::Writer&)>;
 using Lines = std::vector<std::string>;

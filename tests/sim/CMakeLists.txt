@@ -17,7 +17,7 @@ add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
-add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 40 --reach
+add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 150 --reach
          "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
 add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 1)
@@ -61,7 +61,7 @@ add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class re
 add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121)
 add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591)
 add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130)
-add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 30 --reach
+add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
          "load: packets waited" "event: starved")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 1)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)

@@ -33,6 +33,22 @@ anybody knows what the file is for, and a commit never waits for a change of met
 - **A segment exists while its first file does.** Removing the last file first would let a crash leave an earlier state of a WAL that the record still names.
 - **Buffered writes.** `O_DIRECT` gained little (below), does not work on every file system, and hides a missing sync from the drill's power cut.
 
+## After a rollback
+
+d15bcc54 cannot see these files. After a rollback it leaves them in place, and numbers its own segments from 1 again. The first reader ordered both kinds by number.
+So at the next upgrade it took an ended lineage for the last, and spooled the living one; `upgrade-spool` of `tests/promises` found that. With equal numbers it refused to start.
+
+| option | why, or why not |
+| --- | --- |
+| Plain files are always last | Wrong after a crash just after an upgrade, when they are first. |
+| Order by the headers' epochs | Epochs compare only within a cluster, and a single gateway draws a new one at each cold start. |
+| Order by the files' times | Clocks step, and copies lose them. |
+| Leave d15bcc54 an empty segment with a high number | It removes that with its WAL, and begins at 1 after its next start. |
+| **Rename plain files before the first change to the WAL** | A file that still has its plain name is then later than all others. |
+
+The new name, `7-was-1.wal`, has the segment's place and the number that its CRCs start from. The rename waits for the first write or removal, so an upgrade that fails to start leaves d15bcc54 its WAL.
+From then on those files are only an earlier state of the WAL, which d15bcc54 had better not see. The price is that an old plain file that somebody copies into the folder passes for the latest, as a WAL that is put back does.
+
 ## A sync that has failed
 
 Linux reports a failed write once, marks the pages clean, and goes on serving them from its cache. A recovery used to log a failed sync and resume all the same.

@@ -17,9 +17,9 @@ Node::Node(Config config, Environment& environment, Instant now)
 
 Node::~Node() = default;
 
-void Node::Recover(uint64_t segment, ByteView piece) {
+void Node::Recover(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
   context_.next_segment = segment + 1;
-  std::get<Joining>(work_).recovery->Read(segment, piece);
+  std::get<Joining>(work_).recovery->Read(segment, piece, written_as);
 }
 
 void Node::OnSegmentRevoked() { std::get<Joining>(work_).recovery->OnRevoked(); }

@@ -6,9 +6,10 @@
 
 namespace hitless::node {
 
-void Recovery::Read(uint64_t segment, ByteView piece) {
-  if (reader_ && reader_->segment() != segment) EndSegment();
-  if (!reader_) reader_.emplace(segment);
+void Recovery::Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
+  if (reader_ && segment_ != segment) EndSegment();
+  segment_ = segment;
+  if (!reader_) reader_.emplace(written_as.value_or(segment));
   reader_->Feed(piece);
   while (const auto entry = reader_->Next()) std::visit([this](const auto& content) { Take(content); }, *entry);
 }
@@ -20,7 +21,7 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   if (!continues) {
     if (latest_) earlier_.push_back(*std::move(latest_));
     latest_ = Found{.remains = {.mark = {header.name.id, header.after.value}},
-                    .first_segment = reader_->segment(),
+                    .first_segment = segment_,
                     .end = {header.name.id, header.after}};
   }
   Replica& replica = *latest_->replica;
@@ -68,10 +69,10 @@ void Recovery::EndSegment() {
   if (ending == Ending::kCorrupt) {
     OnDamage();
     log_.Write(Severity::kAlarm, "wal_corrupt",
-               fmt::format("Segment {} of the WAL is corrupt. Check the disk.", reader_->segment()));
+               fmt::format("Segment {} of the WAL is corrupt. Check the disk.", segment_));
   } else if (ending == Ending::kTorn) {
     log_.Write(Severity::kAlarm, "wal_torn",
-               fmt::format("Segment {} of the WAL ends in a torn write, which is left out.", reader_->segment()));
+               fmt::format("Segment {} of the WAL ends in a torn write, which is left out.", segment_));
   }
   reader_.reset();
 }

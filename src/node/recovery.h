@@ -26,7 +26,7 @@ class Recovery {
 
   explicit Recovery(EventLog& log) : log_(log) {}
 
-  void Read(uint64_t segment, ByteView piece);
+  void Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as = {});
   void OnUnreadable() { misfit_ = true; }  // what follows in this segment may have been confirmed
   void OnRevoked() { OnDamage(); }         // by version 1; so may what no segment has
   // Every copy that no whole, later one has replaced, in the order of their lineages. Only the last can be sound.
@@ -40,6 +40,7 @@ class Recovery {
   void PassOverUnreliedOn();
 
   EventLog& log_;
+  uint64_t segment_ = 0;  // that is being read
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;
   std::vector<Found> earlier_;  // each followed by a gap

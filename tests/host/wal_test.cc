@@ -80,7 +80,9 @@ class WalTest : public testing::Test {
                  },
              .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
     Contents found;
-    const auto take = [&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); };
+    const auto take = [&](SegmentNumbers numbers, ByteView piece) {
+      found[numbers.segment].append(piece.begin(), piece.end());
+    };
     const auto on_unreadable = [&] { found.rbegin()->second.insert(0, "unreadable "); };
     const auto on_revoked = [&] { found.rbegin()->second.insert(0, "revoked "); };
     EXPECT_TRUE(wal.Recover(take, on_unreadable, on_revoked).ok());
@@ -159,6 +161,11 @@ TEST_F(RevokedSegment, IsRecoveredAsSuchAndRemovedWhole) {
   EXPECT_TRUE(HoldsNothing());
 }
 
+TEST_F(RevokedSegment, StaysRevokedIfItsAdoptionIsRepeated) {
+  for (int time = 0; time < 2; ++time) ASSERT_TRUE(AdoptPlainSegment(folder_.path(), {1, 1}).ok());
+  EXPECT_EQ(Live(), (Contents{{1, "revoked a"}}));
+}
+
 // An earlier version removed only the empty file, and its number was then used again.
 TEST_F(RevokedSegment, ThatAnEarlierVersionLeftIsNotTakenForALaterOne) {
   std::filesystem::remove(segment_);
@@ -174,7 +181,7 @@ TEST_F(RevokedSegment, IsRecoveredThoughTheFilesHaveLostTheirModes) {
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), log_, {});
-  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](uint64_t, ByteView) {}, [] {})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](SegmentNumbers, ByteView) {}, [] {})));
   EXPECT_TRUE(std::filesystem::exists(folder_.path() / "00000000000000000007.journal"));
 }
 
@@ -218,7 +225,7 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   const auto is_sound = [&] {
     node::Recovery recovery(log_);
     Wal wal(folder_.path(), log_, {});
-    EXPECT_TRUE(wal.Recover([&](uint64_t segment, ByteView piece) { recovery.Read(segment, piece); },
+    EXPECT_TRUE(wal.Recover([&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); },
                             [&] { recovery.OnUnreadable(); })
                     .ok());
     return recovery.Finish().at(0).remains.sound;
@@ -266,8 +273,77 @@ TEST_F(WalTest, FileThatCannotTellItsPlaceLeavesTheWalInDoubt) {
 
 TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
   Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
-  WritePlain(1, "b");
+  const std::filesystem::path first = FileOf(1), aside = folder_.path() / "aside";
+  std::filesystem::rename(first, aside);
+  Live([](Wal& wal) { wal.Append(1, AsBytes("b"), 2); });
+  std::filesystem::rename(aside, first);
   EXPECT_TRUE(absl::IsFailedPrecondition(WalFolder::Survey(folder_.path()).status()));
+}
+
+// Version 1.0.0 has run after this one, and has numbered its segments from 1 again.
+class RolledBack : public WalTest {
+ protected:
+  RolledBack() {
+    Live([](Wal& wal) {
+      wal.Append(2, AsBytes("a"), 1);
+      wal.Append(3, AsBytes("b"), 2);
+    });
+    WritePlain(1, "c");
+    WritePlain(2, "d");
+  }
+
+  const Contents all_ = {{2, "a"}, {3, "b"}, {4, "c"}, {5, "d"}};
+};
+
+TEST_F(RolledBack, SegmentsStayInTheOrderOfTheirWritingThroughEveryChangeOfVersion) {
+  EXPECT_EQ(Live([](Wal& wal) { wal.Append(6, AsBytes("e"), 1); }), all_);
+  WritePlain(1, "f");
+  EXPECT_EQ(Live(), (Contents{{2, "a"}, {3, "b"}, {4, "c"}, {5, "d"}, {6, "e"}, {7, "f"}}));
+}
+
+TEST_F(RolledBack, RemovalSparesALaterSegmentThatWasWrittenUnderTheSameNumber) {
+  Live([](Wal& wal) { wal.Remove(0, 4); });
+  EXPECT_EQ(Live([](Wal& wal) { wal.Remove(0, 6); }), (Contents{{4, "c"}, {5, "d"}}));
+  EXPECT_TRUE(HoldsNothing());
+}
+
+TEST_F(RolledBack, StartThatWritesNothingLeavesTheEarlierVersionItsFiles) {
+  Live([](Wal& wal) { wal.Remove(0, 0); });
+  EXPECT_EQ(*ListPlainSegments(folder_.path()), (std::set<uint64_t>{1, 2}));
+}
+
+TEST_F(RolledBack, CrashInTheAdoptionKeepsTheOrder) {
+  ASSERT_TRUE(AdoptPlainSegment(folder_.path(), Survey().unadopted.front()).ok());
+  EXPECT_EQ(Live(), all_);
+}
+
+TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
+  const auto segment_of = [](uint64_t number, Epoch epoch) {
+    Bytes facts, segment;
+    AppendRecord(facts, sctp::Founded{.next_id = {1}});
+    AppendRecord(facts, node::SnapshotEnded{});
+    replication::AppendEntry(segment, number, replication::SegmentHeader{.name = {epoch.value, {7, epoch}, epoch}});
+    replication::AppendEntry(segment, number, replication::WalBatch{.position = {1}, .facts = facts});
+    return segment;
+  };
+  Live([&](Wal& wal) { wal.Append(2, segment_of(2, Epoch{3}), 1); });
+  const Bytes later = segment_of(1, Epoch{5});
+  WritePlain(1, std::string(later.begin(), later.end()));
+
+  for (const uint64_t next : {4, 5}) {  // before the adoption, and after it
+    node::Recovery recovery(log_);
+    Wal wal(folder_.path(), log_, {.synced = [](auto) {}});
+    const auto take = [&](SegmentNumbers numbers, ByteView piece) {
+      recovery.Read(numbers.segment, piece, numbers.written_as);
+    };
+    ASSERT_TRUE(wal.Recover(take, [] {}).ok());
+    const std::vector<node::Recovery::Found> found = recovery.Finish();
+    ASSERT_EQ(found.size(), 2);
+    EXPECT_EQ(found.back().remains.epoch, Epoch{5});
+    EXPECT_TRUE(found.back().remains.sound);
+    EXPECT_EQ(found.back().first_segment, 3);
+    wal.Append(next, {}, 1);
+  }
 }
 
 TEST_F(WalTest, AppendsOfEverySizeAreRecoveredFromAChainOfFiles) {
@@ -302,7 +378,7 @@ TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {
     if (child == 0) {
       Wal wal(folder_.path(), log_, {});
       RemoveUnusedWalFiles(folder_.path());
-      wal.Recover([](uint64_t, ByteView) {}, [] {}).IgnoreError();
+      wal.Recover([](SegmentNumbers, ByteView) {}, [] {}).IgnoreError();
       steps_until_crash = steps;
       wal.Remove(0, 2);
       wal.~Wal();

@@ -74,8 +74,9 @@ absl::Status Gateway::Start() {
     death_watch_ = *std::move(watch);
   }
   node_.RecallRevealed(revealed_.Open(config_.run_dir, config_.state_dir, Now()));
-  absl::Status status = wal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
-                                     [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
+  absl::Status status = wal_.Recover(
+      [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
+      [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   return status.ok() ? connections_.acceptor().Start(config_) : status;
 }

@@ -28,18 +28,20 @@ Wal::Wal(std::filesystem::path folder, EventLog& log, Reports reports)
         Sync();
       }) {}
 
-absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
+absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& take,
                           const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked) {
   absl::StatusOr<WalFolder> found = WalFolder::Survey(folder_);
   if (!found.ok()) return found.status();
   segments_ = std::move(found->segments);
+  unadopted_ = std::move(found->unadopted);
   const auto report = [&](const absl::Status& failure) {
     log_.Write(Severity::kAlarm, "wal_unreadable", std::string(failure.message()));
     on_unreadable();
   };
   const absl::Status names = segments_.empty() ? absl::OkStatus() : SyncFolder(folder_);
   for (auto& [segment, files] : segments_) {
-    absl::Status read = files.Read(segment, [&, segment = segment](ByteView piece) { take(segment, piece); });
+    const SegmentNumbers numbers{segment, files.plain.value_or(segment)};
+    absl::Status read = files.Read(segment, [&](ByteView piece) { take(numbers, piece); });
     if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
     read.Update(names);
     files.suspect = !read.ok();
@@ -50,7 +52,7 @@ absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
   for (const auto& [path, failure] : found->unreadable) {
     const uint64_t segment = segments_.empty() ? 1 : segments_.rbegin()->first + 1;
     segments_[segment] = {.chain = {{0, path}}, .suspect = true};
-    take(segment, {});
+    take({segment, segment}, {});
     report(failure);
   }
   // An unused file may have stray sectors of a write that a power cut tore, so it too needs a new name.
@@ -73,6 +75,7 @@ void Wal::Perform(const Appending& appending) {
     Sync();
     current_ = appending.segment;
     if (segments_.contains(*current_)) return Fail(absl::AlreadyExistsError("the segment exists already"));
+    if (const absl::Status adopted = AdoptPlainSegments(); !adopted.ok()) return Fail(adopted);
     if (const absl::Status begun = BeginFile({*current_, 0}, stock_.Take()); !begun.ok()) return Fail(begun);
   }
   if (!file_) return;
@@ -80,6 +83,16 @@ void Wal::Perform(const Appending& appending) {
   if (const absl::Status written = Write(*appending.bytes); !written.ok()) return Fail(written);
   unsynced_tickets_.push_back(appending.ticket);
   unsynced_bytes_ += appending.bytes->size();
+}
+
+// Oldest first, so that those which a crash leaves unadopted are still the last.
+absl::Status Wal::AdoptPlainSegments() {
+  for (; !unadopted_.empty(); unadopted_.pop_front()) {
+    const absl::StatusOr<std::filesystem::path> path = AdoptPlainSegment(folder_, unadopted_.front());
+    if (!path.ok()) return path.status();
+    segments_.at(unadopted_.front().segment).chain[0] = *path;
+  }
+  return absl::OkStatus();
 }
 
 // A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
@@ -113,6 +126,9 @@ absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesyste
 void Wal::Perform(const Removing& removing) {
   Sync();
   auto segment = segments_.lower_bound(removing.first);
+  if (segment == segments_.end() || segment->first >= removing.end) return;
+  // The keeper may remove a file after the next segment has begun, and until then it must not pass for the last.
+  if (const absl::Status adopted = AdoptPlainSegments(); !adopted.ok()) return keeper_.Push(FailedRemoval{adopted});
   for (; segment != segments_.end() && segment->first < removing.end; segment = segments_.erase(segment)) {
     if (current_ == segment->first) file_.reset();
     keeper_.Push(Removal{std::move(segment->second)});
@@ -144,6 +160,8 @@ void Wal::AsKeeper(const Removal& removal) {
   }
   stock_.Settle().IgnoreError();
 }
+
+void Wal::AsKeeper(const FailedRemoval& failed) { Check(failed.why); }
 
 void Wal::AsKeeper(SyncingRemovals syncing) {
   const absl::Status synced = stock_.Settle();

@@ -28,8 +28,8 @@ class Wal {
   // follows the pieces of a segment that could not be read to its end, or whose sync has reported an error. That one
   // would otherwise pass for one that a crash had cut short.
   absl::Status Recover(
-      const std::function<void(uint64_t segment, ByteView piece)>& take, const std::function<void()>& on_unreadable,
-      const std::function<void()>& on_revoked = [] {});
+      const std::function<void(SegmentNumbers numbers, ByteView piece)>& take,
+      const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   // Fits the stock of files to the free room. Call it now and then.
@@ -55,19 +55,24 @@ class Wal {
   struct Removal {
     SegmentFiles files;
   };
+  struct FailedRemoval {
+    absl::Status why;
+  };
   struct Restocking {};
   struct Growing {};
-  using Chore = std::variant<Removal, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, FailedRemoval, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
   void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
+  absl::Status AdoptPlainSegments();
   absl::Status Write(ByteView bytes);
   absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
   void Sync();
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
+  void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking);
   void AsKeeper(Growing);
@@ -84,6 +89,7 @@ class Wal {
 
   // The writer's own.
   std::map<uint64_t, SegmentFiles> segments_;
+  std::deque<SegmentNumbers> unadopted_;
   std::optional<uint64_t> current_;
   std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;

@@ -2,9 +2,40 @@
 
 #include <fmt/format.h>
 
-#include "host/wal/plain_segment.h"
-
 namespace hitless::host {
+namespace {
+
+absl::Status AddToSegment(SegmentFiles& files, uint64_t offset, const std::filesystem::path& path,
+                          std::optional<uint64_t> plain) {
+  const bool fits = files.chain.empty() || (!files.plain && !plain && !files.chain.contains(offset));
+  if (!fits) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} and {} are of two different WALs. Was a copy put back? Move the older WAL's files away",
+                    path.string(), files.chain.begin()->second.string()));
+  }
+  files.chain[offset] = path;
+  files.plain = plain;
+  return absl::OkStatus();
+}
+
+// It passes over a file that still has its name from version 1.0.0.
+absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
+  if (const std::optional<SegmentNumbers> adopted = ParseAdoptedSegmentPath(path))
+    return AddToSegment(found.segments[adopted->segment], 0, path, adopted->written_as);
+  if (!IsWalFile(path)) return absl::OkStatus();
+  const absl::StatusOr<std::optional<PlaceInWal>> place = IdentifyWalFile(path);
+  if (absl::IsFailedPrecondition(place.status())) return place.status();
+  if (!place.ok()) {
+    found.unreadable[path] = place.status();
+  } else if (!*place) {
+    found.unused.push_back(path);
+  } else {
+    return AddToSegment(found.segments[(*place)->segment], (*place)->offset, path, std::nullopt);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 bool SegmentFiles::IsRevoked() const {
   if (!chain.contains(0)) return false;
@@ -28,26 +59,16 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
   const absl::StatusOr<std::set<uint64_t>> plain = ListPlainSegments(folder);
   if (!plain.ok()) return plain.status();
   WalFolder found;
-  for (const uint64_t segment : *plain) found.segments[segment] = {{{0, PlainSegmentPath(folder, segment)}}, true};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    const std::filesystem::path& path = entry->path();
-    if (!IsWalFile(path)) continue;
-    const absl::StatusOr<std::optional<PlaceInWal>> place = IdentifyWalFile(path);
-    if (absl::IsFailedPrecondition(place.status())) return place.status();
-    if (!place.ok()) {
-      found.unreadable[path] = place.status();
-    } else if (!*place) {
-      found.unused.push_back(path);
-    } else if (SegmentFiles& files = found.segments[(*place)->segment];
-               files.plain || !files.chain.emplace((*place)->offset, path).second) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{} and {} are of two different WALs. Was a copy put back, or did version 1.0.0 run here after this one? "
-          "Move the older WAL's files away",
-          path.string(), files.chain.begin()->second.string()));
-    }
+    if (absl::Status added = AddFile(found, entry->path()); !added.ok()) return added;
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
+  for (const uint64_t number : *plain) {
+    const uint64_t segment = found.segments.empty() ? number : std::max(number, found.segments.rbegin()->first + 1);
+    found.segments[segment] = {.chain = {{0, PlainSegmentPath(folder, number)}}, .plain = number};
+    found.unadopted.push_back({segment, number});
+  }
   return found;
 }
 

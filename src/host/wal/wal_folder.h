@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
+#include "host/wal/plain_segment.h"
 #include "host/wal/wal_file.h"
 
 namespace hitless::host {
@@ -11,8 +13,8 @@ struct SegmentFiles {
   // By the offset at which each begins. A segment exists for as long as the file at offset 0 does, so that one step
   // removes it, and a crash never leaves an earlier part of it.
   std::map<uint64_t, std::filesystem::path> chain;
-  bool plain = false;    // its one file is of version 1.0.0
-  bool suspect = false;  // the disk has failed on one of its files, so none is used again
+  std::optional<uint64_t> plain;  // If its one file is of version 1.0.0, the number that this gave it.
+  bool suspect = false;           // the disk has failed on one of its files, so none is used again
 
   bool IsRevoked() const;
   // The errors are those of ReadFromDisk().
@@ -24,7 +26,8 @@ struct WalFolder {
   // Fails if any file might hold messages that a recovery would pass over, and could be mended by the operator.
   static absl::StatusOr<WalFolder> Survey(const std::filesystem::path& folder);
 
-  std::map<uint64_t, SegmentFiles> segments;
+  std::map<uint64_t, SegmentFiles> segments;  // in the order in which they were written
+  std::deque<SegmentNumbers> unadopted;       // the last of them
   std::vector<std::filesystem::path> unused;
   std::map<std::filesystem::path, absl::Status> unreadable;  // so that not even their segment is known
 };

@@ -59,6 +59,7 @@ We had rejected this, since [refusing to write risks the messages](bug-failed-wa
   a recorded one may not come again, and the class `spools` strikes within 3 ms of a release or a copy. Of 5,000 seeds, 2,760 then released a message and 93 had a release fail.
   One seed failed. A primary with no file of its own was never inspected, so it never gave up a copy whose sender had gone, and fetched no other.
 - **A leftover of fragments counted as a spool on one disk.** Beside a mate of version 1 the pair then stayed unprotected, with no spool in sight.
+- **A leftover had no cursor.** Version 1 knows one by a cursor past its end, so after a rollback it listed an empty spool that nobody could release. `upgrade-spool` found that.
 
 ## Measured
 

@@ -199,7 +199,7 @@ Folder::Error Collection::PutInPlace(const Spool& spool) {
   const bool replaces = spool.index.is_damaged() && !folder_.Read(name, 0, 1).value_or(Bytes(1)).empty();
   if (Folder::Error error = replaces ? SetAside(folder_, spool.id()) : Folder::Error()) return error;
   const Cursor& cursor = spool.index.cursor;
-  if (cursor.before != Place{} || !cursor.companions.empty()) {
+  if (cursor.before != Place{} || !cursor.companions.empty() || spool.index.is_leftover()) {
     if (Folder::Error error = WriteCursor(folder_, spool.index)) return error;
   }
   return folder_.Rename(PartialName(name), name);

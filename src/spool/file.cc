@@ -187,7 +187,8 @@ Folder::Error WriteCursor(Folder& folder, const Index& index) {
   const SpoolId id = index.label.id;
   const std::string partial = PartialName(CursorName(id));
   Bytes frame;
-  AppendChecked(frame, id, index.cursor);
+  // Version 1 knows a leftover by a cursor past its end. After a rollback it would otherwise report a spool for ever.
+  AppendChecked(frame, id, index.is_leftover() ? Cursor{.before = {index.label.blocks + 1, 0}} : index.cursor);
   Folder::Error error = folder.Remove(partial);
   if (!error) error = folder.Append(partial, frame);
   if (!error) error = folder.Rename(partial, CursorName(id));

@@ -292,6 +292,27 @@ TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
+TEST_F(SplitSpools, LeftoverHasTheCursorByWhichVersion1KnowsOneOnBothMachines) {
+  const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  application->Receive();
+  Read();
+  Release();
+  Run(3s);
+  for (sim::SpoolFolder* const folder : {&a().folder, &b().folder}) {
+    ASSERT_EQ(folder->files.size(), 2);
+    const spool::SpoolId id = spool::IdOfFile(folder->files.rbegin()->first).value();
+    const spool::Index index = spool::ReadIndex(*folder, id);
+    ASSERT_TRUE(index.is_leftover());
+    constexpr size_t kPrefixSize = 16;
+    const Bytes file = folder->Read(spool::CursorName(id), kPrefixSize, kKiB).value();
+    spool::Cursor cursor;
+    Decoder{file}(cursor);
+    EXPECT_GT(cursor.before.block, index.label.blocks);
+  }
+}
+
 // The process dies before it has acted on the release.
 TEST_F(SplitSpools, LeftoverThatWasNotCutDownRepeatsNothing) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}}), second = CopyWith({{4, "b", false, true}});
@@ -366,8 +387,8 @@ TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
   Release();
   b().folder.full = false;
   Run(3s);
-  ASSERT_THAT(b().folder.files, SizeIs(1));
-  EXPECT_LT(b().folder.files.begin()->second.size(), whole);
+  ASSERT_THAT(b().folder.files, SizeIs(2));  // with its cursor
+  EXPECT_LT(b().folder.files.rbegin()->second.size(), whole);
 }
 
 TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
@@ -400,7 +421,7 @@ TEST_F(SplitSpools, LeftoversAreLimited) {
     Release();
   }
   Run(2s);
-  EXPECT_THAT(a().folder.files, SizeIs(8));
+  EXPECT_THAT(a().folder.files, SizeIs(2 * 8));  // each with its cursor
   EXPECT_EQ(a().folder.files, b().folder.files);
 }
 

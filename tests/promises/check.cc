@@ -1,8 +1,10 @@
 // Compares the peers' logs, the application's and the capture. It knows nothing of the faults: run.py decides what is
 // excused.
-//   check DIR mode=plain|twin|worker|socket  prints  "count NAME N", "finding NAME N TIME CONN DETAIL" and "stall
-//   DIRECTION PEER TIME MS" check DIR dump=CONN  prints every record of one association instead
+//   check DIR mode=plain|twin|worker|socket [style=]  prints "count NAME N", "finding NAME N TIME CONN DETAIL" and
+//                                                     "stall DIRECTION PEER TIME MS"
+//   check DIR dump=CONN                               prints every record of one association instead
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -11,6 +13,7 @@
 #include <set>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 #include "common.h"
@@ -350,9 +353,32 @@ void CheckLingering(const Log& log, bool of_peer, uint64_t drained) {
   }
 }
 
-// One life of a socket program after another. Such a program has no commit, so it is held to what docs/exec.md
-// promises.
-void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers) {
+// The ids of the messages that `hitless exec aside export` has listed. Each must be whole, and be listed once.
+std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
+  std::unordered_set<uint64_t> ids;
+  std::ifstream lines(file);
+  uint32_t protocol;
+  for (std::string hex; lines >> protocol >> hex;) {
+    std::vector<uint8_t> payload(hex.size() / 2);
+    for (size_t i = 0; i < payload.size(); ++i) std::from_chars(&hex[2 * i], &hex[2 * i + 2], payload[i], 16);
+    const Record r = Describe(kReceive, 0, 0, protocol, payload.data(), payload.size());
+    const auto found = messages[kIn].find(r.id);
+    if (found == messages[kIn].end())
+      Find("in_phantom_aside", r);
+    else if (r.hash != found->second.sent->hash)
+      Find("in_corrupt_aside", *found->second.sent);
+    else if (!ids.insert(r.id).second)
+      Find("in_set_aside_twice", *found->second.sent);
+  }
+  counts["in_set_aside"] = ids.size();
+  return ids;
+}
+
+// One life of a socket program after another, held to what docs/exec.md promises. Each message is answered once, or is
+// set aside. A death undoes only reads and sends of which no peer can have learnt, and those reads are made again.
+void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, const std::filesystem::path& folder) {
+  const bool is_mapped = Option("style") == "mapped", holds_at_rest = Option("style") == "loop";
+  const std::unordered_set<uint64_t> aside = ReadSetAside(folder / "aside.txt");
   const auto first_opening = [](const Log& life) {
     const auto found = std::ranges::find(life, kOpening, &Record::type);
     return found == life.end() ? 0 : found->time;
@@ -370,28 +396,29 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers) 
   for (auto& [conn, a] : associations) a.app_up = a.peer_up, a.app_down = a.peer_down;  // only the peers tell of these
 
   std::unordered_map<uint64_t, std::string> not_again;  // what has been read, with the finding if it comes again
-  std::vector<const Record*> being_read;
+  std::unordered_map<uint64_t, std::pair<const Record*, uint64_t>> last_reads;  // with how that life ended
+  std::unordered_set<uint64_t> answered;
   for (const Log& life : lives) {
     const uint64_t ending = &life == &lives.back() ? kStopped : life.begin()->aux, ended = life.end()[-1].time;
     ++counts[ending == kStopped ? "lives_stopped" : ending == kCrashed ? "lives_crashed" : "lives_vanished"];
     uint64_t last_effect = 0;  // when it began its last send that a peer got
-    std::unordered_set<uint64_t> answered, read_here;
+    for (const Record& r : life)
+      if (r.type == kSend && at_peer.contains(r.id)) last_effect = std::max(last_effect, r.time);
     for (const Record& r : life) {
-      if (r.type != kSend) continue;
-      if (at_peer.contains(r.id)) last_effect = r.time;
-      if (r.flags == kSendRefused && !at_peer.contains(r.id)) continue;
-      answered.insert(r.name);
+      if (r.type != kSend || (r.flags == kSendRefused && !at_peer.contains(r.id))) continue;
       Sent(kOut, r);
       // The notice of a failure may be one of the things that a program leaves unread, or is killed over.
       const Record* const down = associations[r.conn].peer_down;
       Message& m = messages[kOut][r.id];
-      m.accepted = r.flags == kSendAccepted;
+      m.accepted = r.flags == kSendAccepted && (is_mapped || ending == kStopped || r.aux < last_effect);
+      if ((m.accepted || at_peer.contains(r.id)) && !answered.insert(r.name).second) Find("in_answered_twice", r);
       m.abandoned = &life != &lives.back() && (!m.accepted || (down && std::max(down->time, r.time) + 2e9 > ended));
     }
     opened.clear();
+    std::unordered_set<uint64_t> read_here;
+    std::map<std::pair<uint32_t, uint16_t>, uint32_t> positions;
     for (const Record& r : life) {
       if (r.type == kOpening && opened[r.conn]++) Find("opening_replayed_twice", r);
-      if (r.type == kReading && ending != kStopped) being_read.push_back(&r);
       if (r.type == kSendFailed && messages[kOut].contains(r.id)) {
         static const Tenure any;
         messages[kOut][r.id].listed = &any, ++counts["out_listed"];
@@ -407,16 +434,34 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers) 
       } else {
         Find(not_again[r.id], r);
       }
-      not_again[r.id] = ending != kVanished    ? "successor_read_again"
+      if (const auto sent = messages[kIn].find(r.id); sent != messages[kIn].end() && !(r.stream & kUnordered)) {
+        const uint32_t position = sent->second.position;
+        if (std::exchange(positions[{r.conn, r.stream}], position) > position) Find("in_reordered", r);
+      }
+      const bool may_be_undone = ending == kVanished || (ending == kCrashed && !is_mapped);
+      not_again[r.id] = !may_be_undone         ? "successor_read_again"
                         : r.time < last_effect ? "successor_read_after_effect"
                                                : "";
-      if (answered.contains(r.id) || associations[r.conn].peer_down) continue;
-      ending == kStopped ? Find("successor_lacks_unanswered", r) : void(++counts["in_unanswered_when_killed"]);
+      last_reads[r.id] = {&r, ending};
     }
   }
-  for (const Record* r : being_read)
-    if (const auto found = messages[kIn].find(r->id); found != messages[kIn].end() && !found->second.received)
-      found->second.received = r, ++counts["in_being_read_when_killed"];
+  std::vector<const Record*> died_in_memory;
+  for (const auto& [id, last] : last_reads) {
+    const auto [r, ending] = last;
+    if (answered.contains(id) || aside.contains(id) || associations[r->conn].peer_down) continue;
+    if (holds_at_rest && ending != kStopped)
+      died_in_memory.push_back(r);
+    else
+      Find(ending == kStopped ? "successor_lacks_unanswered" : "successor_lacks_undone", *r);
+  }
+  uint64_t& reported = counts["in_reported_unanswered"];
+  std::ifstream(folder / "unanswered.txt") >> reported;
+  counts["in_unanswered_when_killed"] = died_in_memory.size();
+  for (const Record* r : died_in_memory | std::views::drop(reported)) Find("in_unanswered_unreported", *r);
+  for (const uint64_t id : aside) {
+    Message& m = messages[kIn][id];
+    if (!m.received) m.received = m.sent, ++counts["in_being_read_when_killed"];
+  }
 }
 
 void Account() {
@@ -522,7 +567,7 @@ int main(int, char** argv) {
       if (r.type == kUp) a.peer_up = &r;
       if (r.type == kDown) a.peer_down = &r;
     }
-  if (mode == "socket") FollowSocketProgram(applications, peers);
+  if (mode == "socket") FollowSocketProgram(applications, peers, folder);
   for (const auto [r, tenure] : history) {
     Association& a = associations[r->conn];
     const bool may_repeat = !commits && r->flags & kMaybeSeen;

@@ -290,6 +290,7 @@ class Site:
             ends = {n: f"{self.dir}/run-{n}/application.sock" if n == host else f"10.3.0.{HOSTS[n]}" for n in "ab"}
             key = f"{self.dir}/config/application/check.key"
             sidecar = [self.hitless(name), "exec", "-a", "check", "-g", ",".join(ends.values()), "--key-file", key]
+            sidecar += ["--aside", self.aside(name)]
             sidecar += ["--replay", "m3ua", "--"]  # The other messages bear any payload protocol.
             self.tool(
                 name,
@@ -298,6 +299,7 @@ class Site:
                 log=f"{name}-{self.starts}",
                 under=sidecar if self.s.sockets else (),
                 style=self.s.sockets,
+                life=self.starts,
                 key=key,
                 rate=self.s.rate / (3 if self.s.mode == "worker" else 1),
                 seed=self.seed * 1000 + self.starts,
@@ -307,6 +309,11 @@ class Site:
                 peers=self.s.peers,
                 **ends,
             )
+
+    def aside(self, name):
+        """A twin's store of set-aside messages shares the fate of its gateway's disk."""
+        disk = f"disk-{name[-1]}/" if name in ("twin-a", "twin-b") else ""
+        return f"{self.dir}/{disk}{name}.sqlite"
 
     def applications(self):
         return {

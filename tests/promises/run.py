@@ -22,6 +22,7 @@ from scenarios import SCENARIOS, SETS
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 STALL_LIMIT_MS = 3000
+UNANSWERED = r"written nothing for (\d+)"
 # No promise forbids these.
 HARMLESS = {
     "ended_by_block",
@@ -127,6 +128,22 @@ def play(site, scenario, rng):
     json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status), open(f"{site.dir}/watched.json", "w"))
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
     write_exact_spools(site)
+    if scenario.sockets:
+        write_reports_of_exec(site)
+
+
+def write_reports_of_exec(site):
+    """What an operator is told: each message that is set aside, and how many reads died unanswered."""
+    unanswered = 0
+    with open(f"{site.dir}/aside.txt", "w") as f:
+        for name in site.applications():
+            log = open(f"{site.dir}/{name}.log", errors="replace").read()
+            unanswered += sum(map(int, re.findall(UNANSWERED, log)))
+            if os.path.exists(site.aside(name)):
+                export = [site.hitless(name), "exec", "aside", "export", "--aside", site.aside(name)]
+                for item in map(json.loads, subprocess.check_output(export).splitlines()):
+                    print(item["payload_protocol"], item["payload"], file=f)
+    print(unanswered, file=open(f"{site.dir}/unanswered.txt", "w"))
 
 
 def write_exact_spools(site):
@@ -344,7 +361,8 @@ def run(args, name, settings, cores):
         forge_wire(f"{folder}/wire.rec")
     write_reigns(folder, scenario)
     subprocess.run(
-        [*pinned, "prlimit", f"--data={8 << 30}", f"{args.out}/bin/check", folder, f"mode={scenario.mode}"],
+        [*pinned, "prlimit", f"--data={8 << 30}", f"{args.out}/bin/check", folder]
+        + [f"mode={scenario.mode}", f"style={scenario.sockets}"],
         stdout=open(f"{folder}/check.txt", "w"),
         check=True,
     )

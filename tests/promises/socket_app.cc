@@ -1,10 +1,12 @@
 // A program for SCTP sockets, to be run under `hitless exec`. It answers M3UA's ASP Up, and then every message.
 // With style=threads each association has a socket and a thread. With style=loop one thread reads a one-to-many socket,
 // and puts each message by for a while; other threads answer. SIGUSR1 is a crash.
-//   socket_app log= control= seed= style=threads|loop [size=] [unordered=]
+// With style=mapped it is as with threads, but has a shared mapping, and so effects that cannot be seen.
+//   socket_app log= control= seed= life= style=threads|loop|mapped [size=] [unordered=]
 #include <arpa/inet.h>
 #include <netinet/sctp.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -22,14 +24,31 @@ namespace {
 constexpr int kAnswerers = 64, kMostPutBy = 1024;
 constexpr uint64_t kPutByNs = 60'000'000;
 
-Log* out;
+int log_file, ending_file;  // the same file, with an offset each
 std::mutex logging;
 std::atomic<uint64_t> next_id;
 
-Record& Add(const Record& r) {
+// The log must be no effect of the program, or the commits that are to be tested would wait for it. So it is not
+// mapped, and its writes bear the mark of exec/own_call.h.
+void Put(int file, size_t offset, const auto& value) {
+  constexpr uint64_t kOwnCallMark = uint64_t{0x48584f43} << 32;
+  lseek(file, offset, SEEK_SET);
+  if (syscall(SYS_write, kOwnCallMark | file, &value, sizeof value) != sizeof value) _exit(2);
+}
+
+// Returns its index.
+uint64_t Add(Record r) {
+  static uint64_t count;
   const std::lock_guard lock(logging);
-  out->Add(r);
-  return out->records[out->records[0].id];
+  if (!r.time) r.time = Now();
+  Put(log_file, ++count * sizeof r, r);
+  Put(log_file, offsetof(Record, id), count);
+  return count;
+}
+
+void Rewrite(uint64_t index, const Record& r) {
+  const std::lock_guard lock(logging);
+  Put(log_file, index * sizeof r, r);
 }
 
 struct Request {
@@ -54,23 +73,24 @@ void Answer(const Request& request, bool one_to_many) {
   const std::string answer = MakeMessage(id, read.aux, DrawSize());
   Record sent = Describe(kSend, read.conn, read.stream, Protocol(id), answer.data(), answer.size());
   sent.name = read.id;
-  Record& logged = Add(sent);  // first, in case this process is killed
-  logged.flags = Send(request, answer, read.stream, Protocol(id)) ? kSendAccepted : kSendRefused;
+  sent.time = Now();
+  const uint64_t index = Add(sent);  // first, in case this process is killed
+  sent.flags = Send(request, answer, read.stream, Protocol(id)) ? kSendAccepted : kSendRefused;
+  sent.aux = Now();
+  Rewrite(index, sent);
   // The peer closes even churning ports, and the program odd ones.
   if ((read.conn & 0xffff) < kChurnPorts || read.conn % 2 == 0 || drand48() > .1) return;
   one_to_many ? Send(request, "", 0, 0, SCTP_EOF) : shutdown(request.socket, SHUT_WR);
 }
 
-// Returns false at the end. The message's id goes straight into the log, so no kill can hide that it was being read.
+// Returns false at the end.
 bool Read(int socket, std::vector<char>& buffer, auto&& on_request) {
-  Record& logged = Add({.type = kReading});
-  iovec pieces[] = {{&logged.id, sizeof logged.id}, {&buffer[sizeof logged.id], buffer.size() - sizeof logged.id}};
+  iovec piece{buffer.data(), buffer.size()};
   sockaddr_in from{};
   alignas(cmsghdr) char ancillary[CMSG_SPACE(sizeof(sctp_sndrcvinfo))] = {};
-  msghdr header{&from, sizeof from, pieces, 2, ancillary, sizeof ancillary};
+  msghdr header{&from, sizeof from, &piece, 1, ancillary, sizeof ancillary};
   const ssize_t size = recvmsg(socket, &header, 0);
   if (size <= 0) return size < 0 && errno == EINTR;
-  memcpy(buffer.data(), &logged.id, sizeof logged.id);
   if (header.msg_flags & MSG_NOTIFICATION) {
     const auto& failed = *reinterpret_cast<sctp_send_failed*>(buffer.data());
     Add(Describe(kSendFailed, ConnOf(from), 0, ntohl(failed.ssf_info.sinfo_ppid), failed.ssf_data,
@@ -86,7 +106,9 @@ bool Read(int socket, std::vector<char>& buffer, auto&& on_request) {
     Send(request, std::string(kAspUpAck), 0, kM3ua);
   } else {
     request.read.name = request.read.id;
-    on_request({socket, info.sinfo_assoc_id, Add(request.read)});
+    request.read.time = Now();
+    Add(request.read);
+    on_request(request);
   }
   return true;
 }
@@ -152,7 +174,7 @@ void ServeWithLoop() {
 
 // The log's first record says how this life has ended.
 void End(int signal) {
-  out->records[1].aux = signal == SIGTERM ? kStopped : kCrashed;
+  Put(ending_file, sizeof(Record) + offsetof(Record, aux), uint64_t{signal == SIGTERM ? kStopped : kCrashed});
   signal == SIGTERM ? _exit(0) : void(raise(SIGKILL));
 }
 
@@ -160,10 +182,10 @@ void End(int signal) {
 
 int main(int, char** argv) {
   arguments = argv;
-  out = new Log(Option("log"));
-  Control& control = *static_cast<Control*>(Map(Option("control"), 4096));
+  for (int* file : {&log_file, &ending_file}) *file = open(Option("log").c_str(), O_WRONLY | O_CREAT, 0644);
+  if (Option("style") == "mapped") Map(Option("control"), 4096);
   srand48(Number("seed"));
-  next_id = (1000 + __atomic_add_fetch(&control.tenures, 1, __ATOMIC_SEQ_CST)) << 40;
+  next_id = uint64_t(1000 + Number("life")) << 40;
   Add({.aux = kVanished, .type = kResumed});
   signal(SIGTERM, End), signal(SIGUSR1, End);
   Option("style") == "loop" ? ServeWithLoop() : ServeWithThreads();

@@ -18,7 +18,7 @@ class Scenario:
     size: int = 0  # 0 is a mix from 16 B to 64 KB; -1 has a few of up to 1 MiB too
     unordered: float = 0.02  # this share of the messages
     application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; three "workers"
-    sockets: str = ""  # it is a program under `hitless exec`, with "threads" or a "loop"
+    sockets: str = ""  # it is a program under `hitless exec`, in a style of socket_app.cc
     even: bool = False  # a peer's associations are equally busy
     receive_buffer: int = 0  # the library's; a small one leaves a backlog with the gateway
     connects: float = 0  # associations that a plain application opens in a second

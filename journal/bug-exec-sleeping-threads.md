@@ -1,0 +1,18 @@
+# A thread that sleeps over a message loses it, or has hundreds set aside
+
+Found by an independent test of `hitless exec`. Status: open.
+
+**To reproduce.** Run each server below under `hitless exec` with three associations and 500 messages/s in all. Kill it six times, about 0.2 s apart, and compare the answers with `hitless exec aside export`.
+
+| server | sent | set aside | of those, answered | lost |
+| --- | --- | --- | --- | --- |
+| Readers queue. Four workers append to a file and answer. | 586 | 3 | 0 | 0 |
+| The same, but a worker first sleeps for 3 ms. | 625 | 1 | 0 | 61 |
+| Readers queue. Four workers ask a TCP server that takes 2 ms, and answer. | 564 | 360 | 313 | 0 |
+| Each reader sleeps for 4 ms and answers. | 578 | 400 | 386 | 0 |
+
+**A worker that sleeps is taken to rest,** since only the thread that has read a message is known to work on it. The successors logged exactly 61 reads without an answer, so the loss is reported. But the messages cannot be had back,
+though docs/exec.md says that a program with "a thread that sleeps over a message" has them set aside.
+
+**A server that is always waiting for something never rests,** so a death sets aside all that it has read in up to a second, and not the "one to three" of docs/exec.md. Most of those were answered, and the list does not say which.
+To feed them all back would repeat those.

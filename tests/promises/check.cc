@@ -361,6 +361,7 @@ std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
   for (std::string hex; lines >> protocol >> hex;) {
     std::vector<uint8_t> payload(hex.size() / 2);
     for (size_t i = 0; i < payload.size(); ++i) std::from_chars(&hex[2 * i], &hex[2 * i + 2], payload[i], 16);
+    if (std::ranges::equal(payload, kAspUp)) continue;  // It has no id.
     const Record r = Describe(kReceive, 0, 0, protocol, payload.data(), payload.size());
     const auto found = messages[kIn].find(r.id);
     if (found == messages[kIn].end())

@@ -35,8 +35,9 @@ enum Type : uint8_t {
   kDialFailed,     // aux = the gateway's answer
   kOpening,        // an ASP Up or its answer has come
 };
-enum Ending { kVanished, kCrashed, kStopped };            // of a socket program
-enum SendResult { kSendAccepted = 1, kSendRefused = 2 };  // of its kSend; name = what it answers, aux = when it returned
+enum Ending { kVanished, kCrashed, kStopped };  // of a socket program
+// The flags of its kSend, whose name is what it answers, and whose aux is when it returned.
+enum SendResult { kSendAccepted = 1, kSendRefused = 2 };
 constexpr uint32_t kM3ua = 3;
 constexpr std::string_view kAspUp{"\1\0\3\1\0\0\0\10", 8}, kAspUpAck{"\1\0\3\4\0\0\0\10", 8};
 // The library's flags, and one more. An event from a spool also bears that spool's kLate and kExact.

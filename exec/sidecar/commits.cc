@@ -282,7 +282,8 @@ void Commits::Conclude(Parted parted) {
   const bool has_ended = parted != Parted::kLivesOn;
   HITLESS_ASSERT(context_.commons.muted);
   Collect();
-  const bool has_finished = has_ended && exit_ == Exit::kFinished && !context_.threads.has_members() &&
+  // An exit does not speak for the program's other threads. If reads outnumber writes, some may still be in a queue.
+  const bool has_finished = has_ended && exit_ == Exit::kFinished && balance_ <= 0 && !context_.threads.has_members() &&
                             died_at_ == kNever && !context_.uplink->has_writes_left_out();
   died_at_ = kNever;
   if (!context_.can_commit()) return;

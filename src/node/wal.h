@@ -100,6 +100,7 @@ class Wal {
   void Write(const replication::Batch& batch);
   void Stop(Phase why, const Relief& relief);
   void TryAgain(const Relief& relief);
+  void PaceSnapshot(const Relief& relief);
   bool IsTooFarBehind(const Relief& relief) const;
   bool IsOvertaken(const Relief& relief) const { return relief.on_mates_disk > held_; }
   void RemoveReplacedSegments();
@@ -127,7 +128,8 @@ class Wal {
   size_t longest_segment_ = 0;
   replication::Position segment_after_;
   replication::LogIndex segment_began_at_;
-  bool stands_alone_ = false;  // the current segment's snapshot is on the disk
+  bool held_up_output_ = false;  // in the last turn
+  bool stands_alone_ = false;    // the current segment's snapshot is on the disk
   std::optional<Replacement> replacement_;
 
   uint64_t home_ = context_.arbiter.record() ? context_.arbiter.record()->home() : 0;  // that new batches tell

@@ -59,6 +59,15 @@ def test_an_exit_commits_the_sends_and_a_failure_leaves_the_reads_in_doubt(run, 
     assert aside.payloads() == set_aside
 
 
+def test_an_exit_sets_aside_a_read_that_nothing_has_answered(run, peer, port, aside):
+    first = run(ECHO % "os._exit(0)")
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) == []
+    assert aside.payloads() == [b"request"]
+
+
 def test_a_message_that_has_had_an_effect_is_set_aside_and_can_be_fed_back(run, peer, port, aside, tmp_path):
     first = run(f"ledger = open('{tmp_path}/ledger', 'ab', 0)" + ECHO % f"ledger.write(message); {DIE}")
     association = peer.connect(port)

@@ -1,6 +1,6 @@
 # In Python, an exception that had passed a coroutine lost an untouched batch
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended, by [the rule for batches](python-batches.md). Before that it was partly mended.
 
 **How it showed.** A step received a batch and awaited a database before it read the batch. Each timeout of `asyncio.wait_for` or `asyncio.timeout`, and each `raise … from`, lost the batch: 100 of 300 messages. The guide says that it comes again.
 

@@ -9,3 +9,5 @@ The whole of `exec-mapped` with that seed carried about 1,900 messages/s, stalle
 
 **Cause, inferred.** Every step of such a program needs a doubtful commit, and `Cadence` halves its batch after each, down to three. One life read 62,318 messages in 17,345 commits.
 So the limit of about 2,000 sends a second that docs/exec.md states for a thread holds for the whole program.
+
+**Tried, and not kept.** Not halving the batch while every send waits took the stall of `exec-mapped`, seed 9202, from 14 s to 7.8 s in one run, and an association still ended. The batch grows only after a step of under 20 ms.

@@ -1,6 +1,6 @@
 # In Python, a commit that did not cover a batch took it for received
 
-Review: new. Found by a tester. Status: partly mended.
+Review: new. Found by a tester. Status: mended, by [the rule for batches](python-batches.md). Before that it was partly mended.
 
 **How it showed.** A program received a batch, and called `commit_progress()` for earlier events before it read the batch. `QueueFull` from that call destroyed the batch, which never came again: 182 of 301 messages.
 

@@ -1,5 +1,7 @@
 # Tests that changed with the redesigns
 
+Three later changes were not part of this review: `TwoWalsInOneFolderAreRefusedAndLeftAlone`, `LeftoversAreLimited` and `FileIsCutDownOnceTheDiskHasRoom`.
+
 The redesigns of the disks, `hitless exec`, the libraries, the spools, overload and health changed, reversed or removed many tests.
 A model that wrote none of that code compared the tests with those of d15bcc54, and asked of each change whether it is as strict, or whether the new design demands it.
 It ran only the deterministic tests that it restored; the rest it read. Of the tests of spools, `tests/host` and the Python batches it read only the names or the changed assertions. It planted no mutants.

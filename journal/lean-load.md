@@ -44,4 +44,4 @@ We also expected 14 to 15 µs a message with cards, from a prototype. We get 18 
 
 The old rig had shown SCTP over IP with a p99 of 54 to 60 ms at 240,000/s. With lean peers on the plain network it was over 3 s. Now that sending is spread over three sockets it is 7 to 9 ms.
 
-They also showed that the pair has lost capacity over UDP since `4f1461a`. [Performance](../docs/performance.md#the-present-design-beside-the-one-before) has every run, and `tools/speed.py` repeats them.
+They also showed that the pair has lost capacity over UDP since `4f1461a`. [Performance](../docs/performance.md) has every run, and `tools/speed.py` repeats them.

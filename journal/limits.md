@@ -1,5 +1,7 @@
 # What no design can remove
 
+Not all of these proofs have stood: see [the challenge](limits-challenged.md).
+
 Some losses, repeats and wrong answers remain because the program that must decide has the same evidence in two histories that need opposite decisions.
 Each section gives the two histories, the choice that we made, and what a design could still improve. [docs/failures.md](../docs/failures.md#limits-that-no-design-can-remove) states each for users.
 

@@ -106,3 +106,9 @@ In a real drill under Debian's Prometheus (`tests/monitoring/watch_alerts.py`), 
 The script's first list of what should fire forgot the last. The rule was right.
 
 At the end of that drill, the same Prometheus is asked each of the dashboard's 31 queries. It accepted all, and each had numbers to draw.
+
+## Tests side by side
+
+Nine suites took the whole machine and ran their cases one by one, so `make test` took 19 minutes on 32 cores. Each pytest file is now a test of its own, in a namespace of its own, and all real-time tests share one phase.
+With more tests than before, a fresh clone took 11 minutes on 16 cores: 3 to build, 6 in real time, and under 2 for the simulator, the models, the fuzzers and the linters.
+`NoPacketIsLostToABriefLapse*` still measures its lapse on the real clock, so a stall of 90 ms fails it.

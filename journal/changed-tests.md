@@ -1,6 +1,6 @@
 # Tests that changed with the redesigns
 
-Three later changes were not part of this review: `TwoWalsInOneFolderAreRefusedAndLeftAlone`, `LeftoversAreLimited` and `FileIsCutDownOnceTheDiskHasRoom`.
+Later changes were not part of this review: `TwoWalsInOneFolderAreRefusedAndLeftAlone`, `LeftoversAreLimited` and `FileIsCutDownOnceTheDiskHasRoom`, and the outside checker's rules for messages that are set aside.
 
 The redesigns of the disks, `hitless exec`, the libraries, the spools, overload and health changed, reversed or removed many tests.
 A model that wrote none of that code compared the tests with those of d15bcc54, and asked of each change whether it is as strict, or whether the new design demands it.

@@ -13,7 +13,7 @@ namespace hitless::host {
 namespace {
 
 // These last most of a second at the rated load, and through the backlog of a takeover at any.
-constexpr size_t kLeastFiles = 4;
+const size_t kLeastFiles = getenv("X_STOCK") ? atoi(getenv("X_STOCK")) : 4;
 // With the default slack, these hold a whole segment of 100,000 associations.
 constexpr size_t kMostFiles = 64;
 constexpr size_t kRoomPerByteInStock = 8;
@@ -66,7 +66,7 @@ absl::Status FileStock::Settle() {
 }
 
 bool FileStock::Grow() {
-  constexpr size_t kPiece = 256 * kKiB;
+  static const size_t kPiece = (getenv("X_PIECE") ? atoi(getenv("X_PIECE")) : 256) * kKiB;
   if (!unfinished_) {
     Trim();
     if (!IsShort()) return false;

@@ -1,5 +1,6 @@
 #include "host/wal/wal.h"
 
+#include "host/system/clock.h"
 #include "host/system/durable_file.h"
 #include "host/system/process.h"
 #include "host/wal/plain_segment.h"
@@ -11,6 +12,9 @@ constexpr size_t kMaxWaitingBytes = 512 * kMiB;
 // A sync of more is bound by the disk's bandwidth, which a file that is written twice would only waste.
 constexpr size_t kSmallSync = 256 * kKiB;
 
+std::atomic<Instant> x_busy_until = kLongAgo;
+Instant x_since = kLongAgo;
+size_t x_bytes = 0;
 }  // namespace
 
 Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports)
@@ -29,7 +33,7 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
         Sync();
       }) {
   // A lone primary's every message waits for this thread. It stays below the loop, which it must never preempt.
-  SetRealtimePriority(writer_.thread(), std::max(realtime_priority - 1, 0));
+  if (!getenv("X_NORT")) SetRealtimePriority(writer_.thread(), std::max(realtime_priority - 1, 0));
 }
 
 absl::Status Wal::Recover(const std::function<void(uint64_t, ByteView)>& take,
@@ -127,6 +131,8 @@ void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
   reports_.synced(std::exchange(unsynced_tickets_, {}));
+  if (Now() > x_since + 100ms) x_since = Now(), x_bytes = 0;
+  if ((x_bytes += unsynced_bytes_) > 200 * kKiB) x_busy_until = Now() + 200ms;
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
 }
 
@@ -162,7 +168,7 @@ void Wal::AsKeeper(Restocking) {
 
 // It goes to the back of the queue after each piece, so that no removal waits for more than one.
 void Wal::AsKeeper(Growing) {
-  if (!stopping_ && waiting_bytes_ < kSmallSync && stock_.Grow()) return keeper_.Push(Growing{});
+  if (!(getenv("X_QUIET") && Now() < x_busy_until.load()) && !stopping_ && waiting_bytes_ < kSmallSync && stock_.Grow()) return keeper_.Push(Growing{});
   growing_ = false;
 }
 

@@ -138,6 +138,7 @@ absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, Pla
 absl::StatusOr<WalFile> WalFile::Overwrite(const std::filesystem::path& path, PlaceInWal place) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.valid()) return SystemError("open " + path.string());
+  if (getenv("X_DIRECT")) fcntl(file.get(), F_SETFL, O_DIRECT);
   return WalFile(std::move(file), path, place, false);
 }
 

@@ -68,7 +68,7 @@ class WalFile {
 
  private:
   // Only whole ones are written, or the kernel would first have to read what they replace.
-  struct Block {
+  struct alignas(4 * kKiB) Block {
     std::array<uint8_t, 4 * kKiB> bytes;
   };
 

@@ -65,3 +65,9 @@ So the library's mark gains 50 µs for each `write` by itself. It is also used f
 
 A static or Go program ran with the kernel's SCTP, or failed to listen, while `hitless exec` said that it was the owner. Its ELF file now gets it refused before it takes the associations from a twin.
 That cannot see behind a wrapper script, so the filter also stops each `socket` call, and the program is ended if that is for SCTP. The look at the file alone would miss wrappers; the filter alone would refuse a cold twin only when its turn came.
+
+## A dead caller's call passed for an effect
+
+The ledger by standard output failed once in a full run of the tests, with one message set aside where none should be. With twenty such tests side by side, 18 kills of 2,000 did that.
+We first took it for a late sidecar that committed too soon. But each doubtful commit was its program's last, so it came with the kill.
+The sidecar cannot read the descriptors or the memory of a caller that has just died, and took its write for an outside effect. It now asks the kernel whether the call still waits. None of 4,000 kills set a message aside after that.

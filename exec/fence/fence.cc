@@ -48,6 +48,8 @@ void Fence::OnCall(const seccomp_notif& call) {
   }
   if (reach == Reach::kStandardOutput && HoldOutput(call, STDOUT_FILENO)) return;
   if (reach == Reach::kStandardError && HoldOutput(call, STDERR_FILENO)) return;
+  // A caller that has just been killed cannot be looked into, so its call seems to be an effect. It will never be made.
+  if (!filter_.IsWaiting(call.id)) return;
   waiters_.push_back({call.id, work_.Await(OpenWork::Urgency::kEffect), commons_.output_taken});
 }
 

@@ -141,6 +141,8 @@ std::optional<seccomp_notif> Filter::Next() const {
   return std::nullopt;
 }
 
+bool Filter::IsWaiting(uint64_t call) const { return ioctl(descriptor(), SECCOMP_IOCTL_NOTIF_ID_VALID, &call) == 0; }
+
 bool Filter::Continue(uint64_t call) const {
   seccomp_notif_resp response{.id = call, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
   return ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) == 0;

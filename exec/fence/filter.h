@@ -25,6 +25,7 @@ class Filter {
 
   int descriptor() const { return listener_.get(); }
   std::optional<seccomp_notif> Next() const;
+  bool IsWaiting(uint64_t call) const;
   // Both return false if the caller is no longer waiting.
   bool Continue(uint64_t call) const;
   bool Return(uint64_t call, int64_t result) const;  // which is a negative errno for a failure

@@ -105,6 +105,29 @@ def test_an_unsacked_message_is_never_delivered_though_its_association_lives(run
     assert run.assert_finds(undelivered=1)["lost"] == 1
 
 
+@pytest.mark.parametrize("reach", ["sacked", "transmitted", "never_transmitted"])
+def test_the_report_says_how_far_each_missing_message_had_come(run, reach):
+    message = lose_inbound(run)
+    association, number = int(message["association"]), int(message["id"])
+    if reach != "sacked":
+        take_back_sacks(run, message)
+    if reach == "never_transmitted":
+        copies = run.capture.where(type=Chunk.DATA, origin=Origin.PEERS, association=association, id=number)
+        run.capture.rows["id"][copies] += 1
+    report = run.judge()
+    assert report["missing"] == [
+        {"association": association, "direction": "inbound", "reach": reach, "ids": [[number, number]]}
+    ]
+    assert f"inbound messages, {reach == 'sacked':d} had been SACKed" in " ".join(report["notes"])
+
+
+def test_the_report_says_that_a_missing_send_was_accepted_and_sacked(run):
+    lose_outbound(run, run.steady_association())
+    report = run.judge()
+    assert [(each["direction"], each["reach"]) for each in report["missing"]] == [("outbound", "sacked")]
+    assert "accepted sends, 1 had been SACKed" in " ".join(report["notes"])
+
+
 def test_an_unsacked_message_may_fail_with_its_association_but_not_one_sacked_in_a_gap_block(run):
     run.expect["restarts"] = "reported"
     message = lose_inbound(run)

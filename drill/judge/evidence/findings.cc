@@ -17,8 +17,8 @@ Wording WordingOf(Defect defect) {
   switch (defect) {
     // clang-format off
     case kSackedButLost:       return {"sacked_but_lost", "Messages SACKed on the wire and never delivered"};
-    case kAcceptedButLost:     return {"accepted_but_lost", "Sends neither received nor listed in a failure notice"};
-    case kUndelivered:         return {"undelivered", "Messages that never arrived, though their association lived"};
+    case kAcceptedButLost:     return {"accepted_but_lost", "Accepted sends neither received nor listed as failed"};
+    case kUndelivered:         return {"undelivered", "Messages never SACKed or delivered on a live association"};
     case kDuplicated:          return {"duplicated", "Messages delivered more than once"};
     case kSeenButNotFlagged:   return {"seen_but_not_flagged", "Messages given to a second instance without a flag"};
     case kReordered:           return {"reordered", "Messages delivered out of their stream's order"};

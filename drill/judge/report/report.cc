@@ -119,6 +119,18 @@ void AddCost(const Verdict& verdict, Json& report) {
   report["peak_rss_mb"] = Rounded(busier.peak_rss_mb);
 }
 
+void AddMissing(const Verdict& verdict, Json& report) {
+  report["missing"] = Json::array();
+  for (const Audit::Missing& missing : verdict.audit.missing) {
+    Json ids = Json::array();
+    for (const IdSet::Range& range : missing.ids.ranges()) ids.push_back({range.first, range.end - 1});
+    report["missing"].push_back({{"association", missing.association},
+                                 {"direction", kDirectionNames[missing.direction]},
+                                 {"reach", KeyOf(missing.reach)},
+                                 {"ids", std::move(ids)}});
+  }
+}
+
 Json Report(const Verdict& verdict) {
   const Run& run = verdict.run;
   Json report{{"passed", verdict.outcome == Verdict::Outcome::kPassed},
@@ -151,6 +163,7 @@ Json Report(const Verdict& verdict) {
   report["capture"] = {{"packets", verdict.wire.packets}, {"dropped", verdict.findings.Count(Defect::kCaptureDropped)}};
   report["defects"] = Json::object();
   for (const auto& [defect, finding] : verdict.findings.all()) report["defects"][KeyOf(defect)] = finding.count;
+  AddMissing(verdict, report);
   AddBreakdowns(verdict, report);
   return report;
 }

@@ -16,11 +16,13 @@ bool KilledBaseline(const Run& run) {
 
 class Auditor {
  public:
-  Auditor(const Run& run, uint32_t association, const Account& peer, const Account& application, Audit& audit)
-      : run_(run), association_(association), peer_(peer), application_(application), audit_(audit) {}
+  Auditor(const Run& run, uint32_t association, const Account& peer, const Account& application, const Wire& wire,
+          Audit& audit)
+      : run_(run), association_(association), peer_(peer), application_(application), wire_(wire), audit_(audit) {}
 
   // Promise 1.
-  void AuditInbound(const Wire::Acknowledged& sacked, bool all_copies_destroyed) {
+  void AuditInbound(bool all_copies_destroyed) {
+    const Wire::Acknowledged& sacked = wire_.acknowledged[association_][kInbound];
     Audit::Counts& counts = audit_.counts[profile_][kInbound];
     counts.sent += peer_.sent.size();
     IdSet lost = sacked.all - application_.received;
@@ -31,14 +33,15 @@ class Auditor {
     const IdSet unconfirmed = peer_.sent - application_.received - sacked.all;
     const IdSet undelivered = unconfirmed - peer_.sent_before_failure;
     counts.failed += unconfirmed.size() - undelivered.size();
-    counts.lost += Find(Defect::kSackedButLost, kInbound, lost);
+    counts.lost += FindLost(Defect::kSackedButLost, kInbound, lost);
     if (peer_killed_) return;  // The end of its record went with it.
-    counts.lost += Find(Defect::kUndelivered, kInbound, undelivered);
+    counts.lost += FindLost(Defect::kUndelivered, kInbound, undelivered);
     Find(Defect::kInvented, kInbound, application_.received - peer_.sent);
   }
 
   // Promise 2.
-  void AuditOutbound(const Wire::Acknowledged& sacked, bool all_copies_destroyed) {
+  void AuditOutbound(bool all_copies_destroyed) {
+    const Wire::Acknowledged& sacked = wire_.acknowledged[association_][kOutbound];
     Audit::Counts& counts = audit_.counts[profile_][kOutbound];
     counts.sent += application_.sent.size();
     const IdSet missing = application_.sent - peer_.received;
@@ -48,7 +51,7 @@ class Auditor {
     // A stack discards what its own program has not read when the association is aborted under it.
     if (peer_.abrupt_endings > 0 || peer_killed_) lost = lost - sacked.all;
     counts.failed += missing.size() - lost.size();
-    counts.lost += Find(Defect::kAcceptedButLost, kOutbound, lost);
+    counts.lost += FindLost(Defect::kAcceptedButLost, kOutbound, lost);
     if (!KilledBaseline(run_)) Find(Defect::kInvented, kOutbound, peer_.received - application_.sent);
     const IdSet never_sent = application_.never_sent - application_.outcome_unknown;
     Find(Defect::kNeverSentButArrived, kOutbound, never_sent & peer_.received);
@@ -91,6 +94,19 @@ class Auditor {
     return std::min(peer_.failed_closes, reported - std::min(reported, seen_by_peer));
   }
 
+  uint64_t FindLost(Defect defect, Direction direction, const IdSet& ids) {
+    using enum Audit::Reach;
+    const IdSet& sacked = wire_.acknowledged[association_][direction].all;
+    const IdSet& transmitted = wire_.transmitted[association_][direction];
+    const auto note = [&](Audit::Reach reach, IdSet some) {
+      if (!some.empty()) audit_.missing.push_back({association_, direction, reach, std::move(some)});
+    };
+    note(kSacked, ids & sacked);
+    note(kTransmitted, (ids - sacked) & transmitted);
+    note(kNeverTransmitted, ids - sacked - transmitted);
+    return Find(defect, direction, ids);
+  }
+
   uint64_t Find(Defect defect, Direction direction, const IdSet& ids) {
     audit_.findings.Add(defect, ids.size(), [&] {
       return fmt::format("{} message {} of association {}", kDirectionNames[direction], ids.first(), association_);
@@ -106,6 +122,7 @@ class Auditor {
   const uint32_t association_;
   const Account& peer_;
   const Account& application_;
+  const Wire& wire_;
   Audit& audit_;
   const size_t profile_ = run_.ProfileOf(association_);
   const bool peer_killed_ = run_.KilledPeer(run_.peer_of[association_], run_.end);
@@ -134,15 +151,19 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
 
 }  // namespace
 
+const char* KeyOf(Audit::Reach reach) {
+  return std::array{"sacked", "transmitted", "never_transmitted"}.at(static_cast<size_t>(reach));
+}
+
 Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire) {
   Audit audit{.counts = std::vector<ByDirection<Audit::Counts>>(run.profiles.size()),
               .restarts = std::vector<uint64_t>(run.profiles.size())};
   const bool all_copies_destroyed = LastDestruction(run) != Time::min();
   std::vector<uint32_t> disowned_shutdowns = wire.disowned_shutdowns;  // Each accounts for one close.
   for (uint32_t association = 0; association < run.associations(); ++association) {
-    Auditor auditor(run, association, peers.account(association), application.account(association), audit);
-    auditor.AuditInbound(wire.acknowledged[association][kInbound], all_copies_destroyed);
-    auditor.AuditOutbound(wire.acknowledged[association][kOutbound], all_copies_destroyed);
+    Auditor auditor(run, association, peers.account(association), application.account(association), wire, audit);
+    auditor.AuditInbound(all_copies_destroyed);
+    auditor.AuditOutbound(all_copies_destroyed);
     auditor.AuditLife(disowned_shutdowns[run.peer_of[association]]);
   }
   AuditTotals(run, kInbound, peers, application, wire, audit.findings);

@@ -14,10 +14,22 @@ struct Audit {
     uint64_t excused = 0;  // SACKed and missing, but every copy was destroyed and the application was told.
   };
 
+  // How far a message that is counted as lost had come. Every outbound one had been accepted.
+  enum class Reach { kSacked, kTransmitted, kNeverTransmitted };
+  struct Missing {
+    uint32_t association;
+    Direction direction;
+    Reach reach;
+    IdSet ids;
+  };
+
   Findings findings;
+  std::vector<Missing> missing;
   std::vector<ByDirection<Counts>> counts;  // By profile.
   std::vector<uint64_t> restarts;           // By profile.
 };
+
+const char* KeyOf(Audit::Reach reach);
 
 Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire);
 

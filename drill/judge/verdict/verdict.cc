@@ -26,10 +26,24 @@ Verdict::Verdict(const Run& judged) : run(judged), notes(run.notes) {
   for (const auto& [defect, finding] : findings.all()) {
     Fail(SentenceFor(defect, finding), SpoilsEvidence(defect) ? Outcome::kInconclusive : Outcome::kFailed);
   }
+  for (const Direction direction : kDirections) ExplainMissing(direction);
   for (const Direction direction : kDirections) CheckWaits(direction);
   CheckTakeovers();
   CheckRejoins();
   CheckExposure();
+}
+
+void Verdict::ExplainMissing(Direction direction) {
+  using enum Audit::Reach;
+  std::map<Audit::Reach, uint64_t> counts;
+  for (const Audit::Missing& missing : audit.missing) {
+    if (missing.direction == direction) counts[missing.reach] += missing.ids.size();
+  }
+  if (counts.empty()) return;
+  notes.push_back(fmt::format(
+      "Of the missing {}, {} had been SACKed, {} were transmitted and never SACKed, and {} were never transmitted.",
+      direction == kInbound ? "inbound messages" : "accepted sends", counts[kSacked], counts[kTransmitted],
+      counts[kNeverTransmitted]));
 }
 
 void Verdict::CheckWaits(Direction direction) {

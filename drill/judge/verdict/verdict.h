@@ -41,6 +41,7 @@ class Verdict {
     Duration wire;
   };
 
+  void ExplainMissing(Direction direction);
   void CheckWaits(Direction direction);
   void CheckWait(Duration wait, double limit_ms, Lateness lateness, const std::string& sentence);
   void CheckTakeovers();

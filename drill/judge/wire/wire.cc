@@ -59,6 +59,7 @@ class WireReader {
  public:
   WireReader(const Run& run, Time destruction) : run_(run), destruction_(destruction) {
     wire_.acknowledged.resize(run.associations());
+    wire_.transmitted.resize(run.associations());
     wire_.retransmissions.resize(run.profiles.size());
     wire_.disowned_shutdowns.resize(run.peers.size());
     wire_.first_output.assign(terms_.size(), kNever);
@@ -164,7 +165,10 @@ class WireReader {
     association.data[direction].Forget(time_, tsn_memory_);
     switch (association.data[direction].OnData(chunk)) {
       case TsnWindow::Transmission::kFirst:
-        if ((chunk.flags & kFirstFragment) != 0) ++wire_.messages[direction];
+        if ((chunk.flags & kFirstFragment) == 0) return;
+        ++wire_.messages[direction];
+        if (chunk.data.association < run_.associations())
+          wire_.transmitted[chunk.data.association][direction].Insert(chunk.data.id);
         return;
       case TsnWindow::Transmission::kRepeat:
         ++wire_.retransmissions[run_.peers[peer].profile][direction];

@@ -18,6 +18,7 @@ struct Wire {
 
   Findings findings;
   std::vector<ByDirection<Acknowledged>> acknowledged;  // By association.
+  std::vector<ByDirection<IdSet>> transmitted;          // Likewise: those whose first fragment was seen.
   ByDirection<uint64_t> messages{};
   std::vector<ByDirection<uint64_t>> retransmissions;  // DATA chunks, by profile.
   std::vector<Time> first_output;                      // DATA or SACK, by term.

@@ -1,0 +1,103 @@
+#!/usr/bin/python3
+"""Offers a pair more than it can carry, lets the backlog drain, and prints a line on what came of it.
+
+    tools/overload.py 500 [--crash primary] [--associations 20000] [OPTION OF THE DRILL...]
+
+The run passes if every message arrives, no association ends or delivers nothing for a second, the roles and the standby
+stay but for the crash, and the machine that crashed is the standby within 10 s of its return. To find the capacity,
+raise the rate in short runs until less is carried than is offered. Five times that for a minute takes five minutes.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+WORKLOAD = """duration_s = {seconds}
+[peers]
+count = {peers}
+associations = {associations}
+profile = ["tuned", "carrier"]
+stack = "{stack}"
+transport = "{transport}"
+[traffic]
+inbound_per_s = {each_way}
+outbound_per_s = {each_way}
+sizes = [[{size}, 1.0]]
+skew = {skew}
+[network]
+adoption = true
+delay_ms = {delay_ms}
+link_mbit_s = {link_mbit_s}
+[expect]
+max_stall_ms = {longest_drain_ms}
+max_gap_ms = 1000
+takeovers = {takeovers}
+redundant_s = 10
+"""
+CRASH = """[[fault]]
+at_s = {at_s}
+do = "power-off"
+target = "{target}"
+for_s = 2
+"""
+
+
+def workload(options: argparse.Namespace) -> str:
+    text = WORKLOAD.format(
+        **vars(options),
+        transport="ip" if options.stack == "linux" else "udp",
+        each_way=500 * options.thousands,
+        longest_drain_ms=10_000 * options.seconds,
+        takeovers=int(options.crash == "primary"),
+    )
+    return text + (CRASH.format(at_s=options.seconds / 2, target=options.crash) if options.crash else "")
+
+
+def summary(report: dict[str, Any]) -> str:
+    def both_ways(key: str, unit: int) -> str:
+        return "/".join(f"{report['by_direction'][way][key] / unit:.0f}" for way in ("inbound", "outbound"))
+
+    wrong = sum(report[name] for name in ("lost", "duplicated", "reordered", "corrupted"))
+    return (
+        f"carried {both_ways('carried_per_s', 1000)} gap {both_ways('max_gap_ms', 1)} ended {report['restarts']}"
+        f" wrong {wrong} takeovers {report['takeovers']} unprotected {report['unprotected_s']:.1f}"
+        f" MB {report['peak_rss_mb']:.0f} generator {report.get('generator_cores_busy', 0):.0%}"
+    ) + "".join(f" [{failure[:130]}]" for failure in report["failures"][:3])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("thousands", type=float, help="of messages a second, both ways together")
+    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--crash", choices=["primary", "standby"], help="it loses power for 2 s, halfway")
+    parser.add_argument("--cores", type=int, default=1, help="of each machine")
+    parser.add_argument("--associations", type=int, default=2000)
+    parser.add_argument("--peers", type=int, default=20)
+    parser.add_argument("--real-peers", type=int, default=1, help="the others are lean")
+    parser.add_argument("--stack", choices=["usrsctp", "linux"], default="usrsctp", help="of the real peers")
+    parser.add_argument("--size", type=int, default=250)
+    parser.add_argument("--skew", type=float, default=0.6)
+    parser.add_argument("--delay-ms", type=float, default=0.0)
+    parser.add_argument("--link-mbit-s", type=int, default=0)
+    parser.add_argument("--drill", default=ROOT / "build/bin/hitless-drill")
+    options, for_drill = parser.parse_known_args()
+    with tempfile.TemporaryDirectory() as folder:
+        file, report = Path(folder, "overload.toml"), Path(folder, "report.json")
+        file.write_text(workload(options))
+        command = [options.drill, file, "--json", report, "--cores", options.cores, *for_drill]
+        command += ["--lean", options.real_peers] if options.real_peers < options.peers else []
+        status = subprocess.run(list(map(str, command)), stdout=sys.stderr).returncode
+        judged = json.loads(report.read_text()) if report.exists() else {}
+    print(f"exit {status}", summary(judged) if "by_direction" in judged else "and no report")
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -64,10 +64,7 @@ void MarkAsRepeated(Bytes& request) {
   if (request.size() >= kDiameterHeaderSize) request[4] |= kRetransmittedBit;
 }
 
-// By the hop-by-hop identifier (RFC 6733, 3).
-bool IsDiameterAnswerTo(ByteView request, ByteView answer) {
-  return NumberAt(request, kIdentifiersAt, 4) == NumberAt(answer, kIdentifiersAt, 4);
-}
+uint32_t HopByHopOf(ByteView message) { return NumberAt(message, kIdentifiersAt, 4); }
 
 bool IsWatchdogRequest(ByteView message) {
   return ErrandOf(Protocol::kDiameter, message) == Errand::kRequest && NumberAt(message, 5, 3) == kDeviceWatchdog;

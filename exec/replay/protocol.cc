@@ -44,6 +44,14 @@ Move Classify(Protocol protocol, ByteView message) {
   return move;
 }
 
+bool IsOpaqueTraffic(Protocol protocol, ByteView message) {
+  constexpr uint32_t kTransferClass = 1;  // RFC 4666, 3.1.2
+  if (protocol == Protocol::kM3ua && NumberAt(message, 4, 4) == message.size()) {
+    return NumberAt(message, 2, 1) == kTransferClass;
+  }
+  return ErrandOf(protocol, message) == Errand::kOpaque && Classify(protocol, message).kind == Move::Kind::kOther;
+}
+
 void Readdress(Protocol protocol, ByteView request, Bytes& answer) {
   if (protocol == Protocol::kDiameter) ReaddressDiameter(request, answer);
 }

@@ -49,6 +49,8 @@ Move Classify(Protocol protocol, ByteView message);
 // What any message is for. Only Diameter tells that of all its messages.
 enum class Errand : uint8_t { kOpaque, kRequest, kAnswer };
 Errand ErrandOf(Protocol protocol, ByteView message);
+// Whether it may need an answer, or be one, with nothing in it to tell. The upkeep of a link is no traffic.
+bool IsOpaqueTraffic(Protocol protocol, ByteView message);
 // Makes the answer to an earlier request fit a new one.
 void Readdress(Protocol protocol, ByteView request, Bytes& answer);
 
@@ -61,7 +63,7 @@ void ReaddressDiameter(ByteView request, Bytes& answer);
 // A request that is about more than the link, and that a successor may so be given again (RFC 6733, 5.5.4).
 bool IsRepeatableRequest(Protocol protocol, ByteView message);
 void MarkAsRepeated(Bytes& request);
-bool IsDiameterAnswerTo(ByteView request, ByteView answer);
+uint32_t HopByHopOf(ByteView message);  // An answer has that of its request (RFC 6733, 3).
 // RFC 6733, 5.5.
 bool IsWatchdogRequest(ByteView message);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.

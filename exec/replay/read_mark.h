@@ -10,11 +10,12 @@ namespace hitless::exec {
 // It is part of the association's checkpoint, and names each message by its event's sequence number.
 struct ReadMark {
   enum class Fate : uint8_t {
-    kUnread,    // as far as anybody outside can know
-    kFinished,  // It is unconsumed only because an earlier one is.
-    kInDoubt,   // It may have had an effect, or not.
-    kOpen,      // a Diameter request without an answer, which may be repeated (RFC 6733, 5.5.4)
-    kDeadly,    // Programs die of it.
+    kUnread,      // as far as anybody outside can know
+    kFinished,    // It is unconsumed only because an earlier one is.
+    kInDoubt,     // It may have had an effect, or not.
+    kOpen,        // a Diameter request without an answer, which may be repeated (RFC 6733, 5.5.4)
+    kDeadly,      // Programs die of it.
+    kUnanswered,  // The program has rested since, but may have put it by.
   };
   struct Span {
     uint64_t first = 0;

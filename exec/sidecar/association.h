@@ -147,6 +147,7 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<uint64_t> overtaking;  // events that are consumed once those are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
+  bool is_read_since_rest = false;
   Reads reads;
   Dues dues;
   Unanswered unanswered;  // as if each answer went back the way that its request came

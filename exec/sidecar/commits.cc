@@ -115,12 +115,14 @@ void Commits::Collect() {
   for (const Errand errand : uncounted_writes_) unanswered_.OnWritten(errand);
   uncounted_writes_.clear();
   if (late_sends == 0) return;
+  const uint64_t unanswered = unanswered_.opaque();
   uint64_t still_owed = 0;
   for (const auto& [id, each] : context_.associations.all) {
     const bool takes_writes = each->socket && each->is_up() && !each->shut_down_here && !each->cut_off;
     still_owed += takes_writes ? each->unanswered.opaque() : 0;
   }
   unanswered_.OnLateSends(late_sends, still_owed);
+  for (uint64_t count = unanswered - unanswered_.opaque(); count > 0; --count) context_.unfinished.OnWritten();
 }
 
 bool Commits::MayRest() const {
@@ -202,7 +204,7 @@ void Commits::Commit(Kind kind) {
     Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
     uplink.checkpoint().sees_effects = sees_effects_;
-    if (kind == Kind::kClean) uplink.checkpoint().unanswered = std::min<uint64_t>(unanswered_.opaque(), UINT32_MAX);
+    context_.unfinished.BeforeCommit(has_rested);
     const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
     if (outcome == Uplink::Outcome::kJammed) {
       retry_at_ = context_.now + kRetryAfter;
@@ -245,25 +247,8 @@ void Commits::Tick() {
     void_.second = context_.commons.steps++;
   }
   if (!context_.can_commit() || context_.succession.is_over()) return;
-  const std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    const Socket* const socket = association->socket;
-    const bool is_at_work = socket && std::ranges::count(at_work, socket->index) != 0;
-    using enum Reads::Spared;
-    // A program that hangs, is stopped or dumps its core leaves its input unread. Its reads do not age meanwhile.
-    const bool is_behind = socket && socket->pipe.has_unread();
-    const size_t count =
-        association->reads.WriteOff(is_behind ? last_read_ : context_.now, !cadence_.is_restless() ? kAll
-                                                                           : is_at_work            ? kLast
-                                                                                                   : kNone);
-    if (count == 0) continue;
-    context_.counters.reads_written_off += count;
-    context_.complaints.Add(
-        "The program has been slow to come to rest or to answer, so older reads count as finished. If it still holds "
-        "one when it dies, that is lost. See reads_written_off.");
-    context_.uplink->Note(*association);
-    deadline_ = context_.now;
-  }
+  // Only writes that the library has taken can answer a read.
+  if (context_.now > retry_at_ + kStalledAfter && context_.unfinished.Tick(last_read_)) deadline_ = context_.now;
 }
 
 // Nothing says which of the program's processes had them.
@@ -271,7 +256,7 @@ void Commits::SetFreshReadsAside() {
   died_at_ = kNever;
   if (!context_.can_commit() || context_.succession.is_over()) return;
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    association->reads.TakeFresh(
+    association->reads.TakeUnfinished(
         [&](const client::Message& message) { context_.aside.Add(*association, message, Reason::kInDoubt); });
     context_.uplink->Note(*association);
   }
@@ -282,20 +267,18 @@ void Commits::Conclude(Parted parted) {
   const bool has_ended = parted != Parted::kLivesOn;
   HITLESS_ASSERT(context_.commons.muted);
   Collect();
-  // An exit does not speak for the program's other threads. If reads outnumber writes, some may still be in a queue.
   const bool has_finished = has_ended && exit_ == Exit::kFinished && balance_ <= 0 && !context_.threads.has_members() &&
-                            died_at_ == kNever && !context_.uplink->has_writes_left_out();
+                            context_.unfinished.CanExitFinish() && died_at_ == kNever &&
+                            !context_.uplink->has_writes_left_out();
   died_at_ = kNever;
   if (!context_.can_commit()) return;
+  if (!has_ended && !context_.uplink->has_output()) context_.unfinished.Tick(last_read_);
   const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit;
   if (undoes && has_uncommitted_reads_) {
     Undo();
     void_ = {committed_, parted == Parted::kDied ? UINT64_MAX : context_.commons.steps++};
   } else if (has_finished) {
-    for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-      association->reads.TakeFresh([](const client::Message&) {});
-      context_.uplink->Note(*association);
-    }
+    context_.unfinished.FinishAll();
     context_.aside.OnFinished(collected_);
   } else if (context_.settings.close_on_exit) {
     SetFreshReadsAside();  // There may never be a successor.
@@ -361,6 +344,7 @@ void Commits::WriteOff(bool is_undone) {
   safe_ = std::max(safe_, committed_);
   has_uncommitted_reads_ = false;
   unanswered_ = {};
+  context_.unfinished.Abandon();
   awaited_since_ = kNever;
   for (auto& [mark, sender] : std::exchange(senders_, {})) sender.Finish(ECONNRESET);
 }

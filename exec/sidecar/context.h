@@ -13,6 +13,7 @@
 #include "sidecar/socket_table.h"
 #include "sidecar/succession.h"
 #include "sidecar/threads.h"
+#include "sidecar/unfinished.h"
 #include "sidecar/uplink.h"
 #include "sidecar/waiters.h"
 
@@ -55,6 +56,7 @@ struct Context {
   Calls calls{*this};
   Ownership ownership{*this};
   SetAside aside{*this};
+  Unfinished unfinished{*this};
 };
 
 }  // namespace hitless::exec

@@ -27,7 +27,6 @@ struct Counters {
   uint64_t answers_read_early = 0;
   uint64_t answers_maybe_cut = 0;
   uint64_t reads_written_off = 0;
-  uint64_t reads_unanswered = 0;
   uint64_t reads_maybe_repeated = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
@@ -56,8 +55,7 @@ struct Counters {
     visit("answers_read_early", "Diameter answers read before earlier requests in a restart", self.answers_read_early);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
-    visit("reads_written_off", "Reads taken as finished without a rest or an answer", self.reads_written_off);
-    visit("reads_unanswered", "Reads of a predecessor for which it had written nothing", self.reads_unanswered);
+    visit("reads_written_off", "Unanswered reads that were too many to keep", self.reads_written_off);
     visit("reads_maybe_repeated", "Reads that may have had an unseen effect in a predecessor that vanished",
           self.reads_maybe_repeated);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",

@@ -56,6 +56,9 @@ bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::M
     case ReadMark::Fate::kDeadly:
       context_.aside.Add(association, message, Reason::kDeadly);
       return false;
+    case ReadMark::Fate::kUnanswered:
+      context_.aside.Add(association, message, Reason::kUnanswered);
+      return false;
     default:
       context_.aside.Add(association, message, Reason::kInDoubt);
       return false;
@@ -90,6 +93,11 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     context_.sockets.Give(*socket, std::move(record));
   } else if (message && !socket->discards) {
     if (association.replay) association.replay->OnArriving(message->payload);
+    if (!context_.unfinished.has_had_traffic()) {
+      const Protocol protocol =
+          association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
+      if (IsOpaqueTraffic(protocol, message->payload)) context_.unfinished.BeforeTraffic();
+    }
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
     record.header.info.sinfo_tsn = static_cast<uint32_t>(message->name.tsn);
@@ -259,7 +267,9 @@ void Inflow::OnMessageRead(Record& record) {
   }
   if (!MayConsume(association, record.sequence)) return;
   const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
-  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request);
+  const Balance::Ordinal ordinal =
+      IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association) : 0;
+  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);
 }
 
 // For a message that this program will not read. One that the gateway has lost has been set aside already.

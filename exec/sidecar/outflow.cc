@@ -124,9 +124,10 @@ void Outflow::Queue(Association& association, Write write) {
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);
+    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten();
   }
   association.unanswered.OnWritten(errand);
-  if (errand == Errand::kAnswer) association.reads.OnAnswer(write.payload, write.step);
+  if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);
   const bool stands_alone =
       protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
   if (!stands_alone) NotePart(association);

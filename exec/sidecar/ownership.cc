@@ -19,14 +19,10 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   if (!resumed.checkpoint.empty()) Decoder{resumed.checkpoint}(predecessors);
   may_repeat_effects_ = !predecessors.settled && !predecessors.sees_effects;
   context_.counters.sudden_successions += predecessors.settled ? 0 : 1;
-  context_.counters.reads_unanswered += predecessors.unanswered;
   context_.counters.associations_inherited += resumed.associations.size();
   Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
       predecessors.settled ? "" : " Its predecessor vanished.");
-  if (predecessors.unanswered != 0) {
-    Log("Its predecessor had written nothing for {} of its reads. Any that it still held are lost.",
-        predecessors.unanswered);
-  }
+  if (predecessors.maybe_lost != 0) Log("Its predecessor may have lost {} reads.", predecessors.maybe_lost);
 
   context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports};
   stale_ports_end_ = kNever;

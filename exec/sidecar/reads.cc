@@ -13,8 +13,8 @@ using Standing = Reads::Entry::State;
 // message has killed two successors in a row.
 constexpr uint8_t kDeathsBeforeSuspicion = 2;
 
-// An unfinished message is written off at the first age, or at the second if it holds up so much that a small receive
-// window may be full, or at once if it holds up half of the default window.
+// An unfinished message leaves the window at the first age, or at the second if it holds up so much that a small
+// receive window may be full, or at once if it holds up half of the default window.
 struct Patience {
   Duration longest;
   Duration under_pressure;
@@ -25,12 +25,15 @@ constexpr size_t kPressure = 32 * kKiB, kMostCharge = kMiB;
 
 size_t ChargeOf(const Reads::Entry& entry) { return entry.message.payload.size() + sizeof entry; }
 bool IsOpen(const Reads::Entry& entry) { return entry.state == Standing::kOpen || entry.state == Standing::kExposed; }
+bool AwaitsRest(const Reads::Entry& entry) { return entry.state == Standing::kFresh || entry.state == Standing::kHeld; }
 bool IsUndone(const Reads::Entry& entry) { return !entry.is_committed && !entry.message.payload.empty(); }
 
 Fate FateOf(const Reads::Entry& entry, const Reads::Terms& terms) {
   switch (entry.state) {
     case Standing::kFresh:
       return terms.is_clean ? Fate::kFinished : Fate::kInDoubt;
+    case Standing::kHeld:
+      return Fate::kUnanswered;
     case Standing::kOpen:
       return Fate::kOpen;
     case Standing::kExposed:
@@ -54,11 +57,12 @@ void Reads::OnPassed(uint64_t sequence) {
   last_sequence_ = std::max(last_sequence_, sequence);
 }
 
-void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request) {
+void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal) {
   const bool has_had_effect = begun_ == sequence;
   const Standing state = !is_request ? Standing::kFresh : has_had_effect ? Standing::kExposed : Standing::kOpen;
   fresh_ += state == Standing::kFresh ? 1 : 0;
-  entries_.push_back({.sequence = sequence, .state = state, .read_at = now, .message = std::move(message)});
+  entries_.push_back(
+      {.sequence = sequence, .state = state, .read_at = now, .ordinal = ordinal, .message = std::move(message)});
   charge_ += ChargeOf(entries_.back());
   last_sequence_ = std::max(last_sequence_, sequence);
 }
@@ -66,8 +70,9 @@ void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool
 bool Reads::OnBegun(uint64_t sequence) { return std::exchange(begun_, sequence) != sequence; }
 
 void Reads::OnAnswer(ByteView answer, uint64_t step) {
-  const auto request = std::ranges::find_if(
-      entries_, [&](const Entry& entry) { return IsOpen(entry) && IsDiameterAnswerTo(entry.message.payload, answer); });
+  const auto request = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return IsOpen(entry) && HopByHopOf(entry.message.payload) == HopByHopOf(answer);
+  });
   if (request == entries_.end()) return;
   request->was_exposed = std::exchange(request->state, Standing::kAnswered) == Standing::kExposed;
   request->answered_in = step;
@@ -83,6 +88,22 @@ bool Reads::OnEffect() {
   }
   return changed;
 }
+
+// One that has been answered is fresh again, so that only a commit which has its answer finishes it.
+bool Reads::OnRest(const Balance& balance) {
+  bool changed = false;
+  for (Entry& entry : entries_) {
+    if (!AwaitsRest(entry)) continue;
+    const bool is_owed = balance.Of(entry.ordinal, 0) == Balance::Standing::kOwed;
+    if (is_owed == (entry.state == Standing::kHeld)) continue;
+    entry.state = is_owed ? Standing::kHeld : Standing::kFresh;
+    is_owed ? --fresh_ : ++fresh_;
+    changed = true;
+  }
+  return changed;
+}
+
+size_t Reads::CountUnfinished() const { return std::ranges::count_if(entries_, AwaitsRest); }
 
 bool Reads::OnUnanswerable() {
   const size_t before = fresh_;
@@ -152,23 +173,28 @@ void Reads::Finish(Entry& entry) {
   if (entry.state != Standing::kNoMessage) entry.state = Standing::kFinished;
 }
 
-size_t Reads::WriteOff(Instant now, Spared spared) {
-  size_t count = 0, held_up = charge_;
+bool Reads::Review(Instant now, const Balance& balance, size_t threads, Spared spared,
+                   const std::function<void(const Entry&)>& park) {
+  bool changed = false;
+  size_t held_up = charge_;
   for (Entry& entry : entries_) {
-    if (entry.state == Standing::kFresh || IsOpen(entry)) {
-      const Patience& patience = IsOpen(entry) ? kForRequests : kForFresh;
-      const Duration allowed = held_up > kMostCharge ? 0s
-                               : held_up > kPressure ? patience.under_pressure
-                                                     : patience.longest;
-      const bool is_spared =
-          spared == Spared::kAll ? !IsOpen(entry) : spared == Spared::kLast && &entry == &entries_.back();
-      if (now < entry.read_at + allowed || is_spared) break;
-      Finish(entry);
-      ++count;
-    }
+    const Patience& patience = IsOpen(entry) ? kForRequests : kForFresh;
+    const Duration allowed = held_up > kMostCharge ? 0s
+                             : held_up > kPressure ? patience.under_pressure
+                                                   : patience.longest;
     held_up -= ChargeOf(entry);
+    const bool is_spared = spared == Spared::kAll ? entry.state == Standing::kFresh
+                                                  : spared == Spared::kLast && &entry == &entries_.back();
+    if (is_spared || !(AwaitsRest(entry) || IsOpen(entry))) continue;
+    const Balance::Standing standing = IsOpen(entry) ? Balance::Standing::kOwed : balance.Of(entry.ordinal, threads);
+    const bool is_finished = standing == Balance::Standing::kFinished ||
+                             (standing == Balance::Standing::kAnswered && entry.state == Standing::kHeld);
+    if (!is_finished && now < entry.read_at + allowed) continue;
+    if (standing == Balance::Standing::kOwed) park(entry);
+    Finish(entry);
+    changed = true;
   }
-  return count;
+  return changed;
 }
 
 size_t Reads::CountUndone() const { return std::ranges::count_if(entries_, IsUndone); }

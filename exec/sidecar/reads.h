@@ -1,20 +1,23 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
 #include "hitless/types.h"
 #include "replay/read_mark.h"
+#include "sidecar/balance.h"
 
 namespace hitless::exec {
 
 // The events of one association that the program has had, and that the gateway has not been told to consume.
 //
-// A message is finished once the program has come to rest after reading it; a Diameter request, once it is answered.
-// Events are consumed in their order, up to the first unfinished message. A commit that leaves any unconsumed carries a
-// ReadMark, so that a successor neither repeats an effect nor drops a message.
+// A message is finished once the program has rested after reading it, and by the Balance owes nothing for it; a
+// Diameter request, once it is answered. Events are consumed in their order, up to the first unfinished message. A
+// commit that leaves any unconsumed carries a ReadMark, so that a successor neither repeats an effect nor drops a
+// message.
 class Reads {
  public:
   struct Terms {
@@ -35,6 +38,7 @@ class Reads {
       kNoMessage,
       kFinished,
       kFresh,     // read since the program's last rest
+      kHeld,      // The program has rested, and may still hold it.
       kOpen,      // a Diameter request, which has had no effect but SCTP messages
       kExposed,   // one that may have had another
       kAnswered,  // by a write that may not be committed yet
@@ -44,6 +48,7 @@ class Reads {
     bool is_committed = false;  // A successor would know that it has been read.
     bool was_exposed = false;   // while kAnswered
     Instant read_at;
+    Balance::Ordinal ordinal = 0;
     uint64_t answered_in = 0;  // the step of that write
     client::Message message;   // unless it was finished from the start
   };
@@ -57,26 +62,29 @@ class Reads {
 
   // These three take the events in their order.
   void OnPassed(uint64_t sequence);  // It is no message, or one that the program will not act on.
-  void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request);
+  void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal = 0);
   // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
   bool OnBegun(uint64_t sequence);
 
   void OnAnswer(ByteView answer, uint64_t step);
   // Each of these returns whether the next commit has more to say.
   bool OnEffect();
-  bool OnUnanswerable();  // The association has ended.
+  bool OnRest(const Balance& balance);  // before a clean commit
+  bool OnUnanswerable();                // The association has ended.
   bool HasRepeatable() const;
   bool has_fresh() const { return fresh_ != 0; }
+  size_t CountUnfinished() const;  // of the fresh and the held
 
   Plan PlanFor(const Terms& terms) const;
   void OnCommitted(const Terms& terms, const Plan& plan);
-  // Unconsumed messages fill the receive window, so none may stay unfinished for ever. Returns how many now count as
-  // finished.
-  size_t WriteOff(Instant now, Spared spared);
-  // Has the fresh messages count as finished, and hands each to `take`.
-  void TakeFresh(auto&& take) {
+  // Finishes what has been answered, where no rest comes. Unconsumed messages fill the receive window, so each that
+  // stays unanswered is in time handed to `park`, and consumed too. Returns whether the next commit has more to say.
+  bool Review(Instant now, const Balance& balance, size_t threads, Spared spared,
+              const std::function<void(const Entry&)>& park);
+  // Has the fresh and the held messages count as finished, and hands each to `take`.
+  void TakeUnfinished(auto&& take) {
     for (Entry& entry : entries_) {
-      if (entry.state != Entry::State::kFresh) continue;
+      if (entry.state != Entry::State::kFresh && entry.state != Entry::State::kHeld) continue;
       take(entry.message);
       Finish(entry);
     }

@@ -32,6 +32,16 @@ void SetAside::Add(const Association& association, const client::Message& messag
   unsaved_.push_back(ItemFor(association.up, message, reason));
 }
 
+void SetAside::Park(const Association& association, const client::Message& message) {
+  parked_.emplace(message.name, ItemFor(association.up, message, Reason::kUnanswered));
+}
+
+void SetAside::Unpark(const client::MessageName& name) { parked_.erase(name); }
+
+void SetAside::KeepParked() {
+  for (auto& [name, item] : std::exchange(parked_, {})) unsaved_.push_back(std::move(item));
+}
+
 aside::Store* SetAside::OpenStore() {
   if (store_) return &*store_;
   absl::StatusOr<aside::Store> store = aside::Store::Open(context_.settings.aside_file);
@@ -63,7 +73,7 @@ void SetAside::SaveLastCopies() {
     for (const Reads::Entry& entry : association->reads.entries()) {
       if (entry.state == Reads::Entry::State::kNoMessage) continue;
       last_copies_read_.insert(entry.message.name);
-      if (entry.state != Reads::Entry::State::kFresh) continue;
+      if (entry.state != Reads::Entry::State::kFresh && entry.state != Reads::Entry::State::kHeld) continue;
       Add(*association, entry.message, Reason::kStateLost);
       OnRead(NameOf(entry.message.name));
     }

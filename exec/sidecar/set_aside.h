@@ -22,6 +22,11 @@ class SetAside {
   // Returns whether the store has all that was added. What it cannot take is logged whole.
   bool Save();
 
+  // The program may still finish it. It stays only if the program loses its place first.
+  void Park(const Association& association, const client::Message& message);
+  void Unpark(const client::MessageName& name);
+  void KeepParked();
+
   // The pair has lost its state. All that the program has not finished is saved now, and removed again if it does.
   void SaveLastCopies();
   void OnRead(std::string name) { in_progress_.push_back(std::move(name)); }  // It is in the store.
@@ -43,6 +48,7 @@ class SetAside {
   Context& context_;
   std::optional<aside::Store> store_;
   std::vector<aside::Item> unsaved_;
+  std::map<client::MessageName, aside::Item> parked_;
   std::vector<std::string> in_progress_;
   std::deque<std::pair<uint64_t, std::vector<std::string>>> finished_;
   std::set<client::MessageName> last_copies_read_;  // A spool may have them too.

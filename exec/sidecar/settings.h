@@ -21,6 +21,10 @@ struct Settings {
   // a thread then sends about 2,000 messages a second, against more than 100,000. Turn it on if the program has an
   // effect that neither the filter nor the sidecar can see. See journal/exec-output-commit.md.
   bool fence_every_send = false;
+  // A read is finished at the next rest, though nothing has answered it. A program that only listens then has nothing
+  // set aside at its end, where it would have up to 32,768 messages. Off because a request that a program has put by is
+  // then lost. Turn it on for a program that owes no answers. See journal/exec-unanswered-reads.md.
+  bool one_way = false;
   // A twin's program starts only when its turn comes, so it cannot have given up a waiting `connect`: freeDiameterd
   // tries again only after 30 s. Off because a takeover then waits for the program's start, which was not measured.
   // Turn it on for a program that gives up so. See journal/exec.md.

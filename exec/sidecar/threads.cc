@@ -65,6 +65,13 @@ void Threads::Leave(pid_t process) {
   if (const auto member = members_.extract(process)) poller_.Forget(member.mapped().get());
 }
 
+std::vector<pid_t> Threads::Ids() const {
+  std::vector<pid_t> ids;
+  ids.reserve(threads_.size());
+  for (const auto& [id, thread] : threads_) ids.push_back(id);
+  return ids;
+}
+
 bool Threads::HasLivingMember() const {
   return std::ranges::any_of(members_, [](const auto& member) { return !Program::HasEnded(member.first); });
 }

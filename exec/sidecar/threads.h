@@ -18,6 +18,7 @@ class Threads final : public Observer {
   bool HasThreadAtWork() override { return !SocketsAtWork().empty(); }
   // For each thread that is at work, the slot of the socket from which it has read.
   std::vector<uint32_t> SocketsAtWork();
+  std::vector<pid_t> Ids() const;  // as of the last look
 
   // A process *joins* before it first reads or sends, and leaves if it exits with all its messages finished. The end of
   // one that has not left is reported to the poller, as Source::kProcess.

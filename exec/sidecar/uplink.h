@@ -12,13 +12,13 @@ namespace hitless::exec {
 // What one sidecar leaves to the next.
 struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
-  uint32_t unanswered = 0;      // finished reads for which the program had written nothing
+  uint32_t maybe_lost = 0;      // reads, as a sidecar of 1.0.0 counts them
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
   bool sees_effects = false;    // so no unmarked read has had one
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.settled, self.unanswered, self.ports, Appended(self.sees_effects));
+    visit(self.settled, self.maybe_lost, self.ports, Appended(self.sees_effects));
   }
 };
 

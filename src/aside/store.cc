@@ -13,7 +13,7 @@
 namespace hitless::aside {
 namespace {
 
-constexpr std::array kReasonNames{"in_doubt", "deadly", "unread", "state_lost", "unsent"};
+constexpr std::array kReasonNames{"in_doubt", "deadly", "unread", "state_lost", "unsent", "unanswered"};
 constexpr std::array kStateNames{"kept", "to_feed", "fed"};
 constexpr int kWaitForOthersMs = 2000;
 

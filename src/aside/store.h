@@ -20,11 +20,12 @@ namespace hitless::aside {
 struct Item {
   // The values are stored.
   enum class Reason {
-    kInDoubt = 0,    // A program has read it and has died. It may have had an effect.
-    kDeadly = 1,     // Successive programs have died of it.
-    kUnread = 2,     // Its socket went with a process that died.
-    kStateLost = 3,  // The pair has lost its state, and this may be the last copy.
-    kUnsent = 4,     // likewise, of a message that was on its way to the peer
+    kInDoubt = 0,     // A program has read it and has died. It may have had an effect.
+    kDeadly = 1,      // Successive programs have died of it.
+    kUnread = 2,      // Its socket went with a process that died.
+    kStateLost = 3,   // The pair has lost its state, and this may be the last copy.
+    kUnsent = 4,      // likewise, of a message that was on its way to the peer
+    kUnanswered = 5,  // A program has read it, and has ended with answers owed.
   };
   enum class State {
     kKept = 0,

@@ -78,7 +78,7 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     second.terminate()
     before, after = first.counters(), second.counters()
     assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
-    assert before["unread_handed_over"] <= 7 and after["reads_unanswered"] + after["messages_set_aside"] <= 2
+    assert before["unread_handed_over"] <= 7 and after["messages_set_aside"] <= 2
     assert (after["associations_inherited"], after["sudden_successions"], after["reads_maybe_repeated"]) == (3, 0, 0)
 
 

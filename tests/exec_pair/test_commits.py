@@ -163,7 +163,7 @@ def test_a_program_that_never_rests_is_served_beyond_a_receive_window(run, peer,
     for number in range(300):
         peer.send(association, (b"%d" % number).ljust(20000))
     assert [int(each) for each in peer.await_messages(300)] == list(range(300))
-    assert "older reads count as finished" in program.log()
+    assert "count as finished" not in program.log()
 
 
 def test_a_thread_that_has_one_effect_after_another_starves_no_reader(run, peer, port, tmp_path):

@@ -51,15 +51,15 @@ def test_the_message_of_a_thread_that_outstays_a_planned_restart_is_set_aside(ru
     assert aside.await_payloads(1) == [b"request"]
 
 
-@pytest.mark.parametrize("how", ["crash", "stop"])
-def test_a_request_that_had_been_put_by_for_long_is_counted(run, peer, port, how):
+@pytest.mark.parametrize("how", ["crash", "kill", "stop"])
+def test_a_request_that_had_been_put_by_for_long_is_set_aside(run, peer, port, aside, how):
     first = run(ECHO % "select.select([ours], [], [])")
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
     time.sleep(0.3)
     getattr(first, how)()
-    second = run(ECHO % "")
-    eventually(lambda: "had written nothing for 1 of its reads" in second.log())
+    run(ECHO % "")
+    assert aside.await_payloads(1, "unanswered") == [b"request"]
 
 
 def test_a_planned_restart_gives_an_event_loop_its_time_for_a_request_that_it_has_put_by(run, peer, port):

@@ -262,12 +262,10 @@ def test_what_a_program_had_just_read_when_it_was_killed_is_not_lost(run, peer, 
     assert answers_after(run, peer, port, "time.sleep(100)", Program.crash) == [b"request"]
 
 
-@pytest.mark.xfail(
-    shows="assert [] == [b'request']",
-    reason="A request that waits for longer than a restart may take looks like one that needs no answer.",
-)
-def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port):
-    assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == [b"request"]
+def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port, aside):
+    assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == []
+    aside.command("feed", "--all")
+    assert peer.await_messages(2) == [b"the end", b"request"]
 
 
 def diameter(flags, number):

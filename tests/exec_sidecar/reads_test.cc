@@ -7,6 +7,7 @@ namespace {
 
 using enum ReadMark::Fate;
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr Reads::Terms kClean{.is_clean = true, .written_through = UINT64_MAX};
 constexpr Reads::Terms kDoubtful{.written_through = UINT64_MAX};
@@ -28,6 +29,13 @@ class ReadsTest : public testing::Test {
     reads.OnCommitted(terms, plan);
     consumed = std::max(consumed, plan.through);
   }
+  void ReadTraffic(uint64_t sequence) { reads.OnRead(now, sequence, {.payload = Bytes(20)}, false, balance.OnRead()); }
+  // Returns what is parked.
+  std::vector<uint64_t> Review(Duration later, Reads::Spared spared) {
+    std::vector<uint64_t> parked;
+    reads.Review(now + later, balance, 1, spared, [&](const Reads::Entry& entry) { parked.push_back(entry.sequence); });
+    return parked;
+  }
   void Succeed() { reads = Reads(reads.committed_mark()); }
   void Die(bool is_alone = true) { reads = Reads(reads.MarkAfterDeath(is_alone)); }
 
@@ -40,6 +48,7 @@ class ReadsTest : public testing::Test {
 
   Instant now = Instant(1h);
   Reads reads;
+  Balance balance;
   uint64_t consumed = 0;
 };
 
@@ -114,26 +123,41 @@ TEST_F(ReadsTest, WhatOneCommitCannotConsumeIsMarkedAsFinished) {
   EXPECT_THAT(FatesThrough(4), ElementsAre(kFinished, kUnread));
 }
 
-TEST_F(ReadsTest, DoubtIsWrittenOffAfterASecondButNotTheMessageThatAThreadHolds) {
-  Read(1);
-  Read(2);
-  EXPECT_EQ(reads.WriteOff(now + 999ms, Reads::Spared::kLast), 0U);
-  EXPECT_EQ(reads.WriteOff(now + 1h, Reads::Spared::kLast), 1U);
+TEST_F(ReadsTest, AReadWithoutAnAnswerOutlastsARest) {
+  ReadTraffic(1);
+  balance.Close(now, Balance::Rest::kWhole);
+  reads.OnRest(balance);
+  Commit(kClean);
+  EXPECT_THAT(FatesThrough(1), ElementsAre(kUnanswered));
+  balance.OnWritten();
+  balance.Close(now, Balance::Rest::kWhole);
+  reads.OnRest(balance);
+  Commit(kClean);
+  EXPECT_EQ(consumed, 1U);
+}
+
+TEST_F(ReadsTest, DoubtIsParkedAfterASecondButNotTheMessageThatAThreadHolds) {
+  ReadTraffic(1);
+  ReadTraffic(2);
+  EXPECT_THAT(Review(999ms, Reads::Spared::kLast), IsEmpty());
+  EXPECT_THAT(Review(1h, Reads::Spared::kLast), ElementsAre(1));
   Commit(kDoubtful);
   EXPECT_THAT(FatesThrough(2), ElementsAre(kInDoubt));
 }
 
-TEST_F(ReadsTest, NoFreshMessageIsWrittenOffWhileARestIsAwaited) {
+TEST_F(ReadsTest, NoFreshMessageIsConsumedWhileARestIsAwaited) {
   Read(1, 2 * kMiB);
-  EXPECT_EQ(reads.WriteOff(now + 1h, Reads::Spared::kAll), 0U);
+  Review(1h, Reads::Spared::kAll);
+  Commit(kDoubtful);
+  EXPECT_EQ(consumed, 0U);
 }
 
 TEST_F(ReadsTest, AnOpenRequestNeverClosesTheWindow) {
   ReadRequest(1);
-  EXPECT_EQ(reads.WriteOff(now + 29s, Reads::Spared::kAll), 0U);
+  EXPECT_THAT(Review(29s, Reads::Spared::kAll), IsEmpty());
   Read(2, kMiB);
   Commit(kClean);
-  EXPECT_EQ(reads.WriteOff(now, Reads::Spared::kAll), 1U);
+  EXPECT_THAT(Review(0s, Reads::Spared::kAll), ElementsAre(1));
   Commit(kClean);
   EXPECT_EQ(consumed, 2U);
 }

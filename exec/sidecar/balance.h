@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/time.h"
+
+namespace hitless::exec {
+
+// Decides which reads the program may still hold, by counting its writes against them.
+//
+// A program that has put a message by rests like one that has finished it, and a write does not say which read it
+// answers. So reads are judged in *batches*, those between two commits. While writes are fewer than reads, a batch is
+// answered only once it would be in each of three programs:
+//
+// - one that answers the oldest message first, as from a queue;
+// - one that answers most at once, and the rest oldest first, as by a timer;
+// - one that answers the newest first, as when one message is stuck.
+//
+// For answers that come in no such order, it then stays owed for three times as long as it has waited.
+class Balance {
+ public:
+  using Ordinal = uint64_t;  // of a read, from 1; zero for a message that needs no answer
+  enum class Standing {
+    kOwed,
+    kAnswered,  // It is finished once the program rests.
+    kFinished,  // The program writes once for each read, and each of its threads may have answered a later one since.
+  };
+  enum class Rest {
+    kNone,
+    kBesideSleeper,  // A thread sleeps where it does not when it is idle.
+    kWhole,
+  };
+
+  // A `one_way` program owes no answers.
+  explicit Balance(bool one_way = false) : habit_(one_way ? Habit::kOneWay : Habit::kAnswers) {}
+
+  Ordinal OnRead() { return ++reads_; }
+  void OnWritten() { ++writes_; }
+  void OnSleeper(Instant now) { sleeper_at_ = now; }
+  void OnIdle() { rested_through_ = closed_through_; }  // The sleepers have gone, and it rests.
+  // At a commit that has all those reads and writes. Returns whether earlier batches have ceased to be owed.
+  bool Close(Instant now, Rest rest);
+  // Returns whether it has now given up expecting answers, since too many have stayed out.
+  bool Review(Instant now);
+  // It expects them again once the program has written as much as it has read for a while.
+  void ExpectNoAnswers(Instant now);
+
+  Standing Of(Ordinal read, size_t threads) const;
+  bool has_unrested() const { return rested_through_ != reads_; }
+  bool is_one_for_one() const;
+  // With the open batch, it has written as many messages as it owes.
+  bool is_even() const { return habit_ != Habit::kAnswers || writes_ >= owed() + reads_ - closed_through_; }
+  uint64_t owed() const { return put_by_ - answered_late_; }
+
+ private:
+  enum class Habit { kAnswers, kListens, kOneWay };
+  struct Batch {
+    Ordinal first = 0;
+    Ordinal last = 0;
+    uint64_t put_by_through = 0;  // zero if it had as many writes as reads
+    uint64_t owed_before = 0;
+    uint64_t least_owed = 0;  // since, but for what only later batches have seen
+    Instant closed_at;
+    Instant unanswered_at;  // the last time that it was
+  };
+
+  void CountWrites(Instant now, uint64_t reads);
+  bool IsOwed(Instant now, Batch& batch) const;
+
+  Habit habit_;
+  std::deque<Batch> owed_;
+  Ordinal reads_ = 0;
+  Ordinal closed_through_ = 0;
+  Ordinal rested_through_ = 0;
+  uint64_t writes_ = 0;  // of the open batch
+  // The sums of what batches have lacked in writes, and of what later ones have made up.
+  uint64_t put_by_ = 0;
+  uint64_t answered_late_ = 0;
+  uint64_t answers_in_a_row_ = 0;  // since a write that answered nothing
+  Instant sleeper_at_ = kLongAgo;
+  // While it listens:
+  Instant trial_began_ = kLongAgo;
+  int64_t trial_reads_ = 0;
+  int64_t trial_writes_ = 0;
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,106 @@
+"""A message that a program holds in its memory when it ends is set aside, wherever it holds it."""
+
+import time
+
+import pytest
+from lab import TIMEOUT_S, eventually
+from test_commits import ECHO, answers_of_a_successor
+
+WORKERS = """
+import queue
+jobs = queue.SimpleQueue()
+def work():
+    while message := jobs.get():
+        time.sleep(0.02)
+        %s
+for _ in range(4): threading.Thread(target=work).start()
+ours = listening().accept()[0]
+while True: jobs.put(ours.recv(2000))
+"""
+TIMERS = """
+import heapq
+ours, timers = listening().accept()[0], []
+while True:
+    if select.select([ours], [], [], max(min(timers[0][0] - time.monotonic(), 1), 0) if timers else 1)[0]:
+        number = int(message := ours.recv(2000))
+        heapq.heappush(timers, (time.monotonic() + (%s), message))
+    while timers and timers[0][0] <= time.monotonic():
+        ours.send(heapq.heappop(timers)[1])
+"""
+SPINNER = """
+parent = os.getpid()
+if os.fork() == 0:
+    os.nice(19)
+    while os.getppid() == parent: pass
+    os._exit(0)
+"""
+PROGRAMS = {
+    "sleeping workers": WORKERS % "ours.send(message)",
+    "workers that write more than they read": WORKERS % "[ours.send(each) for each in [b'-1'] * 9 + [message]]",
+    "a timer for each": TIMERS % "0.2",
+    "uneven timers": TIMERS % "number * 37 % 100 / 300",
+    "a timer for some": TIMERS % "0.3 * (number % 10 == 0)",
+    "one put by": TIMERS % "100 * (number == 5)",
+    "one put by and no rest": SPINNER + TIMERS % "100 * (number == 5)",
+}
+
+
+@pytest.mark.parametrize("how", ["crash"])
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, program, how):
+    """The load is enough that the early messages must leave the receive window."""
+    first, association = run(PROGRAMS[program]), peer.connect(port)
+    sent = [(b"%d" % number).ljust(200) for number in range(300)]
+    for each in sent:
+        peer.send(association, each)
+        time.sleep(0.002)
+    getattr(first, how)()
+    answers = [each for each in answers_of_a_successor(run, peer, association) if each != b"-1"]
+    assert len(answers) == len(set(answers))
+    listed = aside.payloads()
+    print(len(sent) - len(answers), "unanswered,", len(listed), "set aside")
+    assert set(sent) - set(answers) <= set(listed)
+
+
+def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):
+    first, association = run(TIMERS % "1.3"), peer.connect(port)
+    peer.send(association, b"0")
+    peer.await_messages(1)
+    first.stop()
+    assert answers_of_a_successor(run, peer, association) == [b"0"]
+    assert aside.payloads() == []
+
+
+def test_an_exit_sets_aside_the_queue_of_a_program_that_has_written_as_much_as_it_has_read(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]
+first, second = ours.recv(100), ours.recv(100)
+ours.send(b"one"); ours.send(b"two")
+os._exit(0)
+"""
+    idle, association = run("door = listening(); time.sleep(100)"), peer.connect(port)
+    for each in b"first", b"second":
+        peer.client.await_acceptance(peer.send(association, each))
+    idle.stop()
+    run(text).wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) == [b"one", b"two"]
+    assert b"second" in aside.payloads()
+
+
+def test_a_one_way_program_has_nothing_set_aside_once_it_rests(run, peer, port, aside):
+    first, association = run(ECHO % "say('read'); continue", "--one-way"), peer.connect(port)
+    peer.send(association, b"news")
+    first.await_saying("read")
+    first.stop()
+    assert answers_of_a_successor(run, peer, association) == []
+    assert aside.payloads() == []
+
+
+def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_is_said(run, peer, port):
+    program = run(ECHO.replace("2000", "20000") % "message[0] and say('read all'); continue")
+    association = peer.connect(port)
+    for _ in range(1100):
+        peer.send(association, bytes(20000))
+    peer.send(association, b"the end")
+    program.await_saying("read all")
+    eventually(lambda: "more messages unanswered than can be kept" in program.log())

@@ -1,0 +1,118 @@
+#include "sidecar/balance.h"
+
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include "sidecar/sleepers.h"
+
+namespace hitless::exec {
+namespace {
+
+class BalanceTest : public testing::Test {
+ protected:
+  using Rest = Balance::Rest;
+
+  void Step(int reads, int writes, Rest rest = Rest::kWhole) {
+    for (; reads > 0; --reads) last = balance.OnRead();
+    for (; writes > 0; --writes) balance.OnWritten();
+    balance.Close(now, rest);
+  }
+  bool Pass(Duration time) { return balance.Review(now += time); }
+  std::vector<Balance::Ordinal> Owed() const {
+    std::vector<Balance::Ordinal> owed;
+    for (Balance::Ordinal read = 1; read <= last; ++read) {
+      if (balance.Of(read, 1) == Balance::Standing::kOwed) owed.push_back(read);
+    }
+    return owed;
+  }
+
+  Instant now = Instant(1h);
+  Balance balance;
+  Balance::Ordinal last = 0;
+};
+
+TEST_F(BalanceTest, AProgramThatAnswersAtOnceOwesNothing) {
+  Step(3, 3);
+  Step(1, 2);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+}
+
+TEST_F(BalanceTest, AWriteAnswersNoLaterRead) {
+  Step(0, 5);
+  Step(1, 0);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1));
+  Step(0, 1);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+}
+
+TEST_F(BalanceTest, OneMissingAnswerIsThatOfTheReadWhichLackedItOrOfTheLast) {
+  Step(1, 1);
+  Step(1, 0);
+  for (int count = 0; count < 10; ++count) Step(1, 1);
+  Pass(1h);
+  EXPECT_THAT(Owed(), testing::ElementsAre(2, 12));
+}
+
+TEST_F(BalanceTest, ALateAnswerMayBeThatOfEitherReadWhichWasPutBy) {
+  Step(1, 0);
+  Step(1, 0);
+  Step(1, 2);
+  Step(1, 1);
+  Pass(1s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 4));
+}
+
+TEST_F(BalanceTest, AReadStaysOwedForThreeTimesAsLongAsItHasWaited) {
+  Step(1, 0);
+  Step(1, 1);
+  Pass(100ms);
+  Step(1, 1);
+  Pass(299ms);
+  EXPECT_THAT(Owed(), testing::Contains(2));
+  Pass(1ms);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1, 3));
+}
+
+TEST_F(BalanceTest, ASleeperHoldsReadsThoughTheyHaveHadTheirWrites) {
+  Step(2, 2, Rest::kBesideSleeper);
+  Step(1, 2, Rest::kBesideSleeper);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 3));
+  Step(0, 0);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+}
+
+TEST_F(BalanceTest, OnlyAProgramThatWritesOnceForEachReadFinishesWithoutARest) {
+  Step(20, 20, Rest::kNone);
+  Pass(1ms);
+  EXPECT_EQ(balance.Of(16, /*threads=*/4), Balance::Standing::kFinished);
+  EXPECT_EQ(balance.Of(17, /*threads=*/4), Balance::Standing::kAnswered);
+  Step(0, 1, Rest::kNone);
+  EXPECT_EQ(balance.Of(1, /*threads=*/4), Balance::Standing::kAnswered);
+}
+
+TEST_F(BalanceTest, AProgramThatLeavesManyUnansweredOwesNoneUntilItAnswersAgain) {
+  Step(1025, 0);
+  EXPECT_FALSE(Pass(29s));
+  EXPECT_TRUE(Pass(1s));
+  Step(1, 0);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+  Pass(1s);
+  Step(20, 21);
+  Step(1, 0);
+  EXPECT_THAT(Owed(), testing::ElementsAre(last));
+}
+
+TEST(SleepersTest, AWaitIsKnownByItsCallAndItsDeadline) {
+  using enum Sleepers::Wait;
+  const auto parse = [](long call, const char* arguments) {
+    return Sleepers::Parse(fmt::format("{} {} 0x7ffc10 0x7f0020\n", call, arguments));
+  };
+  EXPECT_EQ(parse(SYS_futex, "0x10 0x189 0x0 0x0 0x0 0xffffffff"), kForThread);
+  EXPECT_EQ(parse(SYS_futex, "0x10 0x89 0x0 0x7ffc00 0x0 0xffffffff"), kWithDeadline);
+  EXPECT_EQ(parse(SYS_epoll_pwait, "0x3 0x10 0x8 0xffffffff 0x0 0x0"), kForInput);
+  EXPECT_EQ(parse(SYS_ppoll, "0x0 0x0 0x7ffc00 0x0 0x0 0x0"), kForTime);
+  EXPECT_EQ(Sleepers::Parse("running\n"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace hitless::exec

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "replay/protocol.h"
 
 // RFC 6733: the capabilities exchange (5.3), the disconnect (5.4) and the watchdog (5.5).
@@ -65,6 +66,14 @@ void MarkAsRepeated(Bytes& request) {
 }
 
 uint32_t HopByHopOf(ByteView message) { return NumberAt(message, kIdentifiersAt, 4); }
+
+void SetHopByHop(Bytes& message, uint32_t identifier) { SetWord(message, kIdentifiersAt, identifier); }
+
+uint32_t EndToEndOf(ByteView message) { return NumberAt(message, kIdentifiersAt + 4, 4); }
+
+uint64_t IdentityOfRequest(ByteView request) {
+  return uint64_t{EndToEndOf(request)} << 32 | Crc32c(FindAvp(request, kOriginHost));
+}
 
 bool IsWatchdogRequest(ByteView message) {
   return ErrandOf(Protocol::kDiameter, message) == Errand::kRequest && NumberAt(message, 5, 3) == kDeviceWatchdog;

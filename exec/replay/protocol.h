@@ -64,6 +64,10 @@ void ReaddressDiameter(ByteView request, Bytes& answer);
 bool IsRepeatableRequest(Protocol protocol, ByteView message);
 void MarkAsRepeated(Bytes& request);
 uint32_t HopByHopOf(ByteView message);  // An answer has that of its request (RFC 6733, 3).
+void SetHopByHop(Bytes& message, uint32_t identifier);
+uint32_t EndToEndOf(ByteView message);
+// That identifier, and in the lower half a checksum of the Origin-Host. A relay changes neither.
+uint64_t IdentityOfRequest(ByteView request);
 // RFC 6733, 5.5.
 bool IsWatchdogRequest(ByteView message);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.

@@ -46,10 +46,17 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || rank_ != 0 || read_mark_ != ReadMark{}) {
+      !blamed_.empty() || rank_ != 0 || read_mark_ != ReadMark{} || !forwarded_.empty()) {
     Encoder{saved}(*this);
   }
   return saved;
+}
+
+// A quarter of the room is left for the mark.
+void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
+  const size_t room = kMaxSizeUnmarked - std::min(EncodedSize(*this), kMaxSizeUnmarked);
+  forwarded.resize(std::min(forwarded.size(), room * 3 / 4 / Forwarded::kSize));
+  forwarded_ = std::move(forwarded);
 }
 
 bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream) {

@@ -40,6 +40,16 @@ struct Announced {
   static void Fields(auto& self, auto&& visit) { visit(self.keys, self.state); }
 };
 
+// A Diameter request that a relay has sent to this peer, and whose answer it has not read.
+struct Forwarded {
+  static constexpr size_t kSize = 12;  // encoded
+
+  uint64_t request = 0;     // see IdentityOfRequest
+  uint32_t hop_by_hop = 0;  // as the peer has it
+
+  static void Fields(auto& self, auto&& visit) { visit(self.request, self.hop_by_hop); }
+};
+
 enum class Ending : uint8_t { kNone, kShutdown, kAbort };
 
 // How a program has taken its leave of an association.
@@ -65,7 +75,8 @@ class Transcript {
 
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
-  void SetAnswersReadThrough(uint64_t sequence) { answers_read_through_ = sequence; }
+  void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for
+  std::vector<Forwarded> TakeForwarded() { return std::exchange(forwarded_, {}); }
   void SetRank(uint16_t rank) { rank_ = rank; }
   // It is kept only in a transcript that is about to be saved, or has just been restored. There is room for one span.
   ReadMark& read_mark() { return read_mark_; }
@@ -77,7 +88,7 @@ class Transcript {
   bool overflowed() const { return overflowed_; }
   // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.
   bool lacks_writes() const { return lacks_writes_; }
-  // The answers among the events up to this one have been read, ahead of the rest, and so could not be consumed.
+  // A sidecar of 1.0.0 has given the answers among the events up to this one ahead of the rest.
   uint64_t answers_read_through() const { return answers_read_through_; }
   // Which of the program's links to this peer it is, in the order in which the program asks for them.
   uint16_t rank() const { return rank_; }
@@ -88,7 +99,7 @@ class Transcript {
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
-          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_));
+          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_), Appended(self.forwarded_));
   }
 
  private:
@@ -112,6 +123,7 @@ class Transcript {
   std::vector<Step> blamed_;  // for an error that names no request, so they may yet be accepted; the latest first
   uint16_t rank_ = 0;
   ReadMark read_mark_;
+  std::vector<Forwarded> forwarded_;
 };
 
 }  // namespace hitless::exec

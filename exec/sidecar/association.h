@@ -130,7 +130,7 @@ struct Association : std::enable_shared_from_this<Association> {
   sctp_assoc_t id = 0;                                       // the program's name for it
   uint32_t context = 0;                                      // SCTP_CONTEXT
   client::Tuning tuning;
-  bool carries_diameter = false;  // so its answers may pass its other messages in a handover
+  bool carries_diameter = false;  // so its answers are still given in a handover
   bool shut_down_here = false;
   Instant last_used;
   // Of the writes that may be parts of an answer:
@@ -148,6 +148,8 @@ struct Association : std::enable_shared_from_this<Association> {
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
   bool is_read_since_rest = false;
+  uint64_t cleared_through = 0;  // see Clearance
+  size_t clearance_window = 0;
   Reads reads;
   Dues dues;
   Unanswered unanswered;  // as if each answer went back the way that its request came

@@ -58,6 +58,11 @@ Commits::Mark Commits::Hurry() {
   return awaited_ = ++context_.commons.steps;
 }
 
+Commits::Mark Commits::Hasten() {
+  deadline_ = context_.now;
+  return ++context_.commons.steps;
+}
+
 Commits::Fate Commits::FateOf(Mark mark) const {
   if (mark > void_.first && mark <= void_.second) return Fate::kVoid;
   return mark <= safe_ ? Fate::kSafe : Fate::kOpen;
@@ -68,6 +73,7 @@ void Commits::OnFence(Caller caller) { senders_.emplace_back(Hurry(), std::move(
 void Commits::AssumeUnseenEffects() {
   sees_effects_ = false;
   context_.commons.fences_sends = true;
+  context_.clearance.Begin();
 }
 
 void Commits::OnStir() {
@@ -84,7 +90,6 @@ void Commits::OnRead(const Association& association, bool is_message, Errand err
   if (context_.succession.is_owner()) unanswered_.OnRead(errand);
   has_uncommitted_reads_ |= !association.forgotten && !association.lost;
   if (association.forgotten && !association.lost) VoidUntilRest();  // It is a successor's.
-  if (!sees_effects_) deadline_ = std::min(deadline_, context_.now + kDuesWait);
 }
 
 void Commits::OnWritten(Errand errand) {
@@ -140,6 +145,7 @@ Instant Commits::Turn() {
   const Instant now = context_.now;
   const bool awaits_pair = awaited_ > safe_;
   Collect();
+  if (context_.clearance.Ask()) Collect();
   Instant due = kNever;
   if (died_at_ != kNever) {
     due = died_at_ + kDeathSpreadsWithin;
@@ -165,6 +171,7 @@ Instant Commits::Turn() {
     if (decision.commit != Kind::kNone) Commit(is_over ? Kind::kDoubtful : decision.commit);
   }
   PollSafety();
+  if (context_.clearance.Collect()) due = now;
   // The thread that has waited is not at rest, though it may not have been woken yet.
   if (awaits_pair && awaited_ <= safe_) OnStir();
   return awaits_pair && awaited_ <= safe_ ? now : due;
@@ -188,6 +195,7 @@ bool Commits::Expose(bool has_effect) {
     }
   }
   if (!has_effect && !unanswered_.has_requests()) return is_all;
+  if (has_effect) context_.forwards.OnEffect();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
     if (has_effect && association->reads.OnEffect()) context_.uplink->Note(*association);
     is_all = is_all && !association->reads.HasRepeatable();
@@ -203,7 +211,6 @@ void Commits::Commit(Kind kind) {
   if (context_.can_commit()) {
     Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
-    uplink.checkpoint().sees_effects = sees_effects_;
     context_.unfinished.BeforeCommit(has_rested);
     const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
     if (outcome == Uplink::Outcome::kJammed) {
@@ -283,6 +290,7 @@ void Commits::Conclude(Parted parted) {
   } else if (context_.settings.close_on_exit) {
     SetFreshReadsAside();  // There may never be a successor.
   }
+  context_.clearance.TakeBack();
   if (!undoes) Expose(/*has_effect=*/!sees_effects_);
 }
 
@@ -345,6 +353,8 @@ void Commits::WriteOff(bool is_undone) {
   has_uncommitted_reads_ = false;
   unanswered_ = {};
   context_.unfinished.Abandon();
+  context_.clearance.Forget();
+  context_.forwards = {};
   awaited_since_ = kNever;
   for (auto& [mark, sender] : std::exchange(senders_, {})) sender.Finish(ECONNRESET);
 }

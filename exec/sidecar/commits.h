@@ -32,6 +32,8 @@ class Commits {
 
   // Returns the mark that must be safe first.
   Mark Await(Urgency urgency);
+  Mark Hasten();  // the next commit, for which no thread waits
+  bool IsAccepted(Mark mark) const { return mark <= safe_; }
   Fate FateOf(Mark mark) const;
   void OnFence(Caller caller);
   // For a program that may have effects which nobody sees. Each send then waits, and no read is undone.

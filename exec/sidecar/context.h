@@ -2,7 +2,10 @@
 
 #include "sidecar/association_table.h"
 #include "sidecar/calls.h"
+#include "sidecar/clearance.h"
 #include "sidecar/commits.h"
+#include "sidecar/diameter_answers.h"
+#include "sidecar/forwards.h"
 #include "sidecar/inflow.h"
 #include "sidecar/lifecycle.h"
 #include "sidecar/outflow.h"
@@ -45,14 +48,17 @@ struct Context {
   SocketTable sockets;
   AssociationTable associations{commons};
   Succession succession;
+  Forwards forwards;
   Waiters waiters{[this] { commits.OnStir(); }};
   std::optional<Uplink> uplink;  // until it has left
 
   Commits commits{*this};
+  Clearance clearance{*this};
   Inflow inflow{*this};
   Outflow outflow{*this};
   Lifecycle lifecycle{*this};
   Replays replays{*this};
+  DiameterAnswers answers{*this};
   Calls calls{*this};
   Ownership ownership{*this};
   SetAside aside{*this};

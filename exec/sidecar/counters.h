@@ -24,7 +24,6 @@ struct Counters {
   uint64_t messages_set_aside = 0;
   uint64_t messages_fed_back = 0;
   uint64_t requests_repeated = 0;
-  uint64_t answers_read_early = 0;
   uint64_t answers_maybe_cut = 0;
   uint64_t reads_written_off = 0;
   uint64_t reads_maybe_repeated = 0;
@@ -52,11 +51,10 @@ struct Counters {
     visit("messages_set_aside", "Messages kept for the operator to decide on", self.messages_set_aside);
     visit("messages_fed_back", "Messages that the operator has had fed back", self.messages_fed_back);
     visit("requests_repeated", "Open Diameter requests of a predecessor given again", self.requests_repeated);
-    visit("answers_read_early", "Diameter answers read before earlier requests in a restart", self.answers_read_early);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
     visit("reads_written_off", "Unanswered reads that were too many to keep", self.reads_written_off);
-    visit("reads_maybe_repeated", "Reads that may have had an unseen effect in a predecessor that vanished",
+    visit("reads_maybe_repeated", "Reads that a predecessor of 1.0.0 may have made before it vanished",
           self.reads_maybe_repeated);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
           self.writes_lost);

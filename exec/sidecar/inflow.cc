@@ -25,16 +25,18 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
   Pump(*association);
 }
 
-void Inflow::Pump(Association& association, bool at_once) {
+void Inflow::Pump(Association& association, bool at_once, size_t most) {
   const AssociationRef keep = association.shared_from_this();
   const auto may_go = [&] {
     if (association.state == Association::State::kDetached) return true;
     // A program that waits for its turn is muted, so it cannot play its part in a replay.
     const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
                      (context_.succession.Is<Waiting>() && association.lost);
-    return association.state == Association::State::kOpen && !association.is_next && (due || at_once);
+    return association.state == Association::State::kOpen && !association.is_next && (due || at_once) &&
+           context_.answers.Admits(association, association.waiting.front()) &&
+           context_.clearance.Admits(association, association.waiting.front());
   };
-  while (!association.waiting.empty() && may_go()) {
+  for (; most != 0 && !association.waiting.empty() && may_go(); --most) {
     client::Event event = std::move(association.waiting.front());
     association.waiting.pop_front();
     Deliver(association, event);
@@ -93,6 +95,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     context_.sockets.Give(*socket, std::move(record));
   } else if (message && !socket->discards) {
     if (association.replay) association.replay->OnArriving(message->payload);
+    if (IsAnswer(message->payload)) context_.forwards.Readdress(association.up.association, message->payload);
     if (!context_.unfinished.has_had_traffic()) {
       const Protocol protocol =
           association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
@@ -172,45 +175,6 @@ void Inflow::FeedNow(Socket& socket, size_t most_messages) {
   }
 }
 
-// A relay cannot finish its requests without their answers, and its successor would drop those. The answers pass the
-// requests that lie before them, each of which would need an answer in its turn. RFC 6733, 2.1.1 expects no order, but
-// warns of a disconnect that passes a message: the program would close its socket on that.
-void Inflow::PassAnswers() {
-  std::vector<AssociationRef> answering;
-  for (const auto& [id, association] : context_.associations.all) {
-    const bool is_read = association->socket && !association->socket->discards;
-    if (is_read && association->carries_diameter && !association->waiting.empty() && !association->is_replaying()) {
-      answering.push_back(association);
-    }
-  }
-  for (const AssociationRef& association : answering) {
-    const std::deque<client::Event>& waiting = association->waiting;
-    const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [](const auto& event) { return IsAnswer(event); });
-    for (auto count = waiting.rend() - last; count > 0 && association->state == Association::State::kOpen; --count) {
-      client::Event event = std::move(association->waiting.front());
-      association->waiting.pop_front();
-      Deliver(*association, event);
-    }
-  }
-  const auto is_answer = [](const Record& record) {
-    return record.is_message() && record.association->carries_diameter && IsAnswer(record.payload);
-  };
-  const auto disconnects = [&](const Record& record) {
-    return is_answer(record) && ClassifyDiameter(record.payload).effect == Move::Effect::kClose;
-  };
-  for (Socket& socket : context_.sockets.all()) {
-    if (!socket.pipe.TakeBackBacklog([&] { CollectReads(socket); })) continue;
-    const uint64_t written_before = socket.pipe.last_serial();
-    if (std::ranges::any_of(socket.pipe.records(), disconnects)) {
-      context_.sockets.Feed(socket, SIZE_MAX, /*takes_suspects=*/true);
-    } else {
-      socket.pipe.FeedAhead(is_answer);
-    }
-    if (socket.pipe.last_serial() != written_before) context_.commits.OnStir();
-    if (socket.pipe.has_unread()) context_.sockets.unread.insert(&socket);
-  }
-}
-
 void Inflow::CollectReads() {
   for (Socket* const socket : std::vector(context_.sockets.unread.begin(), context_.sockets.unread.end()))
     CollectReads(*socket);
@@ -259,14 +223,10 @@ void Inflow::OnMessageRead(Record& record) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;
   }
-  if (record.ahead != 0 && !association.forgotten) {
-    ++context_.counters.answers_read_early;
-    association.transcript.SetAnswersReadThrough(record.ahead);
-    association.dues.transcript_changed = true;
-    context_.uplink->Note(association);
-  }
+  if (errand == Errand::kAnswer) context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
   const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
+  if (is_request) context_.forwards.OnRequestRead(record.payload);
   const Balance::Ordinal ordinal =
       IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association) : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);

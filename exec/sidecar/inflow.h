@@ -13,12 +13,11 @@ class Inflow {
 
   void OnEvent(client::Association id, client::Event event);
   // Moves an association's events on to its socket, if their time has come.
-  void Pump(Association& association, bool at_once = false);
+  void Pump(Association& association, bool at_once = false, size_t most = SIZE_MAX);
   // Writes to the sockets what the Cadence allows. Returns when it should be asked again.
   Instant Feed();
   // For a call whose outcome must be in the socket when it returns.
   void FeedNow(Socket& socket, size_t most_messages = SIZE_MAX);
-  void PassAnswers();
 
   void CollectReads();
   void CollectReads(Socket& socket);

@@ -50,6 +50,7 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   association->inherited = inherited;
   association->up_sequence = association->last_sequence = sequence;
   context_.inflow.Skip(*association, sequence);
+  context_.answers.Inherit(*association);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
   if (association->transcript.lacks_writes()) association->dues.ending = Ending::kAbort;

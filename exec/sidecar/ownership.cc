@@ -17,14 +17,14 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   if (context_.succession.is_owner()) StepDown(Backlog::kKept);
   ApplicationCheckpoint predecessors;
   if (!resumed.checkpoint.empty()) Decoder{resumed.checkpoint}(predecessors);
-  may_repeat_effects_ = !predecessors.settled && !predecessors.sees_effects;
+  may_repeat_effects_ = !predecessors.settled && !predecessors.marks_reads;
   context_.counters.sudden_successions += predecessors.settled ? 0 : 1;
   context_.counters.associations_inherited += resumed.associations.size();
   Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
       predecessors.settled ? "" : " Its predecessor vanished.");
   if (predecessors.maybe_lost != 0) Log("Its predecessor may have lost {} reads.", predecessors.maybe_lost);
 
-  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports};
+  context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports, .marks_reads = true};
   stale_ports_end_ = kNever;
   context_.succession.Enter(Replaying(context_.settings.claim_within));
   context_.replays.OnResumed();
@@ -157,11 +157,15 @@ void Ownership::StepDraining(Draining& draining) {
   Commits& commits = context_.commits;
   const bool has_read = context_.counters.messages_read != 0;
   passes_answers_ |= commits.unanswered().has_requests();
-  if (draining.stage() == kBacklog && passes_answers_) context_.inflow.PassAnswers();
+  // So many open requests can be finished by a successor alone.
+  const size_t left = draining.stage() != kBacklog ? context_.forwards.size()
+                      : passes_answers_            ? context_.answers.Pass()
+                                                   : 0;
+  const Unanswered& unanswered = commits.unanswered();
   const Draining::Facts facts{.is_clear = commits.cadence().is_clear(),
                               .sender_waits = !context_.sockets.backed_up.empty(),
-                              .has_unanswered = commits.unanswered().has_any(),
-                              .has_open_requests = commits.unanswered().has_requests(),
+                              .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left,
+                              .has_open_requests = unanswered.has_requests(),
                               .is_pair_stalled = commits.is_pair_stalled(),
                               .has_input = !context_.sockets.unread.empty(),
                               .last_stir = commits.last_stir(),
@@ -220,6 +224,7 @@ void Ownership::BeginSettling(Parted parted) {
   context_.commons.muted = true;
   for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
   context_.commits.Conclude(parted);
+  if (parted == Parted::kLivesOn) context_.answers.HandOver();
   context_.succession.Enter(Settling(context_.now));
   context_.lifecycle.OrderAll();
   context_.uplink->SpendReserve();
@@ -249,6 +254,7 @@ void Ownership::Leave() {
 }
 
 Instant Ownership::Turn() {
+  context_.answers.Turn();
   Succession& succession = context_.succession;
   if (Draining* const draining = succession.As<Draining>()) {
     StepDraining(*draining);

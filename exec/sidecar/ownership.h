@@ -60,7 +60,7 @@ class Ownership {
   bool is_caught_up_ = false;
   bool is_stop_asked_ = false;
   bool passes_answers_ = false;      // Draining has seen an open Diameter request
-  bool may_repeat_effects_ = false;  // The predecessor has vanished, and could not see its program's.
+  bool may_repeat_effects_ = false;  // The predecessor has vanished, and was of 1.0.0.
 };
 
 }  // namespace hitless::exec

@@ -83,21 +83,21 @@ const Record* Pipe::begun() const {
   return is_begun ? &records_.front() : nullptr;
 }
 
-void Pipe::FeedAhead(const std::function<bool(const Record&)>& which) {
+size_t Pipe::MoveAhead(const std::function<bool(const Record&)>& which) {
+  std::vector<Record> others;
+  size_t next = written_, messages = 0;
   for (size_t i = written_; i < records_.size(); ++i) {
     const bool begun = i == 0 && slot_->offset != 0 && records_[i].role == Record::Role::kLive;  // before a peel-off
-    if (!begun && !which(records_[i])) continue;
-    if (!Transmit(records_[i])) return;
-    if (i != written_) {
-      Record passing = std::move(records_[i]);
-      records_[i] = {.role = Record::Role::kSilent, .association = passing.association, .sequence = passing.sequence};
-      passing.ahead = std::max(passing.ahead, std::exchange(passing.sequence, 0));
-      ++passing.association->records;
-      records_.insert(records_.begin() + static_cast<ptrdiff_t>(written_), std::move(passing));
-      ++i;
+    if (!which(records_[i]) && !begun) {
+      others.push_back(std::move(records_[i]));
+      continue;
     }
-    ++written_;
+    messages += records_[i].is_message() ? 1 : 0;
+    if (next != i) records_[next] = std::move(records_[i]);
+    ++next;
   }
+  std::ranges::move(others, records_.begin() + static_cast<ptrdiff_t>(next));
+  return messages;
 }
 
 bool Pipe::TakeBackBacklog(const std::function<void()>& settle) {

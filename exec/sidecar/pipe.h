@@ -22,7 +22,6 @@ struct Record {
   Bytes payload;
   AssociationRef association;
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
-  uint64_t ahead = 0;  // takes the place of `sequence` in an answer that has passed earlier events of its association
   client::MessageName name;
   std::string aside_name;   // if the operator has had it fed back
   bool is_suspect = false;  // of having killed a predecessor
@@ -59,8 +58,9 @@ class Pipe {
   const Record* next_unwritten() const { return written_ < records_.size() ? &records_[written_] : nullptr; }
   // The message of which the program has had a part, or a peek. Those that it has read must have been taken.
   const Record* begun() const;
-  // Writes only those records, ahead of the others. A silent one keeps the place of each that passes another.
-  void FeedAhead(const std::function<bool(const Record&)>& which);
+  // Puts those of the unwritten records before the others. Returns how many are messages.
+  size_t MoveAhead(const std::function<bool(const Record&)>& which);
+  size_t written() const { return written_; }
   // Has the messages that are in the socket count as unwritten again. Call it until it returns true, and write
   // nothing meanwhile. `settle` must take those that have been read.
   bool TakeBackBacklog(const std::function<void()>& settle);

@@ -69,6 +69,8 @@ void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool
 
 bool Reads::OnBegun(uint64_t sequence) { return std::exchange(begun_, sequence) != sequence; }
 
+bool Reads::TakeBackOffer() { return is_offer_taken_back_ = std::exchange(offered_, 0) > last_sequence_; }
+
 void Reads::OnAnswer(ByteView answer, uint64_t step) {
   const auto request = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return IsOpen(entry) && HopByHopOf(entry.message.payload) == HopByHopOf(answer);
@@ -131,7 +133,9 @@ Reads::Plan Reads::PlanFor(const Terms& terms) const {
     plan.through = entry.sequence;
   }
   // A mark that names only consumed messages misleads nobody, and may stay.
-  if (plan.consumed == entries_.size() && begun_ <= last_sequence_) return plan;
+  if (plan.consumed == entries_.size() && std::max(begun_, offered_) <= last_sequence_ && !is_offer_taken_back_) {
+    return plan;
+  }
   if (ReadMark mark = MarkFor(terms, plan.consumed); mark != committed_) plan.mark = std::move(mark);
   return plan;
 }
@@ -153,7 +157,9 @@ ReadMark Reads::MarkFor(const Terms& terms, size_t consumed) const {
   for (const ReadMark::Span& span : inherited_.spans) {
     if (span.last <= last_sequence_) continue;
     mark.spans.push_back({std::max(span.first, last_sequence_ + 1), span.last, span.fate});
+    if (span.fate == Fate::kOpen && mark.spans.back().first <= offered_) mark.spans.back().fate = Fate::kInDoubt;
   }
+  if (offered_ > mark.through) mark.spans.push_back({mark.through + 1, offered_, Fate::kInDoubt});
   return mark;
 }
 

@@ -65,6 +65,9 @@ class Reads {
   void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal = 0);
   // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
   bool OnBegun(uint64_t sequence);
+  // It may read the messages up to that one, and have effects, with no commit between.
+  void OnOffered(uint64_t sequence) { offered_ = sequence; }
+  bool TakeBackOffer();  // Returns whether any is unread.
 
   void OnAnswer(ByteView answer, uint64_t step);
   // Each of these returns whether the next commit has more to say.
@@ -108,6 +111,8 @@ class Reads {
   std::deque<Entry> entries_;
   uint64_t last_sequence_ = 0;
   uint64_t begun_ = 0;
+  uint64_t offered_ = 0;
+  bool is_offer_taken_back_ = false;
   size_t fresh_ = 0;   // entries in that state
   size_t charge_ = 0;  // about what the entries take of the receive window
 };

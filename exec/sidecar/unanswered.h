@@ -26,7 +26,6 @@ class Unanswered {
 
   uint64_t opaque() const { return opaque_; }
   uint64_t requests() const { return requests_; }
-  bool has_any() const { return opaque_ + requests_ != 0; }
   bool has_requests() const { return requests_ != 0; }
 
  private:

@@ -14,11 +14,11 @@ struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
   uint32_t maybe_lost = 0;      // reads, as a sidecar of 1.0.0 counts them
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
-  bool sees_effects = false;    // so no unmarked read has had one
+  bool marks_reads = false;     // so no unmarked one has had an effect. A sidecar of 1.0.0 does not.
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.settled, self.maybe_lost, self.ports, Appended(self.sees_effects));
+    visit(self.settled, self.maybe_lost, self.ports, Appended(self.marks_reads));
   }
 };
 

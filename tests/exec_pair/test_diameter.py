@@ -45,10 +45,6 @@ def test_the_answer_to_a_disconnect_passes_no_request(start, peer, port):
     assert first.await_saying("read", 3)[2] == DISCONNECT_ANSWER.hex()
 
 
-@pytest.mark.xfail(
-    reason="In stream order, a relay with requests both ways would never have all its answers.",
-    shows="diameter(REQUEST, 1).hex()",
-)
 def test_an_answer_is_not_read_before_an_earlier_request_of_its_stream(start, peer, port):
     first, association = leaving_reader(start, peer, port)
     peer.send(association, diameter(REQUEST, 1))
@@ -56,41 +52,59 @@ def test_an_answer_is_not_read_before_an_earlier_request_of_its_stream(start, pe
     assert first.await_saying("read", 2)[1] == diameter(REQUEST, 1).hex()
 
 
-@pytest.mark.parametrize(
-    "earlier, later, payload_protocols",
-    [
-        ("diameter", "none", [46, 46]),
-        ("diameter", "auto", [0, 0]),
-        ("auto", "none", [0, 46]),
-        ("auto", "diameter", [0, 46]),
-    ],
-)
-def test_each_answer_is_read_once_though_the_successor_replays_otherwise(
-    run, peer, port, earlier, later, payload_protocols
-):
-    replay = lambda protocol: [] if protocol == "auto" else ["--replay", protocol]
-    first = run(DIAMETER_READER % "SOCK_STREAM", *replay(earlier), "--finish-within", 100)
-    association = peer.connect(port)
-    peer.send(association, diameter(REQUEST, 0), payload_protocol=46)
-    first.await_saying("read")
-    begin_handover(first)
-    sent = [diameter(REQUEST, 1), diameter(ANSWER, 1), diameter(ANSWER, 2), diameter(REQUEST, 2)]
-    for message, payload_protocol in zip(sent, [46, *payload_protocols, 46]):
-        peer.send(association, message, payload_protocol=payload_protocol)
-    eventually(lambda: sent[2].hex() in first.said("read"))
-    first.crash()
-    second = run(DIAMETER_READER % "SOCK_STREAM", *replay(later))
-    eventually(lambda: sent[3].hex() in second.said("read"))
-    repeat, *reads = second.said("read")
-    assert repeat == diameter(REPEATED_REQUEST, 0).hex()
-    assert sorted(first.said("read")[1:] + reads) == sorted(each.hex() for each in sent)
+# As freeDiameterd does, it gives each request that it forwards a hop-by-hop identifier of its own.
+RENUMBERING_RELAY = """
+doors, relayed = (listening(), listening(PORT + 1)), {}
+links = [door.accept()[0] for door in doors]
+while True:
+    for ours in select.select(links, [], [])[0]:
+        message, other = ours.recv(100), links[ours is links[0]]
+        if message[4] & 0x80:
+            relayed[hop := os.urandom(4)] = message[12:16]
+            other.send(message[:12] + hop + message[16:])
+        elif hop := relayed.pop(message[12:16], None):
+            other.send(message[:12] + hop + message[16:])
+"""
 
 
-def test_a_request_is_not_lost_if_the_program_closes_on_the_answer_that_has_passed_it(start, peer, port):
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_relays_successor_takes_the_answer_that_lies_behind_a_request(start, new_peer, port, restarts):
+    relay, client, server = start(RENUMBERING_RELAY, 0.2), new_peer(), new_peer()
+    near, far = client.connect(port), server.connect(port + 1)
+    client.send(near, diameter(REQUEST, 1))
+    (forwarded,) = server.await_messages(1)
+    for _ in range(restarts - 1):
+        relay.stop()
+        relay = start(RENUMBERING_RELAY, 0.2)
+        eventually(lambda: "Data has waited" in relay.log())
+    begin_handover(relay)
+    server.send(far, diameter(REQUEST, 2))
+    server.send(far, forwarded[:4] + bytes([ANSWER]) + forwarded[5:])
+    relay.wait(TIMEOUT_S)
+    start(RENUMBERING_RELAY)
+    request, answer = client.await_messages(2)
+    assert (request[4], answer) == (REQUEST, diameter(ANSWER, 1))
+    client.send(near, diameter(REQUEST, 3))
+    assert [each[-1] for each in server.await_messages(2)] == [1, 3]
+
+
+def test_an_answer_does_not_wait_for_ever_for_a_successor_that_forwards_nothing(start, new_peer, port):
+    relay, client, server = start(RENUMBERING_RELAY, 0.2), new_peer(), new_peer()
+    near, far = client.connect(port), server.connect(port + 1)
+    client.send(near, diameter(REQUEST, 1))
+    (forwarded,) = server.await_messages(1)
+    relay.stop()
+    server.send(far, forwarded[:4] + bytes([ANSWER]) + forwarded[5:])
+    server.send(far, diameter(REQUEST, 2))
+    start(RENUMBERING_RELAY.replace("message[4] & 0x80", f"message[4] == {REQUEST}"))
+    assert [each[-1] for each in client.await_messages(1)] == [2]
+
+
+def test_a_program_that_closes_on_an_answer_has_first_had_the_request_before_it(start, peer, port):
     text = f"""
 ours = listening().accept()[0]
-while ours.recv(100)[4] == {REQUEST}:
-    say("read")
+while (message := ours.recv(100))[4] == {REQUEST}:
+    say("read", message.hex())
 ours.close()
 time.sleep(100)
 """
@@ -101,9 +115,7 @@ time.sleep(100)
     peer.send(association, diameter(REQUEST, 1))
     peer.send(association, diameter(ANSWER, 1))
     (down,) = eventually(lambda: peer.of(hitless.Down))
-    first.crash()
-    second = start("ours = listening().accept()[0]; say('read', ours.recv(100).hex(), len(ours.recv(100)))")
-    assert second.await_saying("read") == [f"{diameter(REQUEST, 1).hex()} 0"]
+    assert first.await_saying("read", 2)[1] == diameter(REQUEST, 1).hex()
     assert down.reason == hitless.CloseReason.SHUTDOWN
 
 
@@ -193,7 +205,7 @@ sys.stdin.readline()
 ours = ctypes.CDLL("libsctp.so.1").sctp_peeloff(door.fileno(), int.from_bytes(info[28:32], sys.byteorder))
 say("peeled")
 say("read", (begun + os.read(ours, 100)).hex())
-say("read", os.read(ours, 100).hex())
+for _ in range(2): say("read", os.read(ours, 100).hex())
 time.sleep(100)
 """
     first, association = start(text), peer.connect(port)
@@ -205,7 +217,7 @@ time.sleep(100)
     first.await_saying("peeled")
     peer.send(association, diameter(ANSWER, 7))
     assert first.await_saying("read")[0] == diameter(REQUEST, 1).hex()
-    assert first.await_saying("read", 2)[1] == diameter(ANSWER, 7).hex()
+    assert first.await_saying("read", 3)[1:] == [diameter(REQUEST, 2).hex(), diameter(ANSWER, 7).hex()]
 
 
 def test_the_answers_in_a_socket_are_still_given_once_the_last_request_is_answered(start, peer, port):

@@ -94,8 +94,11 @@ class Load(threading.Thread):
                     self.answers.append(int(event.payload) - 1_000_000)
 
 
-@pytest.mark.parametrize("way", WAYS)
-def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(run, peer, port, aside, tmp_path, way):
+@pytest.mark.parametrize("way, how", [*((way, "crash") for way in WAYS), ("mapping", "kill")])
+def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(
+    run, peer, port, aside, tmp_path, way, how
+):
+    """A kill ends the sidecar too."""
     ledger = tmp_path / "ledger"
     ledger.touch()
     binary = compiled(
@@ -111,7 +114,7 @@ def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(run
                 target = len(load.answers) + 50
                 eventually(lambda: len(load.answers) >= target)
                 time.sleep(random.uniform(0, 0.05))
-                programs[-1].crash()
+                getattr(programs[-1], how)()
                 programs.append(run(binary))
             target = load.sent + 10
             eventually(lambda: load.sent >= target)
@@ -131,4 +134,4 @@ def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(run
     assert [each for each in entered - answered if each % 2 == 0] == []
     assert [each for each in answered - entered if each % 2 == 1] == []
     assert set(range(load.sent)) - (answered & entered) <= listed
-    assert len(listed) <= (0 if way == "output" else 3 * KILLS)
+    assert len(listed) <= (0 if way == "output" else (3 if how == "crash" else 200) * KILLS)

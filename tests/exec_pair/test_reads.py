@@ -413,38 +413,31 @@ while True:
 
 @pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_SEQPACKET"])
 @pytest.mark.parametrize("end", ["finish", "crash", "close"])
-def test_an_answer_that_has_passed_a_request_is_read_once_and_so_is_the_request(run, peer, port, kind, end):
-    start = lambda text: run(text, "--replay", "diameter", "--finish-within", 100)
+def test_a_handover_gives_all_up_to_the_last_answer_in_order_and_leaves_the_rest(run, peer, port, aside, kind, end):
+    start = lambda text: run(text, "--replay", "diameter", "--finish-within", 4 if end == "finish" else 100)
     first, association = start(DIAMETER_READER % kind), peer.connect(port)
     peer.send(association, diameter(0xC0, 0))
     first.await_saying("read")
     first.terminate()
     eventually(lambda: "Handing over" in first.log())
-    requests, answers = ([diameter(flags, number) for number in range(1, 501)] for flags in (0xC0, 0x40))
-    for each in itertools.chain(*zip(answers, requests)):
+    given = [diameter(flags, number) for number in range(1, 501) for flags in (0xC0, 0x40)]
+    for each in *given, diameter(0xC0, 501):
         peer.send(association, each)
-    assert first.await_saying("read", 501)[1:] == [each.hex() for each in answers]
+    assert first.await_saying("read", 1001)[1:] == [each.hex() for each in given]
     if end == "close":
-        peer.send(association, diameter(0x40, 501))
-        first.await_saying("read", 502)
-        requests.append(diameter(0xC0, 501))
-        peer.send(association, requests[-1])
         peer.client.shutdown(association)
         eventually(lambda: peer.of(hitless.Down))
-    if end == "finish":
-        first.stdin.write(diameter(0x40, 0).hex().encode() + b"\n")
-        first.wait(TIMEOUT_S)
-    else:
-        first.crash()
-    if end != "close":
-        requests.append(diameter(0x40, 501))
-        peer.send(association, requests[-1])
-    if end == "crash":
-        requests.insert(0, diameter(0xD0, 0))  # It was open, and can still be answered.
+    first.wait(TIMEOUT_S) if end == "finish" else first.crash()
     idle = start("time.sleep(100)")
     idle.await_turn()
     idle.stop()
-    assert start(DIAMETER_READER % kind).await_saying("read", len(requests)) == [each.hex() for each in requests]
+    last = start(DIAMETER_READER % kind)
+    eventually(lambda: diameter(0xC0, 501).hex() in last.said("read"))
+    repeats = [bytes.fromhex(each) for each in last.said("read")[:-1]]
+    assert repeats == sorted(set(repeats)) and all(each[4] == 0xD0 for each in repeats)
+    if end != "close":  # Otherwise they can no longer be answered.
+        listed = aside.payloads()
+        assert all(diameter(0xD0, each) in repeats or diameter(0xC0, each) in listed for each in range(501))
 
 
 def test_a_backlog_does_not_use_up_the_time_that_a_successor_has_to_connect(run, peer, port):

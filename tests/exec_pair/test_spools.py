@@ -29,7 +29,7 @@ def spools(lab):
 
 
 def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside):
-    first, association = run(READER), peer.connect(port)
+    first, association = run(READER, "--one-way"), peer.connect(port)
     peer.send(association, b"finished")
     first.await_saying("read")
     first.stop()

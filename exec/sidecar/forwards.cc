@@ -1,0 +1,78 @@
+#include "sidecar/forwards.h"
+
+namespace hitless::exec {
+namespace {
+
+// Requests that are never answered must not pile up. One that is forgotten is repeated, with the T flag.
+constexpr size_t kMostForwards = 65536;
+
+bool Answers(ByteView answer, uint64_t request) { return EndToEndOf(answer) == request >> 32; }
+
+}  // namespace
+
+void Forwards::OnRequestRead(ByteView request) {
+  if (unforwarded_.size() == kMostForwards) unforwarded_.clear();
+  unforwarded_.insert(EndToEndOf(request));
+}
+
+void Forwards::OnAnswerWritten(ByteView answer) { unforwarded_.erase(EndToEndOf(answer)); }
+
+bool Forwards::OnRequestWritten(Link link, ByteView request) {
+  if (unforwarded_.erase(EndToEndOf(request)) == 0) return true;
+  if (made_.size() >= kMostForwards) OnEffect();
+  Forwarded& forwarded = made_[{link, HopByHopOf(request)}] = {IdentityOfRequest(request), HopByHopOf(request)};
+  const auto earlier = inherited_.extract(forwarded.request);
+  if (!earlier) return true;
+  awaited_.erase(earlier.mapped());
+  if (earlier.mapped().first != link) return true;
+  renamed_[earlier.mapped()] = std::exchange(forwarded.hop_by_hop, earlier.mapped().second);
+  return false;
+}
+
+void Forwards::OnAnswerRead(Link link, ByteView answer) {
+  if (CanLeave(link, answer)) renamed_.erase({link, made_.extract({link, HopByHopOf(answer)}).mapped().hop_by_hop});
+}
+
+void Forwards::OnEffect() {
+  unforwarded_.clear();
+  absl::erase_if(made_, [&](const auto& each) {
+    return !renamed_.contains({each.first.first, each.second.hop_by_hop});
+  });
+}
+
+void Forwards::Inherit(Link link, const std::vector<Forwarded>& forwarded) {
+  for (const auto& [request, hop_by_hop] : forwarded) {
+    if (inherited_.try_emplace(request, link, hop_by_hop).second) awaited_[{link, hop_by_hop}] = request;
+  }
+}
+
+bool Forwards::IsEarly(Link link, ByteView answer) const {
+  const auto request = awaited_.find({link, HopByHopOf(answer)});
+  return request != awaited_.end() && Answers(answer, request->second);
+}
+
+void Forwards::Readdress(Link link, Bytes& answer) const {
+  const auto renamed = renamed_.find({link, HopByHopOf(answer)});
+  if (renamed == renamed_.end()) return;
+  const auto made = made_.find({link, renamed->second});
+  if (made != made_.end() && Answers(answer, made->second.request)) SetHopByHop(answer, renamed->second);
+}
+
+void Forwards::GiveUpInherited() {
+  inherited_.clear();
+  awaited_.clear();
+}
+
+bool Forwards::CanLeave(Link link, ByteView answer) const {
+  const auto made = made_.find({link, HopByHopOf(answer)});
+  return made != made_.end() && Answers(answer, made->second.request);
+}
+
+std::map<Forwards::Link, std::vector<Forwarded>> Forwards::ForSuccessor() const {
+  std::map<Link, std::vector<Forwarded>> all;
+  for (const auto& [hop, forwarded] : made_) all[hop.first].push_back(forwarded);
+  for (const auto& [hop, request] : awaited_) all[hop.first].push_back({request, hop.second});
+  return all;
+}
+
+}  // namespace hitless::exec

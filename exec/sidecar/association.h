@@ -133,6 +133,7 @@ struct Association : std::enable_shared_from_this<Association> {
   bool carries_diameter = false;  // so its answers are still given in a handover
   bool shut_down_here = false;
   Instant last_used;
+  bool is_signaling = false;  // so each of its messages stands alone
   // Of the writes that may be parts of an answer:
   uint32_t late_parts = 0;    // in the second half of a handover
   bool has_streamed = false;  // then, whatever stall has come since

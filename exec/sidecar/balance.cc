@@ -26,6 +26,7 @@ void Balance::CountWrites(Instant now, uint64_t reads) {
   if (habit_ == Habit::kAnswers) {
     const uint64_t surplus = writes - std::min(reads, writes);
     answers_in_a_row_ = surplus > owed() ? 0 : answers_in_a_row_ + writes;
+    if (surplus > owed()) last_surplus_ = now;
     answered_late_ += std::min(surplus, owed());
     put_by_ += reads - std::min(reads, writes);
   } else if (habit_ == Habit::kListens) {

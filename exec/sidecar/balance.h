@@ -47,6 +47,8 @@ class Balance {
   void ExpectNoAnswers(Instant now);
 
   Standing Of(Ordinal read, size_t threads) const;
+  bool has_owed() const { return !owed_.empty(); }
+  Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing
   bool has_unrested() const { return rested_through_ != reads_; }
   bool is_one_for_one() const;
   // With the open batch, it has written as many messages as it owes.
@@ -78,6 +80,7 @@ class Balance {
   uint64_t put_by_ = 0;
   uint64_t answered_late_ = 0;
   uint64_t answers_in_a_row_ = 0;  // since a write that answered nothing
+  Instant last_surplus_ = kLongAgo;
   Instant sleeper_at_ = kLongAgo;
   // While it listens:
   Instant trial_began_ = kLongAgo;

@@ -130,9 +130,9 @@ void Outflow::Queue(Association& association, Write write) {
   }
   association.unanswered.OnWritten(errand);
   if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);
-  const bool stands_alone =
+  association.is_signaling =
       protocol != Protocol::kNone || association.transcript.protocol() != Protocol::kNone || IsSignaling(identifier);
-  if (!stands_alone) NotePart(association);
+  if (IsOpaqueTraffic(protocol, write.payload)) NotePart(association);
   association.last_used = context_.now;
   write.early |= association.state == Association::State::kConnecting;
   write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
@@ -140,7 +140,7 @@ void Outflow::Queue(Association& association, Write write) {
 }
 
 void Outflow::NotePart(Association& association) {
-  last_part_ = context_.now;
+  if (!association.is_signaling) last_part_ = context_.now;
   if (const Draining* const draining = context_.succession.As<Draining>(); draining && draining->is_late()) {
     association.has_streamed |= draining->IsStream(context_.now, ++association.late_parts);
   }

@@ -161,15 +161,16 @@ void Ownership::StepDraining(Draining& draining) {
   const size_t left = draining.stage() != kBacklog ? context_.forwards.size()
                       : passes_answers_            ? context_.answers.Pass()
                                                    : 0;
+  const Balance& balance = context_.unfinished.balance();
   const Unanswered& unanswered = commits.unanswered();
   const Draining::Facts facts{.is_clear = commits.cadence().is_clear(),
                               .sender_waits = !context_.sockets.backed_up.empty(),
-                              .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left,
+                              .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed(),
                               .has_open_requests = unanswered.has_requests(),
                               .is_pair_stalled = commits.is_pair_stalled(),
                               .has_input = !context_.sockets.unread.empty(),
                               .last_stir = commits.last_stir(),
-                              .last_part = has_read ? context_.outflow.last_part() : kLongAgo};
+                              .last_part = has_read ? std::max(context_.outflow.last_part(), balance.last_surplus()) : kLongAgo};
   const Draining::Stage stage = draining.Step(context_.now, facts, context_.threads);
   if (stage != kBacklog && !context_.commons.paused) Pause();
   if (facts.sender_waits && !context_.uplink->is_reserve_spent()) context_.uplink->SpendReserve();
@@ -177,7 +178,7 @@ void Ownership::StepDraining(Draining& draining) {
     for (const auto& [id, association] : context_.associations.all) {
       const bool is_stuck =
           association->dues.congested && association->is_up() && !context_.uplink->client().HasRoom(id);
-      if (is_stuck) CutOff(*association, "leaves no room for what the program has to write");
+      if (is_stuck && !association->is_signaling) CutOff(*association, "leaves no room for what the program has to write");
     }
   }
   if (stage == kOutOfTime && has_read) CutOffUnfinished(draining);
@@ -195,13 +196,14 @@ void Ownership::CutOff(Association& association, std::string_view why) {
 }
 
 // The program may be in the middle of an answer. Unless a thread is at work, parts that come seldom are more likely a
-// heartbeat, so that is only reported.
+// heartbeat, so that is only reported. So are signaling messages, whose peer would lose more by the association's end.
 void Ownership::CutOffUnfinished(const Draining& draining) {
   const bool at_work = context_.threads.HasThreadAtWork();
   const bool has_stopped = draining.is_silent() && !at_work;
   for (const auto& [id, association] : context_.associations.all) {
-    if (association->late_parts == 0 || !association->is_up() || association->cut_off || has_stopped) continue;
-    if (at_work || association->has_streamed) {
+    const bool is_written_to = association->dues.congested || (association->late_parts != 0 && !has_stopped);
+    if (!is_written_to || !association->is_up() || association->cut_off) continue;
+    if (!association->is_signaling && (at_work || association->has_streamed)) {
       CutOff(*association, "may lack the end of an answer");
     } else {
       ++context_.counters.answers_maybe_cut;

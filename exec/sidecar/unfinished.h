@@ -31,6 +31,7 @@ class Unfinished {
   // The program has exited, which speaks only for the thread that did so.
   bool CanExitFinish() const;
   void FinishAll();
+  const Balance& balance() const { return balance_; }
 
  private:
   struct Parked {

@@ -67,7 +67,7 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     late = visit(linux, port)
     late.send(b"while nobody was there")
 
-    second = program()
+    second = program("--one-way")
     door = listen(second, port)
     accepted = [door.accept() for _ in range(4)]
     assert texts(accepted[0], 1) == ["three"]

@@ -36,7 +36,7 @@ int main(int count, char** words) {
   OPEN;
   bind(door, (void*)&any, sizeof any), listen(door, 9);
   for (int ours = accept(door, 0, 0), size; (size = read(ours, entry, sizeof entry)) > 0;) {
-    if (atoi(entry) % 2 == 0) write(ours, entry, size);
+    if (atoi(entry) % 2 == 0 && write(ours, entry, size) < 0) break;
     ENTER;
     if (atoi(entry) % 2 == 1) write(ours, entry, size);
   }

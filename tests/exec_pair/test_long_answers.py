@@ -66,8 +66,9 @@ while True:
     assert "Shutting the association down" in first.log()
 
 
+@pytest.mark.parametrize("protocol", ["none", "m3ua"])
 @pytest.mark.parametrize("parts", [4, 1000], ids=["in time", "too long"])
-def test_an_answer_that_a_slow_timer_paces_is_finished_or_reported(run, peer, port, parts):
+def test_an_answer_that_a_slow_timer_paces_is_finished_or_reported(run, peer, port, parts, protocol):
     text = f"""
 ours = listening().accept()[0]
 ours.recv(100)
@@ -76,7 +77,7 @@ for number in range({parts}):
     select.select([ours], [], [], 0.25)
 ours.recv(100)
 """
-    first = run(text, "--finish-within", 3)
+    first = run(text, "--finish-within", 3, "--replay", protocol)
     peer.send(peer.connect(port), b"request")
     peer.await_messages(1)
     first.stop()
@@ -128,11 +129,14 @@ while True:
     assert len(got) >= 10 and got == list(range(len(got)))
 
 
-@pytest.mark.xfail(
+ENDLESS = pytest.mark.xfail(
     reason="A stream without end looks like a long answer, which must not be cut unseen.",
     shows=("NoAssociation", "peer.of(hitless.Down) == []"),
 )
-def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port):
+
+
+@pytest.mark.parametrize("protocol", ["m3ua", pytest.param("none", marks=ENDLESS)])
+def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port, protocol):
     text = """
 ours = listening().accept()[0]
 def listen():
@@ -145,7 +149,7 @@ while True:
     ours.send(bytes(100000))
     say("sent")
 """
-    first = run(text, "--finish-within", 4)
+    first = run(text, "--finish-within", 4, "--replay", protocol)
     association = peer.connect(port)
     peer.send(association, b"hello")
     peer.await_messages(1)
@@ -188,20 +192,8 @@ while True:
 
 
 @pytest.mark.parametrize("loop", [False, True], ids=["thread", "loop"])
-@pytest.mark.parametrize(
-    "protocol",
-    [
-        "none",
-        pytest.param(
-            "m3ua",
-            marks=pytest.mark.xfail(
-                reason="It looks like an ASP with traffic of its own.", shows="got == list(range(len(got)))"
-            ),
-        ),
-    ],
-)
-def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run, peer, port, loop, protocol):
-    first = run(SLOW_ANSWER % loop, "--replay", protocol)
+def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run, peer, port, loop):
+    first = run(SLOW_ANSWER % loop, "--replay", "none")
     association = peer.connect(port)
     peer.send(association, b"request")
     first.await_saying("sent", 10)
@@ -212,6 +204,17 @@ def test_a_fast_peer_sees_no_hole_where_a_planned_restart_cuts_a_long_answer(run
     eventually(lambda: peer.of(hitless.Down) or b"-1" in peer.got())
     got = [int(each) for each in peer.got()]
     assert got == list(range(len(got)))
+
+
+@pytest.mark.parametrize("loop", [False, True], ids=["thread", "loop"])
+def test_a_signaling_request_is_set_aside_if_a_planned_restart_cuts_its_answer(run, peer, port, aside, loop):
+    first = run(SLOW_ANSWER % loop, "--replay", "m3ua")
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("sent", 10)
+    first.stop()
+    run(SLOW_ANSWER % loop)
+    assert aside.await_payloads(1) == [b"request"]
+    assert "If that was an answer, its end is lost" in first.log() and peer.of(hitless.Down) == []
 
 
 def test_a_planned_restart_that_cuts_an_answer_keeps_the_other_associations(run, new_peer, port):

@@ -168,7 +168,11 @@ Instant Commits::Turn() {
                                    .deadline = deadline};
     const Cadence::Decision decision = cadence_.Decide(now, pending, context_.threads);
     due = decision.commit == Kind::kNone ? decision.due : now;
-    if (decision.commit != Kind::kNone) Commit(is_over ? Kind::kDoubtful : decision.commit);
+    if (decision.commit == Kind::kClean && !cadence_.is_clear() && !context_.unfinished.ConfirmRest()) {
+      cadence_.OnStir(now);
+    } else if (decision.commit != Kind::kNone) {
+      Commit(is_over ? Kind::kDoubtful : decision.commit);
+    }
   }
   PollSafety();
   if (context_.clearance.Collect()) due = now;
@@ -264,7 +268,8 @@ void Commits::SetFreshReadsAside() {
   if (!context_.can_commit() || context_.succession.is_over()) return;
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
     association->reads.TakeUnfinished(
-        [&](const client::Message& message) { context_.aside.Add(*association, message, Reason::kInDoubt); });
+        [&](const Reads::Entry& entry) { const bool is_held = entry.state == Reads::Entry::State::kHeld;
+context_.aside.Add(*association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt); });
     context_.uplink->Note(*association);
   }
 }

@@ -57,6 +57,7 @@ class Commits {
 
   Cadence& cadence() { return cadence_; }
   Unanswered& unanswered() { return unanswered_; }
+  Mark collected() const { return collected_; }
   Instant last_stir() const { return last_stir_; }
   bool is_pair_stalled() const;
   // Output has come since the last turn, which that could not take into account.

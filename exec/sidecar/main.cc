@@ -139,6 +139,15 @@ class Supervisor : private OpenWork {
     stack_->ownership().OnProgramEnded(is_alone ? Parted::kDiedUnderWrapper : Parted::kLivesOn);
   }
 
+  // The program may yet ask for a socket, so it is not ended. But a twin is left time for the associations.
+  void NoteFailedStart() {
+    const int status = stopping_ || orphaned_ ? 0 : program_.FailedStart(settings_.claim_within / 2);
+    if (status == 0) return;
+    Log("A process has failed with the status {}, and none has asked for a socket. A twin may take over.", status);
+    orphaned_ = true;
+    stack_->ownership().OnProgramEnded(Parted::kLivesOn);
+  }
+
   // Not before a socket is asked for, or we would keep the associations from a twin.
   void Reattach() {
     if (early_visits_.empty() || !stack_->has_left()) return;
@@ -158,7 +167,7 @@ class Supervisor : private OpenWork {
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
     if (fence_.must_end_program()) program_.Refuse();
-    program_.EndFailedStart(settings_.claim_within / 2);  // A twin is left time for the associations.
+    NoteFailedStart();
     if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
     if (stack_->has_left() && std::exchange(owes_signal_, false)) {
       program_.Signal(SIGTERM);

@@ -163,14 +163,15 @@ void Ownership::StepDraining(Draining& draining) {
                                                    : 0;
   const Balance& balance = context_.unfinished.balance();
   const Unanswered& unanswered = commits.unanswered();
-  const Draining::Facts facts{.is_clear = commits.cadence().is_clear(),
-                              .sender_waits = !context_.sockets.backed_up.empty(),
-                              .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed(),
-                              .has_open_requests = unanswered.has_requests(),
-                              .is_pair_stalled = commits.is_pair_stalled(),
-                              .has_input = !context_.sockets.unread.empty(),
-                              .last_stir = commits.last_stir(),
-                              .last_part = has_read ? std::max(context_.outflow.last_part(), balance.last_surplus()) : kLongAgo};
+  const Draining::Facts facts{
+      .is_clear = commits.cadence().is_clear(),
+      .sender_waits = !context_.sockets.backed_up.empty(),
+      .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed(),
+      .has_open_requests = unanswered.has_requests(),
+      .is_pair_stalled = commits.is_pair_stalled(),
+      .has_input = !context_.sockets.unread.empty(),
+      .last_stir = commits.last_stir(),
+      .last_part = has_read ? std::max(context_.outflow.last_part(), balance.last_surplus()) : kLongAgo};
   const Draining::Stage stage = draining.Step(context_.now, facts, context_.threads);
   if (stage != kBacklog && !context_.commons.paused) Pause();
   if (facts.sender_waits && !context_.uplink->is_reserve_spent()) context_.uplink->SpendReserve();
@@ -178,7 +179,8 @@ void Ownership::StepDraining(Draining& draining) {
     for (const auto& [id, association] : context_.associations.all) {
       const bool is_stuck =
           association->dues.congested && association->is_up() && !context_.uplink->client().HasRoom(id);
-      if (is_stuck && !association->is_signaling) CutOff(*association, "leaves no room for what the program has to write");
+      if (is_stuck && !association->is_signaling)
+        CutOff(*association, "leaves no room for what the program has to write");
     }
   }
   if (stage == kOutOfTime && has_read) CutOffUnfinished(draining);

@@ -187,9 +187,7 @@ void Program::Reap() {
   if (started_ && !ended_ && child < 0) End(early_failure_);
 }
 
-void Program::EndFailedStart(Duration allowed) {
-  if (!ended_ && early_failure_ != 0 && Now() >= started_at_ + allowed) End(early_failure_);
-}
+int Program::FailedStart(Duration allowed) const { return !ended_ && Now() >= started_at_ + allowed ? early_failure_ : 0; }
 
 void Program::End(int status) {
   ended_ = true;

@@ -88,7 +88,7 @@ class Reads {
   void TakeUnfinished(auto&& take) {
     for (Entry& entry : entries_) {
       if (entry.state != Entry::State::kFresh && entry.state != Entry::State::kHeld) continue;
-      take(entry.message);
+      take(entry);
       Finish(entry);
     }
   }

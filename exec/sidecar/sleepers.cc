@@ -58,29 +58,30 @@ std::optional<Sleepers::Wait> Sleepers::Parse(std::string_view line) {
   }
 }
 
-bool Sleepers::Sleeps(Instant now, Thread& thread, Moment moment) {
+Sleepers::Finding Sleepers::LookAt(Instant now, Thread& thread, Moment moment) {
   std::array<char, 256> line{};
-  const ssize_t size = pread(thread.call.get(), line.data(), line.size(), 0);
+  const ssize_t size = pread(thread.call.get(), line.data(), line.size() - 1, 0);
   const std::optional<Wait> wait = Parse({line.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
-  if (!wait || (moment == Moment::kStartUp && wait == Wait::kForInput)) return false;
+  if (std::string_view(line.data()).starts_with("running")) return Finding::kRunner;
+  if (!wait || (moment == Moment::kStartUp && wait == Wait::kForInput)) return Finding::kIdle;
   const bool is_habit = thread.sleeps_since <= now - kBecomesHabitAfter && wait > thread.idle_in;
   if (moment < Moment::kAtRest || is_habit || (moment == Moment::kAtRest && wait < thread.idle_in)) {
     thread.idle_in = *wait;
   }
   thread.sleeps_since = wait > thread.idle_in ? std::min(thread.sleeps_since, now) : kNever;
-  return wait > thread.idle_in;
+  return wait > thread.idle_in ? Finding::kSleeper : Finding::kIdle;
 }
 
-bool Sleepers::Look(Instant now, const std::vector<pid_t>& threads, Moment moment) {
-  bool has_any = false;
+Sleepers::Finding Sleepers::Look(Instant now, const std::vector<pid_t>& threads, Moment moment) {
+  Finding finding = Finding::kIdle;
   std::map<pid_t, Thread> known = std::exchange(threads_, {});
   for (const pid_t id : threads) {
     if (!threads_.insert(known.extract(id)).inserted) {
       threads_[id].call = Descriptor(open(fmt::format("/proc/{}/syscall", id).c_str(), O_RDONLY | O_CLOEXEC));
     }
-    has_any |= Sleeps(now, threads_[id], moment);
+    finding = std::max(finding, LookAt(now, threads_[id], moment));
   }
-  return has_any;
+  return finding;
 }
 
 }  // namespace hitless::exec

@@ -27,10 +27,12 @@ class Sleepers {
     kAny,
   };
 
+  enum class Finding { kIdle, kRunner, kSleeper };  // Of several threads, the last of these counts.
+
   // From a line of /proc/PID/syscall. Nothing if the thread runs.
   static std::optional<Wait> Parse(std::string_view line);
 
-  bool Look(Instant now, const std::vector<pid_t>& threads, Moment moment);
+  Finding Look(Instant now, const std::vector<pid_t>& threads, Moment moment);
 
  private:
   struct Thread {
@@ -39,7 +41,7 @@ class Sleepers {
     Instant sleeps_since = kNever;
   };
 
-  static bool Sleeps(Instant now, Thread& thread, Moment moment);
+  static Finding LookAt(Instant now, Thread& thread, Moment moment);
 
   std::map<pid_t, Thread> threads_;
 };

@@ -5,6 +5,8 @@
 namespace hitless::exec {
 namespace {
 
+using Finding = Sleepers::Finding;
+
 constexpr size_t kMostParked = 32768, kMostParkedBytes = 16 * kMiB;
 
 }  // namespace
@@ -30,13 +32,16 @@ void Unfinished::OnDiameterAnswer(Association& association, const Write& answer)
   Release(parked_requests_.extract(request).mapped());
 }
 
+bool Unfinished::ConfirmRest() {
+  const Finding finding = balance_.has_unrested()
+                              ? sleepers_.Look(context_.now, context_.threads.Ids(), Sleepers::Moment::kAtRest)
+                              : Finding::kIdle;
+  rest_ = finding == Finding::kSleeper ? Balance::Rest::kBesideSleeper : Balance::Rest::kWhole;
+  return finding != Finding::kRunner && context_.commons.steps == context_.commits.collected();
+}
+
 void Unfinished::BeforeCommit(bool has_rested) {
-  using enum Balance::Rest;
-  const bool has_sleeper = has_rested && balance_.has_unrested() &&
-                           sleepers_.Look(context_.now, context_.threads.Ids(), Sleepers::Moment::kAtRest);
-  const bool has_answered_earlier = balance_.Close(context_.now, !has_rested   ? kNone
-                                                                 : has_sleeper ? kBesideSleeper
-                                                                               : kWhole);
+  const bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
   if (!has_rested) return;
   for (const AssociationRef& association : read_since_rest_) association->is_read_since_rest = false;
   if (has_answered_earlier) {
@@ -53,9 +58,11 @@ bool Unfinished::Tick(Instant last_read) {
   if (balance_.has_unrested()) {
     const std::vector<pid_t> threads = context_.threads.Ids();
     threads_ = threads.size();
-    if (sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny)) {
+    const Finding finding = sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
+    const bool is_quiet = context_.commits.cadence().is_clear() && context_.commits.IsAccepted(context_.commons.steps);
+    if (finding == Finding::kSleeper) {
       balance_.OnSleeper(context_.now);
-    } else if (context_.commits.cadence().is_clear() && context_.threads.Look() == Activity::kAtRest) {
+    } else if (finding == Finding::kIdle && is_quiet && context_.threads.Look() == Activity::kAtRest) {
       balance_.OnIdle();
     }
   }
@@ -140,7 +147,7 @@ bool Unfinished::CanExitFinish() const {
 
 void Unfinished::FinishAll() {
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    association->reads.TakeUnfinished([](const client::Message&) {});
+    association->reads.TakeUnfinished([](const Reads::Entry&) {});
     context_.uplink->Note(*association);
   }
   for (const Parked& parked : std::exchange(parked_, {})) Release(parked);

@@ -22,6 +22,7 @@ class Unfinished {
   void OnWritten() { balance_.OnWritten(); }
   void OnDiameterAnswer(Association& association, const Write& answer);
 
+  bool ConfirmRest();  // False if a thread has woken since the program was found at rest.
   void BeforeCommit(bool has_rested);
   // Returns whether a commit is due.
   bool Tick(Instant last_read);
@@ -52,6 +53,7 @@ class Unfinished {
   Balance balance_;
   Sleepers sleepers_;
   bool has_had_traffic_ = false;
+  Balance::Rest rest_ = Balance::Rest::kWhole;
   size_t threads_ = 1;
   std::vector<AssociationRef> read_since_rest_;
   std::deque<Parked> parked_;

@@ -136,7 +136,9 @@ ENDLESS = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("protocol", ["m3ua", pytest.param("none", marks=ENDLESS)])
-def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(run, peer, port, protocol):
+def test_a_planned_restart_keeps_the_association_of_a_peer_that_is_only_slower_than_the_program(
+    run, peer, port, protocol
+):
     text = """
 ours = listening().accept()[0]
 def listen():

@@ -234,8 +234,18 @@ def test_a_daemon_outlives_a_process_beside_it_that_fails_before_its_first_call(
     assert daemon.poll() is None
 
 
-def test_a_daemon_that_fails_before_its_first_call_is_the_end_though_a_process_beside_it_lives(run):
-    assert fail_before_any_call(run, "--claim-within", 1).wait(30) == 3
+def test_a_daemon_that_fails_before_its_first_call_makes_way_for_a_twin_though_a_process_beside_it_lives(run):
+    failed = fail_before_any_call(run, "--claim-within", 1)
+    run("time.sleep(100)").await_turn()
+    assert "has failed with the status 3" in failed.log()
+
+
+def test_a_daemon_that_is_slow_to_start_outlives_a_process_beside_it_that_fails(run, peer, port):
+    daemon = fail_before_any_call(run, "--claim-within", 1)
+    eventually(lambda: "has failed with the status 3" in daemon.log())
+    daemon.send_signal(signal.SIGUSR1)
+    daemon.await_saying("ready")
+    peer.connect(port)
 
 
 def test_the_failure_of_a_master_is_the_end_though_its_worker_has_the_sockets(run):

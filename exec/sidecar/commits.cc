@@ -267,9 +267,10 @@ void Commits::SetFreshReadsAside() {
   died_at_ = kNever;
   if (!context_.can_commit() || context_.succession.is_over()) return;
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    association->reads.TakeUnfinished(
-        [&](const Reads::Entry& entry) { const bool is_held = entry.state == Reads::Entry::State::kHeld;
-context_.aside.Add(*association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt); });
+    association->reads.TakeUnfinished([&](const Reads::Entry& entry) {
+      const bool is_held = entry.state == Reads::Entry::State::kHeld;
+      context_.aside.Add(*association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt);
+    });
     context_.uplink->Note(*association);
   }
 }

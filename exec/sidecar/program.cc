@@ -187,7 +187,9 @@ void Program::Reap() {
   if (started_ && !ended_ && child < 0) End(early_failure_);
 }
 
-int Program::FailedStart(Duration allowed) const { return !ended_ && Now() >= started_at_ + allowed ? early_failure_ : 0; }
+int Program::FailedStart(Duration allowed) const {
+  return !ended_ && Now() >= started_at_ + allowed ? early_failure_ : 0;
+}
 
 void Program::End(int status) {
   ended_ = true;

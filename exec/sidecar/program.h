@@ -28,7 +28,8 @@ class Program {
   bool OnSignals();
   void Signal(int number) const;
   void NoteCaller(pid_t process);  // It has made a call on an SCTP socket.
-  // A process that fails before any such call may be the daemon or a neighbour. This is its status, if no call has followed.
+  // A process that fails before any such call may be the daemon or a neighbour. This is its status, if no call has
+  // followed.
   int FailedStart(Duration allowed) const;
   // Whether a process lives that has had nothing to do with the sockets, and is no ancestor of one that has.
   bool HasHelpers() const;

@@ -402,9 +402,9 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
   for (const Log& life : lives) {
     const uint64_t ending = &life == &lives.back() ? kStopped : life.begin()->aux, ended = life.end()[-1].time;
     ++counts[ending == kStopped ? "lives_stopped" : ending == kCrashed ? "lives_crashed" : "lives_vanished"];
-    uint64_t last_effect = 0;  // when it began its last send that a peer got
+    uint64_t last_effect = 0;  // when it began its last send that a peer got, or its last write to a file
     for (const Record& r : life)
-      if (r.type == kSend && at_peer.contains(r.id)) last_effect = std::max(last_effect, r.time);
+      if (r.type == kEffect || (r.type == kSend && at_peer.contains(r.id))) last_effect = std::max(last_effect, r.time);
     for (const Record& r : life) {
       if (r.type != kSend || (r.flags == kSendRefused && !at_peer.contains(r.id))) continue;
       Sent(kOut, r);

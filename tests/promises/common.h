@@ -34,6 +34,7 @@ enum Type : uint8_t {
   kSpoolEnd,       // aux = the library's status
   kDialFailed,     // aux = the gateway's answer
   kOpening,        // an ASP Up or its answer has come
+  kEffect,         // a socket program has written to a file; time = when it began to
 };
 enum Ending { kVanished, kCrashed, kStopped };  // of a socket program
 // The flags of its kSend, whose name is what it answers, and whose aux is when it returned.

@@ -78,6 +78,16 @@ class Site:
     def make_host(self, host):
         sh(f"ip netns add prm-{host}; ip -n prm-{host} link set lo up")
         self.make_cards(host, ["mgmt"] if host in ("arbiter", "app") else self.networks)
+        if host in self.boots and "gateways" in self.s.firewalls:
+            self.filter(host, "input", 'iifname "peers0" ct state invalid drop')
+
+    @staticmethod
+    def filter(host, hook, rule, kind="filter", priority=0):
+        chain = f"ip site {kind}-{hook}"
+        sh(
+            f"""ip netns exec prm-{host} nft 'add table ip site
+              add chain {chain} {{ type {kind} hook {hook} priority {priority}; }}; add rule {chain} {rule}'"""
+        )
 
     def make_cards(self, host, nets, serial=0):
         script = ""
@@ -98,7 +108,9 @@ class Site:
             sh(f"ip netns exec prm-{host} tc qdisc replace dev link0 root tbf rate {mbit}mbit burst 256kb latency 20ms")
 
     def rebuild_host(self, node):
-        """As after a power cut: no sockets, addresses, rules or eBPF programs are left."""
+        """As after a power cut: no sockets, addresses, rules or eBPF programs are left, and nothing in `run_dir`."""
+        if self.s.run_dir_in_memory:
+            shutil.rmtree(self.run_dir(node), ignore_errors=True)
         sh("".join(f"ip link del {node}-{net}\n" for net in self.networks) + f"ip netns del prm-{node}")
         self.make_host(node)
         self.boots[node] += 1
@@ -124,6 +136,11 @@ class Site:
                 sh(f"ip -n prm-peer{i} address add 10.1.2.{i}/16 dev eth0")
             if self.s.multihomed == "planes":
                 sh(f"ip -n prm-peer{i} route add 10.1.0.2 dev eth0 src 10.1.2.{i}")
+            if self.s.nat or "peers" in self.s.firewalls:
+                self.filter(f"peer{i}", "input", "ct state new,invalid drop")
+            if self.s.nat:
+                sh(f"ip -n prm-peer{i} address add 10.1.3.{i}/16 dev eth0")
+                self.filter(f"peer{i}", "postrouting", f"snat to 10.1.3.{i} fully-random", "nat", 100)
 
     def make_peer_host(self, i):
         sh(f"ip netns add prm-peer{i}")
@@ -157,7 +174,8 @@ class Site:
     # The disks. Each gateway has an ext4 of its own, so that a power cut can take what was not synced.
 
     def make_disks(self):
-        sh(f"mkdir {self.dir}/images" + (f"; mount -t tmpfs tmpfs {self.dir}/images" if self.s.disks_in_memory else ""))
+        for name, in_memory in ("images", self.s.disks_in_memory), ("run", self.s.run_dir_in_memory):
+            sh(f"mkdir {self.dir}/{name}" + f"; mount -t tmpfs tmpfs {self.dir}/{name}" * in_memory)
         for node in self.boots:
             sh(
                 f"""mkdir {self.dir}/disk-{node}; truncate -s {self.s.disk_mb}M {self.dir}/images/{node}
@@ -191,6 +209,9 @@ class Site:
 
     def state(self, name):
         return f"{self.dir}/disk-{name}/state" if name in self.boots else f"{self.dir}/state-{name}"
+
+    def run_dir(self, node):
+        return f"{self.dir}/run/{node}"
 
     # The processes.
 
@@ -287,7 +308,7 @@ class Site:
         else:  # one of applications()
             self.starts += 1
             host = name.removeprefix("twin-") if name in ("twin-a", "twin-b") else "app"
-            ends = {n: f"{self.dir}/run-{n}/application.sock" if n == host else f"10.3.0.{HOSTS[n]}" for n in "ab"}
+            ends = {n: f"{self.run_dir(n)}/application.sock" if n == host else f"10.3.0.{HOSTS[n]}" for n in "ab"}
             key = f"{self.dir}/config/application/check.key"
             sidecar = [self.hitless(name), "exec", "-a", "check", "-g", ",".join(ends.values()), "--key-file", key]
             sidecar += ["--aside", self.aside(name)]
@@ -393,7 +414,7 @@ class Site:
             sh(f"umask 077; echo {'7' * 64} > {self.dir}/config/{node}/other.key")
             with open(path, "w") as f:
                 f.write(
-                    f'state_dir = "{self.state(node)}"\nrun_dir = "{self.dir}/run-{node}"\n{self.s.process}\n{"".join(lines)}\n{permit}{other}{wal}{self.s.config}\n'
+                    f'state_dir = "{self.state(node)}"\nrun_dir = "{self.run_dir(node)}"\n{self.s.process}\n{"".join(lines)}\n{permit}{other}{wal}{self.s.config}\n'
                 )
 
     def boot(self):
@@ -441,7 +462,7 @@ class Site:
         while True:
             began = now()
             try:
-                connection = UnixConnection(f"run-{node}/admin.sock")
+                connection = UnixConnection(f"run/{node}/admin.sock")
                 connection.request("GET", "/status", headers={"Connection": "close"})
                 status = json.load(connection.getresponse())
             except (OSError, ValueError, http.client.HTTPException):
@@ -468,7 +489,8 @@ class Site:
 
     def protected(self):
         def counts(status):
-            return status.get("protected") or set(status.get("flaws") or [None]) <= set(self.s.standing_flaws)
+            excusing_nothing = {"link-rate", *self.s.standing_flaws}  # A crash in overload must be hitless too.
+            return status.get("protected") or set(status.get("flaws") or [None]) <= excusing_nothing
 
         return sorted(s["role"] for s in list(self.status.values()) if counts(s)) == ["primary", "standby"]
 

@@ -104,7 +104,11 @@ def play(site, scenario, rng):
             entry["whole_after"] = (
                 round(now() - entry["end"], 2) if site.wait(site.whole, scenario.whole_within) else None
             )
+        if entry.get("whole_after") is not None:
+            faults.health.restore()
         time.sleep(rng.uniform(*scenario.gap))
+        if drops := faults.health.take_drops():
+            faults.wrong("healthy_standby_dropped", f"{len(drops)} times: {drops[0]}")
         site.reap()
         entry["epochs"] = site.epoch() - entry["epoch"]
         entry["stolen_s"], entry["clock_step_s"] = (round(b - a, 2) for a, b in zip(before, disturbance()))
@@ -368,7 +372,7 @@ def run(args, name, settings, cores):
     )
     passed = judge(name, scenario, folder)
     for entry in os.scandir(folder):
-        if entry.name.startswith(("state-", "old-", "disk-", "images", "run-")):
+        if entry.name.startswith(("state-", "old-", "disk-", "images")) or entry.name == "run":
             shutil.rmtree(entry)
         elif entry.name.endswith(".rec") and (args.keep == "none" or (passed and args.keep == "failed")):
             os.remove(entry)

@@ -2,7 +2,8 @@
 // With style=threads each association has a socket and a thread. With style=loop one thread reads a one-to-many socket,
 // and puts each message by for a while; other threads answer. SIGUSR1 is a crash.
 // With style=mapped it is as with threads, but has a shared mapping, and so effects that cannot be seen.
-//   socket_app log= control= seed= life= style=threads|loop|mapped [size=] [unordered=]
+// With style=ledger it is as with threads, but writes each message's id to a file before it answers.
+//   socket_app log= control= seed= life= style=threads|loop|mapped|ledger [size=] [unordered=]
 #include <arpa/inet.h>
 #include <netinet/sctp.h>
 #include <poll.h>
@@ -25,6 +26,7 @@ constexpr int kAnswerers = 64, kMostPutBy = 1024;
 constexpr uint64_t kPutByNs = 60'000'000;
 
 int log_file, ending_file;  // the same file, with an offset each
+int ledger = -1;
 std::mutex logging;
 std::atomic<uint64_t> next_id;
 
@@ -69,6 +71,8 @@ bool Send(const Request& request, const std::string& message, uint16_t stream, u
 
 void Answer(const Request& request, bool one_to_many) {
   const Record& read = request.read;
+  if (const uint64_t began = Now(); ledger >= 0 && write(ledger, &read.id, sizeof read.id) > 0)
+    Add({.time = began, .type = kEffect});
   const uint64_t id = ++next_id;
   const std::string answer = MakeMessage(id, read.aux, DrawSize());
   Record sent = Describe(kSend, read.conn, read.stream, Protocol(id), answer.data(), answer.size());
@@ -184,6 +188,7 @@ int main(int, char** argv) {
   arguments = argv;
   for (int* file : {&log_file, &ending_file}) *file = open(Option("log").c_str(), O_WRONLY | O_CREAT, 0644);
   if (Option("style") == "mapped") Map(Option("control"), 4096);
+  if (Option("style") == "ledger") ledger = open("ledger", O_WRONLY | O_CREAT | O_APPEND, 0644);
   srand48(Number("seed"));
   next_id = uint64_t(1000 + Number("life")) << 40;
   Add({.aux = kVanished, .type = kResumed});

@@ -91,9 +91,9 @@ class Clients:
         site.knob("burst_count", site.knob("burst_count") + 1)
         self.wait_for("the backlog", lambda: self.held() > float(megabytes) * 0.95, 20)
         sleep(0.5)
-        site.wait(site.protected, 10)  # If it is not, the fault counts as double.
+        site.wait(site.protected, 10)
         self.entry.update(held_mb=round(self.held()), protected_when_full=site.protected())
-        self.entry["double"] |= not site.protected()
+        self.double_if_unprotected()
 
     def read(self, pause_us="0"):
         self.site.knob("app_slow_us", int(pause_us))

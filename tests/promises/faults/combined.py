@@ -33,7 +33,7 @@ class Combined:
             return
         self.lasts(gap)
         self.entry["protected_before_second"] = self.site.protected()
-        self.entry["double"] |= not self.site.protected()
+        self.double_if_unprotected()
         getattr(self, fault)(self.site.primary() or self.nodes["primary"], *words)
 
     def latent(self, how, length, *then):
@@ -45,7 +45,7 @@ class Combined:
             for role in ("primary", "standby"):
                 command = site.command(self.nodes[role], words)
                 self.entry[f"{words} on {role}"] = [command.communicate()[0], command.returncode]
-        self.entry["double"] |= not site.protected()
+        self.double_if_unprotected()
         self.then(*then)
         site.carrier(ports, "up") if how == "unplug" else site.cut(ports, ports, "delete")
 

@@ -80,7 +80,8 @@ class Networks:
         )
         self.lasts(length)
         self.entry["protected_before_second"] = self.site.protected()
-        self.entry["double"] |= bool(then) and not self.site.protected()
+        if then:
+            self.double_if_unprotected()
         self.then(*then)
         self.site.rules()
 

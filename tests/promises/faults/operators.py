@@ -29,10 +29,7 @@ class Operators:
 
     def inside(self, node, *words):
         """An operator's command on that machine."""
-        sh(
-            f"STATE={self.site.state(node)}; RUN={self.site.dir}/run-{node}; ip netns exec prm-{node} "
-            + " ".join(words)
-        )
+        sh(f"STATE={self.site.state(node)}; RUN={self.site.run_dir(node)}; ip netns exec prm-{node} " + " ".join(words))
 
     def hitless(self, node, status, *words):
         """Runs a command, which must exit with this status, or with any if it is "-"."""

@@ -8,6 +8,8 @@ from time import sleep
 
 from rig import now
 
+from .health import Health
+
 # Steps that strike neither machine, and so give the roles no reason to move.
 PREPARATIONS = """wait nothing until mark double destroys may_stall load backlog holding deafen slow_reader deaf_peer
     peer_reads paused_peer trust_exposed""".split()
@@ -18,13 +20,15 @@ class Script:
         self.site, self.rng = site, rng
         self.asked, self.watchers, self.filled = {}, [], set()
         self.entry = {}  # the fault's line in the record
+        self.health = Health(site.dir, list(site.boots))
 
     def strike(self, name):
         """`name` is a method and its arguments, such as "kill primary"; or several such steps, with ";" between them."""
         site = self.site
         self.entry = dict(name=name)
         self.look()
-        self.entry.update(primary=self.nodes["primary"], epoch=site.epoch(), double=not site.protected(), start=now())
+        self.entry.update(primary=self.nodes["primary"], epoch=site.epoch(), double=False, start=now())
+        self.double_if_unprotected()
         self.mark()
         for step in name.split(";"):
             method, *words = step.split()
@@ -36,6 +40,17 @@ class Script:
 
     def wrong(self, what, detail=""):
         self.entry.setdefault("wrong", {})[what] = detail
+
+    def double_if_unprotected(self):
+        """What follows is a second failure if the pair says so. A pair that nothing has harmed must not say so."""
+        site = self.site
+        if self.health.is_unharmed:
+            site.wait(lambda: sum(map(bool, list(site.status.values()))) >= 2, 1)  # A late poll has said nothing.
+        if site.protected():
+            return
+        self.entry["double"] = True
+        if self.health.is_unharmed:
+            self.wrong("unprotected_without_cause", self.why_unprotected())
 
     def in_vain(self, what):
         """The steps that follow do not strike what the script means them to, so the run cannot pass."""
@@ -66,6 +81,7 @@ class Script:
             return
         if method not in PREPARATIONS:
             self.check_aim(words)
+            self.health.note_step(method, words)
         getattr(self, method)(*words)
 
     def check_aim(self, words):

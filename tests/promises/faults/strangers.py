@@ -19,16 +19,20 @@ class Strangers:
         sh(
             f"""rm -rf {folder}; {site.hitless("c")} init {name} --out {folder} --service 10.1.0.3/16,10.1.0.4/16 --interface peers0 \
             --link {link} --management {management} --arbiter 10.3.0.9:7413 --application check
-            sed -i '1i state_dir = "{site.state("c")}"\\nrun_dir = "{site.dir}/run-c"' {folder}/{side}/hitless.toml
+            sed -i '1i state_dir = "{site.state("c")}"\\nrun_dir = "{site.run_dir("c")}"' {folder}/{side}/hitless.toml
             mkdir -p {site.state("c")}; touch {site.state("c")}/begin-alone"""
         )
         site.make_host("c")
         site.spawn("stranger", "c", site.hitless("c"), "run", "--config", f"{folder}/{side}/hitless.toml")
 
     def stranger_leaves(self):
+        self.site.kill(["stranger"])
+        self.remove_third_machine()
+
+    def remove_third_machine(self):
         site = self.site
-        site.kill(["stranger"])
-        sh("".join(f"ip link del c-{net}\n" for net in site.networks) + f"ip netns del prm-c; rm -rf {site.state('c')}")
+        cables = "".join(f"ip link del c-{net}\n" for net in site.networks)
+        sh(f"{cables}ip netns del prm-c; rm -rf {site.state('c')} {site.run_dir('c')}")
 
     def unmoved(self, alone=None):
         """The primary has the epoch that it had, and with "alone" it hears no mate."""
@@ -42,7 +46,7 @@ class Strangers:
         text = open(f"{site.dir}/config/{node}/hitless.toml").read()
         for network in (2, 3):
             text = text.replace(f'"10.{network}.0.{HOSTS[node]}"', f'"10.{network}.0.{HOSTS["c"]}"')
-        text = text.replace(site.state(node), site.state("c")).replace(f"{site.dir}/run-{node}", f"{site.dir}/run-c")
+        text = text.replace(site.state(node), site.state("c")).replace(site.run_dir(node), site.run_dir("c"))
         open(f"{folder}/hitless.toml", "w").write(text)
         site.make_host("c")
         site.spawn("impostor", "c", site.hitless("c"), "run", "--config", f"{folder}/hitless.toml")
@@ -53,7 +57,7 @@ class Strangers:
         process.wait()
         self.logs("impostor", "side_taken", limit=0)
         self.hitless("c", "0", "clean")
-        sh("".join(f"ip link del c-{net}\n" for net in site.networks) + f"ip netns del prm-c; rm -rf {site.state('c')}")
+        self.remove_third_machine()
 
     def hostile(self, length, *then):
         """A further peer has associations, and breaks every rule on them. Meanwhile another fault may strike."""

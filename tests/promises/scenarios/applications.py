@@ -27,6 +27,7 @@ SCENARIOS = {
     "exec-hurried": Scenario([fault.removesuffix("; caught_up") for fault in UNDER_THREADS], even=True, **WITH_THREADS),
     "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", even=True, rate=4000, gap=(0.8, 1.2)),
     "exec-mapped": Scenario(UNDER_THREADS, even=True, **WITH_THREADS | dict(sockets="mapped")),
+    "exec-ledger": Scenario(UNDER_THREADS, even=True, **WITH_THREADS | dict(sockets="ledger", rate=1500)),
     "exec-twins": Scenario(
         PROGRAM + either("power *", "power *", "kill *") + ["switchover"],
         application="twins",

@@ -25,6 +25,8 @@ class Scenario:
     transport: str = "udp"
     multihomed: str = ""  # "planes": its second address is the source towards b. "one-source": the first always is
     two_networks: bool = False  # for signaling, with every machine and peer on both
+    nat: bool = False  # before each peer. It picks a UDP port for each destination, and lets only answers in.
+    firewalls: tuple = ()  # The "peers" let only answers in, and the "gateways" drop what conntrack calls invalid.
     other_application: bool = False  # it has a key, and no associations
     old: tuple = ()  # who begins on the earlier version: "a", "b", "arbiter", or an application with its library
     wal: dict = field(default_factory=dict)  # the keys of that table
@@ -41,6 +43,7 @@ class Scenario:
     config: str = ""  # and for its end
     disk_mb: int = 2000
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
+    run_dir_in_memory: bool = True  # as in an installation. False puts it under OUT, where it outlasts a power cut.
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
     standing_flaws: tuple = ()  # A pair that has no others is waited for, and judged, as if it were protected.
     slow_arbiter: tuple = ()  # likewise

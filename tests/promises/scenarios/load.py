@@ -115,6 +115,20 @@ SCENARIOS = {
         quiet=10,
         **RATED,
     ),
+    "neighbours": Scenario([f"squeeze 2; wait 2; {f}; wait 2; squeeze off" for f in CORE], seconds=0),
+    # The peers and the application offer about twice what the link carries, and a machine fails meanwhile.
+    "overloaded-link": Scenario(
+        [
+            f"may_stall; link_rate 60; wait 3; {f}; wait 1; link_rate 1000; wait 3"
+            for f in ("wait 1", "power primary", "kill primary", "switchover", "kill_application", "power standby")
+        ],
+        seconds=0,
+        link_mbit=1000,
+        size=1200,
+        rate=6000,
+        fallback=False,
+        quiet=6,
+    ),
     "large-little-memory": Scenario(
         [f"may_stall; {f}" for f in ("wait 3", "power primary", "switchover 2", "kill primary")],
         seconds=0,

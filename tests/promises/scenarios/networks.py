@@ -102,6 +102,8 @@ SCENARIOS = {
         seconds=0,
         gap=(1, 1),
     ),
+    "nat": Scenario(CORE, seconds=60, nat=True),
+    "firewalls": Scenario(CORE, seconds=60, firewalls=("peers", "gateways"), transport="ip"),
     "two-networks": Scenario(
         CORE
         + either("cut * peers", "cut * second", "unplug * second", "cuts * 1.2-3")

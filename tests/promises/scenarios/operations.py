@@ -127,8 +127,8 @@ SCENARIOS = {
     ),
     "export": Scenario(
         [
-            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
-            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
+            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
             "switchover 2; double; crash primary standby; history primary; start primary standby",
         ],
         seconds=0,
@@ -167,6 +167,16 @@ SCENARIOS = {
         config=COLD,
         old=("a",),
         quiet=6,
+    ),
+    # A block that the later version has given, and the earlier one has lifted, stays lifted.
+    "upgrade-block": Scenario(
+        ["switchover", "block b 8; switchover; wait 1; unblock a; wait 3", f"{ROLL[0]}; wait 3"],
+        seconds=0,
+        old=("a",),
+        associations=24,
+        rate=2000,
+        churners=0,
+        whole_within=10,
     ),
     # Both lose power, and the later version resumes from its WAL beside the earlier one.
     "upgrade-resume": Scenario(

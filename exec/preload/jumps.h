@@ -22,6 +22,9 @@ class IfLeft {
   ~IfLeft();
 };
 
+// This thread is unblocking signals, and so takes any that is on its way to another.
+inline thread_local volatile bool is_admitting_signals = false;
+
 class DeferredSignals {
  public:
   DeferredSignals() { Defer(&mask_); }
@@ -44,7 +47,11 @@ class DeferredSignals {
     for (const int fault : {SIGSEGV, SIGBUS, SIGSYS, SIGTRAP}) sigdelset(&deferred, fault);  // They would kill.
     pthread_sigmask(SIG_BLOCK, &deferred, before);
   }
-  void Admit() const { pthread_sigmask(SIG_SETMASK, &mask_, nullptr); }
+  void Admit() const {
+    is_admitting_signals = true;
+    pthread_sigmask(SIG_SETMASK, &mask_, nullptr);
+    is_admitting_signals = false;
+  }
 
   sigset_t mask_;
 };

@@ -13,6 +13,7 @@
 #include <csignal>
 
 #include "preload/handles.h"
+#include "preload/jumps.h"
 
 namespace {
 
@@ -20,6 +21,7 @@ using namespace hitless::exec;
 using Handler = void (*)(int, siginfo_t*, void*);  // One that takes only the number ignores the rest.
 
 std::array<std::atomic<Handler>, NSIG> handlers;
+std::array<std::atomic<int>, NSIG> added_flags;
 
 bool WouldWait(int descriptor, short event, long flags = 0) {
   pollfd watch{descriptor, event};
@@ -90,6 +92,26 @@ bool IsInterruptible(const gregset_t& registers) {
   }
 }
 
+// proc(5): the state is the third field, and the blocked signals the thirty-second.
+bool WouldMainThreadTake(int number) {
+  std::array<char, 1024> text{};
+  const Owned file(syscall(SYS_openat, AT_FDCWD, "/proc/self/stat", O_RDONLY | O_CLOEXEC));
+  syscall(SYS_read, OwnCall(file.get()), text.data(), text.size() - 1);
+  const char* field = strrchr(text.data(), ')');
+  if (!field || field[2] == 'Z') return false;
+  for (int count = 3; field && count <= 32; ++count) field = strchr(field + 1, ' ');
+  return field && (strtoul(field, nullptr, 10) >> (number - 1) & 1) == 0;
+}
+
+// Linux gives a signal for the process to its main thread, and Python runs its handlers only there. One that we have
+// taken from that thread by changing our mask is passed on, if its handler cannot tell who has sent it.
+bool PassToMainThread(int number, const siginfo_t& info) {
+  constexpr int kForProcess[] = {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGCHLD};
+  return (added_flags[number] & SA_SIGINFO) != 0 && info.si_code != SI_TKILL &&
+         std::ranges::count(kForProcess, number) != 0 && gettid() != getpid() && WouldMainThreadTake(number) &&
+         tgkill(getpid(), getpid(), number) == 0;
+}
+
 // To restart a call, the kernel puts its number back and steps back over the `syscall` instruction. That instruction
 // has left the address behind it in RCX.
 void OnSignal(int number, siginfo_t* info, void* context) {
@@ -102,8 +124,12 @@ void OnSignal(int number, siginfo_t* info, void* context) {
     registers[REG_RAX] = -EINTR;
     registers[REG_RIP] = registers[REG_RCX];
   }
+  const bool was_admitting = is_admitting_signals;
+  const bool is_passed_on = was_admitting && PassToMainThread(number, *info);
   errno = saved;
-  handlers[number].load()(number, info, context);
+  is_admitting_signals = false;  // The handler may never return.
+  if (!is_passed_on) handlers[number].load()(number, info, context);
+  is_admitting_signals = was_admitting;
 }
 
 // A fault never interrupts a call, and some runtimes want to find their own handlers for those.
@@ -121,16 +147,17 @@ extern "C" {
 int sigaction(int number, const struct sigaction* action, struct sigaction* before) noexcept {
   if (number <= 0 || number >= NSIG) return HITLESS_NEXT(sigaction)(number, action, before);
   const Handler earlier = handlers[number];
+  const int added_earlier = added_flags[number];
   struct sigaction ours {};
   if (action && NeedsOurs(number, *action)) {
     ours = *std::exchange(action, &ours);
     handlers[number] = std::exchange(ours.sa_sigaction, OnSignal);
-    ours.sa_flags |= SA_RESTART;
+    ours.sa_flags |= added_flags[number] = ~ours.sa_flags & (SA_RESTART | SA_SIGINFO);
   }
   const int result = HITLESS_NEXT(sigaction)(number, action, before);
   if (result == 0 && before && before->sa_sigaction == OnSignal) {
     before->sa_sigaction = earlier;
-    before->sa_flags &= ~SA_RESTART;
+    before->sa_flags &= ~added_earlier;
   }
   return result;
 }

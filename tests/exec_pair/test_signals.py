@@ -1,8 +1,12 @@
 """A handler without SA_RESTART interrupts the calls that it would on Linux, and no call that waits in the filter."""
 
+import os
 import platform
+import signal
+from pathlib import Path
 
 import pytest
+from lab import eventually
 from test_processes import compiled
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="docs/exec.md has that limit")
@@ -75,3 +79,22 @@ def test_calls_that_wait_are_still_interrupted(run, tmp_path):
     program = finished(run, tmp_path, INTERRUPTED)
     assert [each[-1] for each in program.said("result")] == ["1"] * 7
     assert program.said("shown") == ["1 0 1"]
+
+
+def test_a_signal_reaches_the_main_thread_though_others_are_in_socket_calls(run):
+    text = """
+signal.signal(signal.SIGUSR1, lambda *_: say("signal"))
+door = listening()
+def ask(libc=__import__("ctypes").CDLL(None)):
+    while True: libc.listen(door.fileno(), 1)
+for _ in range(3): threading.Thread(target=ask).start()
+say("ready")
+door.accept()
+"""
+    program = run(text)
+    program.await_saying("ready")
+    for count in range(1, 41):
+        # Python itself misses a signal that comes just before it blocks.
+        eventually(lambda: Path(f"/proc/{program.child()}/syscall").read_text().startswith("45 "))  # recvfrom
+        os.kill(program.child(), signal.SIGUSR1)
+        program.await_saying("signal", count)

@@ -104,5 +104,14 @@ It lists only endpoints of pair X, and has a credential that X accepts under its
 The library and the gateways have the same input, and in the first history it must attach. So it does in the second.
 The same holds if one endpoint is silent and X lists that address as its own. The library refuses every case in which the evidence differs: endpoints of two pairs, another pair later, or a gateway without a name.
 
-More input removes the doubt: the option `pair`, the key file that `hitless init` writes, or a credential that only one pair accepts. We could demand a name of every application.
-That would stop each existing program that uses a Unix socket or a certificate and gives none, in the first history too, so we do not.
+More input removes the doubt: the option `pair`, the key file that `hitless init` writes, or a credential that only one pair accepts. To demand such input would refuse the first history as well.
+This proof therefore has one more premise: a program that follows the guide of 1.0.0, which needed no name, must keep working. With a name, the same two histories remain for a configuration that was copied whole from another pair.
+
+## A release is forgotten
+
+A machine is away with a spool. Meanwhile the application releases those messages from another copy, and then ever more of later lineages.
+The pair's storage is finite, and one application may take only a bounded part of it. So after enough releases, two histories that differ in whether one message was released leave the pair in the same state.
+When the machine returns, that message must be given in one of them, so it is given in both, flagged and under its name.
+
+To refuse further releases would leave SACKed messages waiting for a machine that may never return. Any design can only choose the bound.
+Ours is 5 MiB, because each snapshot restates the names in one piece. Messages take one range for each association, however many they are, so that is 190 lineages of 2,000 associations. Failed sends take a name each.

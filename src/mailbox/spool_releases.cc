@@ -4,9 +4,9 @@ namespace hitless::mailbox {
 namespace {
 
 constexpr size_t kMostReaders = 1024;
-// Of one application. Every snapshot restates them in one piece.
-constexpr size_t kMostLineagesReleased = 16;
-constexpr size_t kMostNamesReleased = ReleasedNames::kMostRanges + ReleasedNames::kMostItems;
+// Of one application, in all its lineages. Every snapshot restates them in one piece.
+constexpr size_t kMostNamesReleased =
+    1 + ReleasedNames::kMostRanges + ReleasedNames::kMostItems + ReleasedNames::kMostSpools;
 
 using Range = ReleasedNames::Range;
 
@@ -21,8 +21,8 @@ SpoolDigest DigestOfBytes(ByteView bytes, const auto&... fields) {
 }
 
 size_t CountNames(std::span<const ReleasedNames> lineages) {
-  size_t count = 0;
-  for (const ReleasedNames& names : lineages) count += names.messages.size() + names.items.size();
+  size_t count = lineages.size();
+  for (const ReleasedNames& names : lineages) count += names.messages.size() + names.items.size() + names.spools.size();
   return count;
 }
 
@@ -117,8 +117,7 @@ void Releases::Settle(const SpoolReleased& release) {
   if (names == lineages.end()) names = lineages.insert(names, {release.names.lineage});
   std::rotate(names, names + 1, lineages.end());
   lineages.back().AddAll(release.names);
-  while (lineages.size() > kMostLineagesReleased || CountNames(lineages) > kMostNamesReleased)
-    lineages.erase(lineages.begin());
+  while (CountNames(lineages) > kMostNamesReleased) lineages.erase(lineages.begin());
 }
 
 std::span<const ReleasedNames> Releases::Of(std::string_view application) const {

@@ -10,7 +10,7 @@ primary left at once, even with the last copy or a spool that was only in memory
 
 **Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping, and whose disk is not known to fail, has answered a fresh heartbeat as the primary of its lineage with a whole WAL,
 or when its disk has all that it holds. A primary that cannot hand over takes no more input and writes the WAL that the record names, whoever else follows it.
-Any other node takes over if it can, and otherwise writes a provisional spool. The only limit is 30 s without progress of the disk: then it raises `stopped_unsaved` and fails.
+Any other node takes over if it can, and otherwise writes a provisional spool. It used to give up after 30 s without progress of the disk, which freed the last copy by our own choice. Now it stays, and raises `stop_held_up`. The price is a shutdown that waits for an operator.
 The daemon asks systemd for time while the node runs, so a gateway that hangs is still killed. The test has only a socket in its place. By hand, under systemd 252 on Debian's kernel with the packaged unit,
 a single gateway whose sync took 20 s stopped in 21 s with all 20 messages in its spool. With `NotifyAccess=none` systemd killed it, and there was no spool.
 

@@ -23,8 +23,16 @@ A new primary knows of no request to yield, and asks again. It waits for a seate
 
 ## Costs
 
-A change takes one more round trip, and the workers that have yielded wait for the slowest. That wait ends after 1 s, because a dead worker's share must not wait for a hung one. A worker that is overruled so may repeat sends, as after its own crash.
-The library cannot know which event caused a send. So a worker that keeps some event unconsumed for long, and sends outside commits, costs that second at every change.
+A change takes one more round trip, and the workers that have yielded wait for the slowest, for up to 1 s.
+
+We first overruled a worker after that second, so that a dead worker's share would not wait for a hung one. That kept the repeat for every worker with a slow backend. Now the change is postponed, and the others go on.
+The library cannot know which event caused a send, so a worker that always has some event in hand never yields. Three things keep that from becoming an outage.
+
+- A new worker takes a vacant seat at once, by the fact `SeatPassed`, which changes no other share. A supervisor's restart therefore ends the wait.
+- The library holds deliveries back only while the application still consumes. One that needs a later message to finish gets it after a second.
+- The waiting share shows in the age of the oldest unconsumed message, and `stuck_after_ms` replaces a worker that hangs.
+
+We also considered letting a worker that has yielded hold several seats. All workers run the same program, so where one never yields, none does. Not built.
 The library of 1.0.0 cannot yield, and is deposed as before.
 
 ## Answers

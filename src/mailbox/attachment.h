@@ -33,6 +33,7 @@ class Attachment {
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
 
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
+  bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
 
   // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.

@@ -90,6 +90,15 @@ struct Seated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.seat, self.instance); }
 };
 
+// Begins a generation in which only this seat is empty, and is that worker's. Version 1 cannot read it.
+struct SeatPassed {
+  static constexpr uint8_t kType = 94;
+  std::string application;
+  uint32_t seat = 0;
+  WorkerId worker;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.seat, self.worker); }
+};
+
 struct Offered {
   static constexpr uint8_t kType = 65;
   std::string application;
@@ -165,9 +174,10 @@ struct Restated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
 
-using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
-                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
-                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, SpoolReleased, ReleasesSettled>;
+using Fact =
+    std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
+                 Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated, Restated<Answered>,
+                 Restated<PathChanged>, Regrouped, Seated, SeatPassed, SpoolReleased, ReleasesSettled>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {
@@ -175,6 +185,8 @@ class Recorder {
   virtual ~Recorder() = default;
   virtual void Record(const Fact& fact) = 0;
   virtual size_t unreplicated_commits() const { return 0; }
+  // Whether every follower can read the facts that version 1 lacks.
+  virtual bool takes_new_facts() const { return true; }
 };
 
 }  // namespace hitless::mailbox

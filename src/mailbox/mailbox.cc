@@ -34,14 +34,27 @@ void Mailbox::Claim(InstanceId owner) {
 }
 
 void Mailbox::Regroup(std::span<const WorkerId> workers) {
-  std::vector<FormerSeat>& former = position_.former_seats;
-  for (const Seat& seat : position_.seats) {
-    if (seat.instance != InstanceId{}) former.push_back({position_.generation, seat});
-  }
-  if (former.size() > kMaxFormerSeats) former.erase(former.begin(), former.end() - kMaxFormerSeats);
+  Retire(position_.seats);
   Claim({});
   ++position_.generation;
   for (const WorkerId worker : workers) position_.seats.push_back({.worker = worker});
+}
+
+bool Mailbox::PassSeat(uint32_t seat, WorkerId worker) {
+  if (seat >= position_.seats.size()) return false;
+  Retire({&position_.seats[seat], 1});
+  position_.maybe_seen = position_.offered;
+  ++position_.generation;
+  position_.seats[seat] = {.worker = worker};
+  return true;
+}
+
+void Mailbox::Retire(std::span<const Seat> seats) {
+  std::vector<FormerSeat>& former = position_.former_seats;
+  for (const Seat& seat : seats) {
+    if (seat.instance != InstanceId{}) former.push_back({position_.generation, seat});
+  }
+  if (former.size() > kMaxFormerSeats) former.erase(former.begin(), former.end() - kMaxFormerSeats);
 }
 
 // Its requests are numbered on from the highest so far, so the sends of an association ascend whoever makes them.

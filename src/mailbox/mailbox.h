@@ -31,6 +31,7 @@ class Mailbox {
   void Append(Notice notice);
   void Claim(InstanceId owner);
   void Regroup(std::span<const WorkerId> workers);
+  [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
   [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
@@ -76,6 +77,7 @@ class Mailbox {
   bool lacks_deliveries() const { return before_first() > position_.committed || aside_.size() < position_.aside; }
 
  private:
+  void Retire(std::span<const Seat> seats);
   void Enter(const Delivery& delivery);
   void Expect(const Delivery& delivery) const;
   void Leave(const Delivery& delivery);

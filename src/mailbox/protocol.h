@@ -363,6 +363,8 @@ struct Deposed {
 
 // From revision 1. The workers are about to change.
 struct YieldAsked {
+  // The other workers wait this long for it. Its library holds deliveries back until it has consumed none for as long.
+  static constexpr Duration kPatience = 1s;
   static constexpr uint8_t kType = 51;
   static void Fields(auto&, auto&&) {}
 };

@@ -412,6 +412,7 @@ void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
   regrouping_since_.clear();
+  regrouping_postponed_.clear();
   ages_.clear();
   saw_later_state_ = false;
   later_lineage_began_ = {};

@@ -97,6 +97,10 @@ class Server {
   Instant ListStayingWorkers(Instant now, const std::string& application, const Position& position,
                              std::vector<WorkerId>& staying) const;
   bool AskWorkersToYield(const std::string& application, const Position& position, std::span<const WorkerId> staying);
+  bool AwaitsYield(const std::string& application, std::span<const WorkerId> staying) const;
+  void FillVacantSeats(const std::string& application, const Position& position, std::span<const WorkerId> staying,
+                       std::span<const WorkerId> newcomers);
+  void DeposeWorker(const std::string& application, WorkerId worker);
   void WatchConsumption(Instant now);
   bool Replace(Instant now, Connection& stuck);
   void Depose(Connection& connection, bool until_it_receives = false);
@@ -126,6 +130,7 @@ class Server {
   Succession succession_;
   WorkerTimeout worker_timeout_;
   std::map<std::string, Instant> regrouping_since_;  // the applications whose workers have been asked to yield
+  std::set<std::string> regrouping_postponed_;       // those whose workers go on, because one has not yielded in time
   std::map<std::string, MessageAge> ages_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;

@@ -7,12 +7,6 @@
 #include "mailbox/server.h"
 
 namespace hitless::mailbox {
-namespace {
-
-// The shares of the others wait meanwhile, so a worker that takes longer to yield is treated like a silent one.
-constexpr Duration kTimeToYield = 1s;
-
-}  // namespace
 
 void Server::OnWorkerAttach(Connection& connection, const frame::Attach& attach) {
   const Position& position = service_->store.PositionOf(connection.application);
@@ -34,14 +28,19 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
     worker_timeout_.OnJoined(connection.last_heard, attach.worker);
     Regroup(application, {attach.worker});
   }
-  for (const auto& [id, other] : connections_) {
-    if (other->attachment && other->application == application && other->instance == attach.worker) Depose(*other);
-  }
+  DeposeWorker(application, attach.worker);
   const Share share = position().ShareOf(attach.worker);
   if (position().seats[share.seat].instance != attach.instance) {
     service_->recorder.Record(Seated{application, share.seat, attach.instance});
   }
   Begin(connection, attach, share, /*predecessor=*/std::nullopt);
+}
+
+void Server::DeposeWorker(const std::string& application, WorkerId worker) {
+  for (const auto& [id, connection] : connections_) {
+    if (connection->attachment && connection->application == application && connection->instance == worker)
+      Depose(*connection);
+  }
 }
 
 // Everybody's share changes, so everybody is deposed. What they ask from now on is dropped, until they have bid again.
@@ -50,6 +49,7 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
     if (connection->attachment && connection->application == application) Depose(*connection);
   }
   regrouping_since_.erase(application);
+  regrouping_postponed_.erase(application);
   BeforeOwnerChanges(application);
   log_.Write(
       Severity::kInfo, "application_owner_changed",
@@ -59,32 +59,44 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
 
 // A generation ends in two steps. Each worker that stays is asked to yield, and does so once it has consumed the causes
 // of what it has sent. When all have bid again, the shares change. So nothing that they have sent is caused again.
+// If one takes long, the change is postponed until it has yielded, and the others go on with the shares that they had.
 Instant Server::ReviewWorkers(Instant now, const std::string& application, const Position& position) {
   std::vector<WorkerId> workers;
   const Instant deadline = ListStayingWorkers(now, application, position, workers);
-  const size_t staying = workers.size();
+  const size_t staying_count = workers.size();
   for (const auto& [id, connection] : connections_) {
     if (connection->application != application || !connection->candidacy) continue;
     const WorkerId worker = connection->candidacy->worker;
     const bool is_new = !position.ShareOf(worker).is_workers() && std::ranges::count(workers, worker) == 0;
     if (worker != WorkerId{} && is_new && workers.size() < kMaxWorkers) workers.push_back(worker);
   }
-  if (staying == position.seats.size() && staying == workers.size()) {
+  const std::span<const WorkerId> staying = std::span(workers).first(staying_count);
+  const std::span<const WorkerId> newcomers = std::span(workers).subspan(staying_count);
+  if (staying.size() == position.seats.size() && newcomers.empty()) {
     regrouping_since_.erase(application);
+    regrouping_postponed_.erase(application);
     return deadline;
   }
-  const Instant at_the_latest = regrouping_since_.try_emplace(application, now).first->second + kTimeToYield;
-  if (AskWorkersToYield(application, position, std::span(workers).first(staying))) {
-    if (now < at_the_latest) return std::min(deadline, at_the_latest);
-    log_.Write(Severity::kWarning, "worker_overruled",
-               fmt::format("A worker of '{}' did not yield within {} ms, so what it has sent outside a commit may be "
-                           "caused again.",
-                           application, kTimeToYield / 1ms));
+  if (regrouping_postponed_.contains(application) && AwaitsYield(application, staying)) {
+    FillVacantSeats(application, position, staying, newcomers);
+    return deadline;
+  }
+  regrouping_postponed_.erase(application);
+  const Instant due = regrouping_since_.try_emplace(application, now).first->second + frame::YieldAsked::kPatience;
+  if (AskWorkersToYield(application, position, staying) && now < due) return std::min(deadline, due);
+  if (AwaitsYield(application, staying)) {
+    regrouping_since_.erase(application);
+    regrouping_postponed_.insert(application);
+    log_.Write(Severity::kWarning, "worker_holds_up_change",
+               fmt::format("A worker of '{}' has sent outside a commit, and has not consumed the cause. Until it has, "
+                           "no share changes, and that of a worker which has gone waits for a new one.",
+                           application));
+    return now;
   }
   for (const Seat& seat : position.seats) {
     if (std::ranges::count(workers, seat.worker) == 0) worker_timeout_.OnDismissed(now, seat.worker);
   }
-  for (const WorkerId newcomer : std::span(workers).subspan(staying)) worker_timeout_.OnJoined(now, newcomer);
+  for (const WorkerId newcomer : newcomers) worker_timeout_.OnJoined(now, newcomer);
   Regroup(application, std::move(workers));
   return now;
 }
@@ -103,6 +115,27 @@ bool Server::AskWorkersToYield(const std::string& application, const Position& p
     if (connection->candidacy || (connection->attachment && !can_yield)) at_work.erase(connection->instance);
   }
   return !at_work.empty();
+}
+
+bool Server::AwaitsYield(const std::string& application, std::span<const WorkerId> staying) const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) {
+    const Connection& connection = *entry.second;
+    return connection.attachment && connection.attachment->is_asked_to_yield() &&
+           connection.application == application && std::ranges::count(staying, connection.instance) > 0;
+  });
+}
+
+// This changes nobody else's share, so nobody need yield for it.
+void Server::FillVacantSeats(const std::string& application, const Position& position,
+                             std::span<const WorkerId> staying, std::span<const WorkerId> newcomers) {
+  if (!service_->recorder.takes_new_facts()) return;
+  for (uint32_t seat = 0; seat < position.seats.size() && !newcomers.empty(); ++seat) {
+    if (std::ranges::count(staying, position.seats[seat].worker) > 0) continue;
+    DeposeWorker(application, position.seats[seat].worker);
+    BeforeOwnerChanges(application);
+    service_->recorder.Record(SeatPassed{application, seat, newcomers.front()});
+    newcomers = newcomers.subspan(1);
+  }
 }
 
 // The last workers keep their seats, however silent, until somebody is there to take them. Returns when to look again.

@@ -43,6 +43,10 @@ bool Store::Change(const Seated& fact) {
   return Find(fact.application) && Open(fact.application).TakeSeat(fact.seat, fact.instance);
 }
 
+bool Store::Change(const SeatPassed& fact) {
+  return Find(fact.application) && Open(fact.application).PassSeat(fact.seat, fact.worker);
+}
+
 bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
 
 bool Store::Change(const Requested& fact) {

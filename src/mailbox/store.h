@@ -58,6 +58,7 @@ class Store : public sctp::User {
   bool Change(const Claimed& fact);
   bool Change(const Regrouped& fact);
   bool Change(const Seated& fact);
+  bool Change(const SeatPassed& fact);
   bool Change(const Offered& fact);
   bool Change(const Requested& fact);
   bool Change(const Committed& fact);

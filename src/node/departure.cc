@@ -22,7 +22,10 @@ Departure::Step Departure::Next(const Belongings& belongings) {
   const bool awaits_disk = step == Step::kWriteWal || (step == Step::kLeave && belongings.spool);
   if (std::exchange(saved_, belongings.saved) != saved_ || !(awaits_disk || belongings.spool)) progress_at_ = awake;
   if (!awaits_disk) return step;
-  if (awake - progress_at_ >= kDiskTimeout) return Step::kGiveUp;
+  if (awake - progress_at_ >= kAlarmInterval) {
+    progress_at_ = awake;
+    return Step::kAlarm;
+  }
   return step == Step::kLeave ? Step::kWait : step;
 }
 

@@ -7,12 +7,12 @@ namespace hitless::node {
 // How a node that has been asked to stop gets to where it may.
 //
 // To exit is to free every copy. So it leaves only when a mate that stays has just shown that it serves with this
-// state and has a whole WAL of it, or when its own disk has all that it holds. It waits for the disk for as long as
-// that makes progress.
+// state and has a whole WAL of it, or when its own disk has all that it holds. Until then it stays, however long
+// that takes.
 class Departure {
  public:
-  // Of a disk that takes nothing. An operator who sees the alarm may still make room.
-  static constexpr Duration kDiskTimeout = 30s;
+  // While the disk takes nothing, the operator is called this often.
+  static constexpr Duration kAlarmInterval = 30s;
   // For the mate's WAL, whose progress is not known here. After that the node relies on its own disk.
   static constexpr Duration kMateWalTimeout = 10s;
 
@@ -29,7 +29,7 @@ class Departure {
     kWriteWal,  // and take no more input
     kSpool,     // leave the pair, and hand every copy to the spool
     kLeave,
-    kGiveUp,
+    kAlarm,  // and wait on
   };
 
   explicit Departure(Context& context) : context_(context) {}

@@ -17,6 +17,8 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
 
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
+  bool takes_new_facts() const override { return takes_new_facts_; }
+  void AllowNewFacts(bool allowed) { takes_new_facts_ = allowed; }
   // The NoOp: a turn that changes nothing, but has an index, and so a batch for every follower.
   void RecordNoOp();
   // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
@@ -56,6 +58,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex latest_;
   replication::LogIndex released_;
   bool turn_has_facts_ = false;
+  bool takes_new_facts_ = false;
 };
 
 }  // namespace hitless::node

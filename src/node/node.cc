@@ -215,8 +215,12 @@ Instant Node::Turn(Instant now) {
   }
   context_.disproof = spooler_.FindDisproofOf(*replica_);
   if (!context_.disproof && ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
-  spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, primary() && primary()->has_mate(),
-                    receive_memory_, stopping()});
+  if (primary()) {
+    const bool has_mate = context_.mate.alive() || primary()->has_mate();
+    primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
+    if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
+  }
+  spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
   ShareReceiveMemory();
   Steer();
   self_test_.disk().Watch(wal());

@@ -17,12 +17,11 @@ bool Node::Depart() {
   using enum Departure::Step;
   const Departure::Step step = departure_->Next(GatherBelongings());
   context_.load.OnSaving(step == kWriteWal);
-  if (step == kLeave) exit_ = Exit::kSafe;
-  if (step == kGiveUp) {
-    exit_ = Exit::kUnsaved;
-    context_.environment.Write(Severity::kAlarm, "stopped_unsaved",
-                               "The disk takes nothing, so this node stops without saving what it holds. Unless the "
-                               "mate has a copy, acknowledged messages are lost.");
+  if (step == kLeave) may_exit_ = true;
+  if (step == kAlarm) {
+    context_.environment.Write(Severity::kAlarm, "stop_held_up",
+                               "The disk takes nothing, and this node may hold the only copy of acknowledged messages. "
+                               "It stays until the disk or the mate has them. To kill it would lose them.");
   }
   if (step == kSpool) context_.membership.Withdraw();
   if (step == kWriteWal && context_.membership.primary()->InsistOnWal()) {

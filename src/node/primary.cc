@@ -152,7 +152,7 @@ Instant Primary::FlushEngine() {
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), egress_.MateServes());
   engine_->SetHoldsMatesAddress(context_.watch.now(), context_.steering.Holds(Other(context_.config.pair.side)));
-  engine_->SetFollowersAreCurrent(context_.MateIsCurrent() || context_.config.pair.single);
+  engine_->SetFollowersAreCurrent(log().takes_new_facts());
   engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   context_.load.OnEngineWait(engine_->output_wait());

@@ -23,7 +23,7 @@ class Primary final : private sctp::PacketSink {
   }
 
   mailbox::Service service();
-  mailbox::Recorder& log() { return log_; }
+  Log& log() { return log_; }
   bool has_mate() const { return mate_ || rules().gating_mate(); }  // that gets this log, or may yet
   replication::OutputGate& gate() { return gate_; }
 

@@ -36,7 +36,8 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       resumptions = std::move(ended->resumptions);
       associations.RestateOrphans(std::move(ended->orphans));
       mailboxes.RestateReleases(std::move(ended->releases));
-      associations.RestateCounters(ended->counters);
+      for (const auto& [name, counters] : ended->named_counters) ended->counters.peers.push_back({name, {}, counters});
+      if (!associations.Apply(ended->counters)) return false;
       whole = true;
     } else if (raw->type == ReleasesRestated::kType) {
       auto restated = DecodeRecordAs<ReleasesRestated>(*raw);

@@ -12,9 +12,11 @@ struct SnapshotEnded {
   Resumptions resumptions;
   sctp::Orphans orphans;
   mailbox::Releases releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
-  std::vector<sctp::NamedCounters> counters;
+  std::vector<sctp::NamedCounters> named_counters;  // only read
+  sctp::PeersCounted counters;
   static void Fields(auto& self, auto&& visit) {
-    visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases), Appended(self.counters));
+    visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases), Appended(self.named_counters),
+          Appended(self.counters));
   }
 };
 

@@ -107,8 +107,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   situation.is_concerned = last_report_.has_files || situation.view.calls;
   if (replica.whole && situation.view.living == replica.lineage) situation.store = &replica.mailboxes;
   if (situation.view.standing == spool::Standing::kPrimary) {
-    const bool has_mate = context_.mate.alive() || circumstances.feeds_mate;
-    if (!has_mate || context_.MateIsCurrent()) situation.log = circumstances.log;
+    if (circumstances.log && circumstances.log->takes_new_facts()) situation.log = circumstances.log;
     situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
   }
   coordinator_.Step(context_.watch.now(), situation);

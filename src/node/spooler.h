@@ -24,7 +24,6 @@ class Spooler {
   struct Circumstances {
     const Replica& replica;
     mailbox::Recorder* log = nullptr;  // of a primary
-    bool feeds_mate = false;           // It keeps that log for a mate.
     size_t receive_memory = 0;         // as configured
     bool stopping = false;
   };

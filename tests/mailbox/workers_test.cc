@@ -366,11 +366,18 @@ class PlainWorker : public Workers {
     a().replica->Arrive(id, "next");
     Run(300ms);
     EXPECT_THAT(plain->Receive(), IsEmpty());
+    Finish();
+    EXPECT_THAT(primary->replica->Confirm(id), ElementsAre("answer", "next=1"));
+  }
+  void Finish() {
     EXPECT_EQ(plain->core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kOk);
     Run();
     Work(50ms);
-    EXPECT_THAT(primary->replica->Confirm(id), ElementsAre("answer", "next=1"));
     EXPECT_EQ(primary->replica->mailboxes.PositionOf("app").seats.size(), workers.size());
+  }
+  void ExpectAnswer(Counter& worker, AssociationId association, const std::string& answer) {
+    for (int turn = 0; turn < 20; ++turn, Run(1ms)) worker.Work();
+    EXPECT_THAT(primary->replica->Confirm(association), ElementsAre(answer));
   }
 
   Gateway* primary = &a();
@@ -406,11 +413,50 @@ TEST_F(PlainWorker, RepeatsNoSendWhenAnotherComesAsThePrimaryDies) {
   EXPECT_EQ(b().replica->mailboxes.PositionOf("app").seats.size(), 3);
 }
 
-TEST_F(PlainWorker, ThatNeverCommitsHoldsUpTheOthersForOneSecond) {
+TEST_F(PlainWorker, ThatTakesLongHoldsUpTheOthersForOneSecondAndRepeatsNoSend) {
+  Counter& other = workers.back();
+  const AssociationId others = FirstOf(other);
   Hire();
+  Run();
+  a().replica->Arrive(others, "ask");
+  Run(1s);
+  ExpectAnswer(other, others, "ask=1");
+  Run(10s);
+  EXPECT_THAT(other.application->Receive(), IsEmpty());
+  Finish();
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("answer"));
+}
+
+TEST_F(PlainWorker, ThatTakesLongKeepsItsShareWhileANewcomerTakesThatOfOneThatHasGone) {
+  const AssociationId orphan = FirstOf(workers.back());
+  const uint64_t generation = workers.back().generation;
+  a().replica->Arrive(orphan, "one");
+  ExpectAnswer(workers.back(), orphan, "one=1");
+  a().replica->Arrive(orphan, "two");
+  Run();
+  Fire(workers.back());
+  Run(5s);
+  ExpectAnswer(Hire(), orphan, "two=2");
+  EXPECT_GT(workers.back().generation, generation);
+  TakeOver();
+  primary = &b();
+  Run(100ms);
+  Finish();
+  EXPECT_THAT(b().replica->Confirm(id), ElementsAre("answer"));
+}
+
+TEST_F(PlainWorker, ThatNeedsALaterMessageToFinishGetsItAfterOneSecond) {
+  Hire();
+  Run();
+  a().replica->Arrive(id, "reply");
   Run(1010ms);
-  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 3);
-  EXPECT_THAT(plain->Receive(1), ElementsAre("deposed"));
+  std::vector<Event> events;
+  plain->core.Receive(events, SIZE_MAX);
+  ASSERT_EQ(events.size(), 1);
+  ASSERT_NE(events[0].As<client::Message>(), nullptr);
+  progress.through = events[0].sequence;
+  Finish();
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("answer"));
 }
 
 TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {

@@ -184,10 +184,10 @@ class Returning : public SecondCopy {
       if (!record) return header.swap(bytes);
       auto batch = DecodeRecordAs<link::Facts>(*record);
       if (!batch) return;
-      Bytes end, changed;
-      AppendRecord(end, SnapshotEnded{});
-      const bool ends = batch->facts.size() >= end.size() && std::ranges::equal(batch->facts.last(end.size()), end);
-      if (!ends && abandoned == 0) return;
+      ByteView end = batch->facts;
+      for (ByteView next = end; !next.empty() && TakeRecord(next).value().type != SnapshotEnded::kType;) end = next;
+      if (end.empty() && abandoned == 0) return;
+      Bytes changed;
       ByteView later_facts = batch->facts;
       TakeRecord(later_facts);
       batch->facts = batch->facts.first(batch->facts.size() - (abandoned == 0 ? end.size() : later_facts.size()));

@@ -6,8 +6,6 @@
 namespace hitless::node {
 namespace {
 
-using enum Node::Exit;
-
 class Stopping : public ::testing::Test {
  protected:
   Stopping() {
@@ -23,9 +21,9 @@ class Stopping : public ::testing::Test {
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++last_tsn, sim::kUnordered | fuzz::kWholeMessage, kSize));
   }
 
-  std::optional<Node::Exit> AwaitExit(Side side, Duration limit = 5s) {
-    for (Duration waited{}; waited < limit && !pair.node(side).exit(); waited += 8ms) pair.RunFor(8ms);
-    return pair.node(side).exit();
+  bool AwaitExit(Side side, Duration limit = 5s) {
+    for (Duration waited{}; waited < limit && !pair.node(side).may_exit(); waited += 8ms) pair.RunFor(8ms);
+    return pair.node(side).may_exit();
   }
 
   void ExpectToResume(Side side) {
@@ -56,13 +54,13 @@ TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
   ASSERT_GE(pair.node(Side::kA).status().inbound_bytes, kMessages * kSize);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   pair.Stop(Side::kB);
-  EXPECT_EQ(AwaitExit(Side::kB, 50ms), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kB, 50ms));
   EXPECT_EQ(pair.spooled_bytes, 0);
 }
 
 TEST_F(Stopping, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
   pair.Stop(Side::kB);
-  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kB));
   EXPECT_EQ(pair.spooled_bytes, 0);
   ExpectToResume(Side::kA);
 }
@@ -70,14 +68,14 @@ TEST_F(Stopping, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
 TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
   pair.sync_takes = 30ms;
   pair.Stop(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA));
   EXPECT_EQ(pair.spooled_bytes, 0);
   ExpectToResume(Side::kB);
 }
 
 TEST_F(Stopping, WalThatTheStandbyHasReliedOnIsNotGivenUp) {
   pair.Stop(Side::kB);
-  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kB));
   pair.disk_full = true;
   Send();
   pair.RunFor(1s);
@@ -97,22 +95,22 @@ TEST_F(Stopping, NeitherNodeCallsThePairProtectedWhileTheStandbyWaits) {
 TEST_F(Stopping, StandbySpoolsIfItsPrimarysWalNeverGetsWhole) {
   pair.disk_stalls = Side::kA;
   pair.Stop(Side::kB);
-  EXPECT_EQ(AwaitExit(Side::kB, Departure::kMateWalTimeout + 1s), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kB, Departure::kMateWalTimeout + 1s));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
 }
 
 TEST_F(Stopping, StandbyThatHasLongWaitedForTheWalStillTakesOver) {
   pair.disk_stalls = Side::kA;
   pair.Stop(Side::kB);
-  ASSERT_EQ(AwaitExit(Side::kB, Departure::kMateWalTimeout / 2), std::nullopt);
+  ASSERT_FALSE(AwaitExit(Side::kB, Departure::kMateWalTimeout / 2));
   pair.Kill(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kB));
   ExpectToResume(Side::kB);
 }
 
 TEST_F(Stopping, WalThatWasWrittenForAStopEndsWhenTheMateIsBack) {
   pair.Stop(Side::kB);
-  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kB));
   pair.Start(Side::kB);
   pair.RunFor(3s);
   EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
@@ -124,13 +122,13 @@ TEST_F(Stopping, StandbyDoesNotRelyOnAPrimaryWhoseDiskFails) {
   pair.RunFor(1min);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   pair.Stop(Side::kB);
-  EXPECT_EQ(AwaitExit(Side::kB), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kB));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
 }
 
 TEST_F(Stopping, PrimaryHandsOverAndWritesNothing) {
   pair.Stop(Side::kA);
-  EXPECT_EQ(AwaitExit(Side::kA, 400ms), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kA, 400ms));
   EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
   EXPECT_EQ(pair.spooled_bytes, 0);
   EXPECT_TRUE(pair.wal(Side::kA).empty());
@@ -146,7 +144,7 @@ TEST_F(Stopping, RoleIsNotTakenBackFromASuccessorThatGivesWay) {
     AppendRecord(bytes, heartbeat);
   };
   pair.Stop(Side::kA);
-  EXPECT_EQ(AwaitExit(Side::kA), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kA));
   EXPECT_EQ(pair.node(Side::kB).status().reading.record->epoch, Epoch{2});
 }
 
@@ -154,14 +152,14 @@ TEST_F(Stopping, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
   pair.arbiter_away = true;
   pair.RunFor(3s);
   pair.Stop(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA));
   ExpectToResume(Side::kA);
 }
 
 TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
   pair.arbiter_away = true;
   for (const Side side : kSides) pair.Stop(side);
-  for (const Side side : kSides) ASSERT_EQ(AwaitExit(side), kSafe);
+  for (const Side side : kSides) ASSERT_TRUE(AwaitExit(side));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
   ExpectToResume(Side::kA);
 }
@@ -169,14 +167,14 @@ TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
 TEST_F(Stopping, PrimaryThatHandedOverToADeadStandbyTakesTheRoleBack) {
   pair.Kill(Side::kB);
   pair.Stop(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA));
   ExpectToResume(Side::kA);
 }
 
 TEST_F(Stopping, StandbyDoesNotRelyOnAPrimaryThatHasJustDied) {
   pair.Kill(Side::kA);
   pair.Stop(Side::kB);
-  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kB));
   ExpectToResume(Side::kB);
 }
 
@@ -186,38 +184,55 @@ TEST_F(Stopping, StandbyThatCannotTakeOverSpoolsTheLastCopy) {
   pair.Kill(Side::kA);
   pair.RunFor(1s);
   pair.Stop(Side::kB);
-  EXPECT_EQ(AwaitExit(Side::kB), kSafe);
+  EXPECT_TRUE(AwaitExit(Side::kB));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
 }
 
-TEST_F(Stopping, NodeWhoseSpoolIsOnlyInMemoryWaitsAndThenFails) {
+TEST_F(Stopping, NodeWhoseSpoolIsOnlyInMemoryStaysAndCallsTheOperator) {
   pair.writes_spools = false;
   pair.arbiter_away = true;
   pair.Kill(Side::kA);
   pair.Stop(Side::kB);
-  EXPECT_EQ(AwaitExit(Side::kB, Departure::kDiskTimeout), std::nullopt);
-  EXPECT_EQ(AwaitExit(Side::kB), kUnsaved);
+  int alarms = 0;
+  pair.on_event = [&](std::string_view event) { alarms += event == "stop_held_up"; };
+  EXPECT_FALSE(AwaitExit(Side::kB, 3 * Departure::kAlarmInterval + 10s));
+  EXPECT_EQ(alarms, 3);
 }
 
 TEST_F(Stopping, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
   pair.arbiter_away = true;
   pair.RunFor(3s);
-  pair.sync_takes = Departure::kDiskTimeout / 4;
+  pair.sync_takes = Departure::kAlarmInterval / 4;
   pair.Stop(Side::kA);
   pair.RunFor(100ms);
   const size_t held = pair.node(Side::kA).status().inbound_bytes;
   Send();
-  EXPECT_EQ(AwaitExit(Side::kA, 2 * Departure::kDiskTimeout), std::nullopt);
+  EXPECT_FALSE(AwaitExit(Side::kA, 2 * Departure::kAlarmInterval));
   EXPECT_EQ(pair.node(Side::kA).status().inbound_bytes, held);
-  ASSERT_EQ(AwaitExit(Side::kA, 20 * Departure::kDiskTimeout), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA, 20 * Departure::kAlarmInterval));
   ExpectToResume(Side::kA);
 }
 
-TEST_F(Stopping, PrimaryWhoseDiskTakesNothingFails) {
+TEST_F(Stopping, PrimaryWhoseDiskTakesNothingStaysUntilThereIsRoom) {
   pair.disk_full = true;
   pair.Kill(Side::kB);
   pair.Stop(Side::kA);
-  EXPECT_EQ(AwaitExit(Side::kA, 2 * Departure::kDiskTimeout), kUnsaved);
+  ASSERT_FALSE(AwaitExit(Side::kA, 3 * Departure::kAlarmInterval));
+  pair.disk_full = false;
+  ASSERT_TRUE(AwaitExit(Side::kA, 2 * Departure::kAlarmInterval));
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, PrimaryWhoseDiskTakesNothingHandsAllToAMateThatReturnsLate) {
+  pair.disk_full = true;
+  pair.sound_disk = Side::kB;
+  pair.Kill(Side::kB);
+  pair.Stop(Side::kA);
+  ASSERT_FALSE(AwaitExit(Side::kA, 3 * Departure::kAlarmInterval));
+  pair.Start(Side::kB);
+  ASSERT_TRUE(AwaitExit(Side::kA, Departure::kAlarmInterval));
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_GE(pair.node(Side::kB).status().inbound_bytes, kMessages * kSize);
 }
 
 TEST_F(Stopping, WalThatFailedAfterItWasWholeHasAllThatWasRevealed) {
@@ -227,7 +242,7 @@ TEST_F(Stopping, WalThatFailedAfterItWasWholeHasAllThatWasRevealed) {
   Send();
   pair.RunFor(100ms);
   pair.Stop(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA));
   pair.disk_full = false;
   ExpectToResume(Side::kA);
 }
@@ -239,7 +254,7 @@ TEST_F(Stopping, NodeThatHasOnlyReadItsWalLeavesThatAsItIs) {
   pair.arbiter_away = true;
   pair.Start(Side::kA);
   pair.Stop(Side::kA);
-  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ASSERT_TRUE(AwaitExit(Side::kA));
   ExpectToResume(Side::kA);
 }
 

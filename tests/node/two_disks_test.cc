@@ -238,7 +238,7 @@ TEST_F(TwoDisks, AreBothKeptByAStopOfBothMachinesWithoutTheArbiter) {
   pair.Kill(Side::kA);
   pair.Stop(Side::kB);
   pair.RunFor(5s);
-  ASSERT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  ASSERT_TRUE(pair.node(Side::kB).may_exit());
   KillBoth();
   StartBoth();
   EXPECT_EQ(MessagesResumed(), tsn);

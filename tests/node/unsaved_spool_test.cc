@@ -115,7 +115,7 @@ TEST_F(UnsavedSpool, ThatItsDiskFailsGoesToTheOtherAndThenHoldsUpNoStop) {
   EXPECT_FALSE(MayStop(Side::kA)) << "its disk is the only one";
   pair.Stop(Side::kB);
   RunFor(5s);
-  EXPECT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  EXPECT_TRUE(pair.node(Side::kB).may_exit());
   EXPECT_EQ(folder(Side::kA).files.size(), 1);
 }
 
@@ -129,7 +129,7 @@ TEST_F(UnsavedSpool, StaysInMemoryRatherThanTakeTheWalsRoomUntilTheNodeStops) {
   RunFor(60s);  // Attempts have become rare.
   pair.Stop(Side::kB);
   RunFor(20s);
-  EXPECT_EQ(pair.node(Side::kB).exit(), Node::Exit::kSafe);
+  EXPECT_TRUE(pair.node(Side::kB).may_exit());
   EXPECT_FALSE(folder(Side::kB).files.empty());
 }
 

@@ -127,7 +127,7 @@ Instant Gateway::Turn() {
 }
 
 Instant Gateway::RunNode(Instant now) {
-  if (node_.exit()) return now;
+  if (node_.may_exit()) return now;
   FollowHost(now);
   RepeatRouteTrials(now);
   peers_.WatchBacklog(now);

@@ -25,7 +25,7 @@ PeerList::Peer PeerOf(const sctp::Selector& whole, std::span<const IpNetwork> ne
           .named = !whole.name.empty(),
           .blocked = blocks.Has(whole) || absl::c_all_of(networks, is_blocked),
           .inbound_bytes = account ? account->inbound_bytes() : 0,
-          .counters = account ? account->counters : sctp::PeerCounters{}};
+          .counters = account ? account->Replicated() : sctp::PeerCounters{}};
 }
 
 std::string_view StateOf(const PeerList::Peer& peer, const Census::Peer& links) {
@@ -87,7 +87,7 @@ PeerList PeerList::Of(Daemon& daemon) {
   }
   list.unlisted = store.accounts().unnamed().size();
   for (const auto& [address, account] : store.accounts().unnamed()) {
-    if (store.accounts().unnamed().size() - list.unlisted == kMostUnnamed) break;
+    if (store.accounts().unnamed().size() - list.unlisted == sctp::PeerAccounts::kMostUnnamedListed) break;
     const sctp::Selector whole{.address = address};
     list.peers.push_back(PeerOf(whole, whole.OwnNetworks(), account.get(), list.blocks));
     --list.unlisted;

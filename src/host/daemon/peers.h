@@ -7,9 +7,6 @@ namespace hitless::host {
 
 // The peers' accounts at one moment. They are copied on the loop's thread, and put into words on another.
 struct PeerList {
-  // Every peer that has a name is listed, and this many of the others.
-  static constexpr size_t kMostUnnamed = 256;
-
   struct Peer {
     std::string name;  // or address
     bool named = false;

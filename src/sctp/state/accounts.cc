@@ -12,25 +12,52 @@ PeerAccount* PeerAccounts::Find(const IpAddress& unnamed) const {
   return found == by_address_.end() ? nullptr : found->second.get();
 }
 
-std::vector<NamedCounters> PeerAccounts::CountersOfNamed() const {
-  std::vector<NamedCounters> all;
-  all.reserve(by_name_.size());
-  for (const auto& [name, account] : by_name_) all.push_back({name, account->counters});
-  return all;
+PeerCounters PeerAccount::Replicated() const {
+  PeerCounters known = counters;
+  const PeerCounters logged = restated.value_or(PeerCounters{});
+  PeerCounters::FromPackets(known) = PeerCounters::FromPackets(logged);
+  return known;
 }
 
-void PeerAccounts::Restate(std::span<const NamedCounters> all) {
-  for (const auto& [name, counters] : all) {
-    std::shared_ptr<PeerAccount>& account = by_name_[name];
-    if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = {.name = name}});
-    account->counters = counters;
+std::vector<const PeerAccount*> PeerAccounts::Listed() const {
+  std::vector<const PeerAccount*> listed;
+  for (auto entry = by_address_.begin(); entry != by_address_.end() && listed.size() < kMostUnnamedListed; ++entry)
+    listed.push_back(entry->second.get());
+  for (const auto& [name, account] : by_name_) listed.push_back(account.get());
+  return listed;
+}
+
+std::vector<CountedPeer> PeerAccounts::ReplicatedCounters() const {
+  std::vector<CountedPeer> peers;
+  for (const PeerAccount* account : Listed())
+    peers.push_back({account->peer.name, account->peer.origin, account->Replicated()});
+  return peers;
+}
+
+std::vector<CountedPeer> PeerAccounts::UnreplicatedCounters() const {
+  std::vector<CountedPeer> peers;
+  for (const PeerAccount* account : Listed()) {
+    const PeerCounters replicated = account->Replicated();
+    const bool may_be_newly_listed = has_had_unlisted_ && account->restated != account->counters;
+    if (replicated != account->counters || may_be_newly_listed)
+      peers.push_back({account->peer.name, account->peer.origin, account->counters});
   }
+  return peers;
+}
+
+// A follower that is catching up may not know an unnamed peer yet. The end of its snapshot has those counters.
+void PeerAccounts::Restate(const CountedPeer& peer) {
+  if (!peer.name.empty() && !Find(peer.name))
+    by_name_[peer.name] = std::make_shared<PeerAccount>(PeerAccount{.peer = {.name = peer.name}});
+  if (PeerAccount* const account = peer.name.empty() ? Find(peer.origin) : Find(peer.name))
+    account->restated = account->counters = peer.counters;
 }
 
 AccountTie PeerAccounts::Join(const Affiliation& peer) {
   std::shared_ptr<PeerAccount>& account = peer.name.empty() ? by_address_[peer.origin] : by_name_[peer.name];
   if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = peer});
   if (account->associations++ == 0) ++peers_with_associations_;
+  has_had_unlisted_ = has_had_unlisted_ || by_address_.size() > kMostUnnamedListed;
   return {account};
 }
 

@@ -9,8 +9,8 @@
 
 namespace hitless::sctp {
 
-// A standby counts what the facts show: the first six. A snapshot carries those of a named peer, so they run on through
-// the lineage. All others count since this copy of the state was begun.
+// Every copy of the state counts the first six from the facts. Only a primary sees the others, and logs them now and
+// then.
 struct PeerCounters {
   uint64_t associations_opened = 0;
   uint64_t associations_failed = 0;
@@ -24,6 +24,20 @@ struct PeerCounters {
   uint64_t refused_handshakes = 0;
   uint64_t deferred_packets = 0;
   uint64_t dropped_packets = 0;
+
+  friend bool operator==(const PeerCounters&, const PeerCounters&) = default;
+  static void FromFacts(auto& self, auto&& visit) {
+    visit(self.associations_opened, self.associations_failed, self.messages_received, self.bytes_received,
+          self.messages_sent, self.bytes_sent);
+  }
+  static auto FromPackets(auto& self) {
+    return std::tie(self.retransmitted_chunks, self.duplicate_chunks, self.refused_chunks, self.refused_handshakes,
+                    self.deferred_packets, self.dropped_packets);
+  }
+  static void Fields(auto& self, auto&& visit) {
+    FromFacts(self, visit);
+    std::apply(visit, FromPackets(self));
+  }
 
   // Calls visit(name, help, value) for each.
   static void Each(auto& self, auto&& visit) {
@@ -42,16 +56,23 @@ struct PeerCounters {
   }
 };
 
-// What a snapshot says of a named peer's counters.
+// An earlier form of CountedPeer, which a stored snapshot may have.
 struct NamedCounters {
   std::string name;
   PeerCounters counters;
 
   static void Fields(auto& self, auto&& visit) {
-    auto& of = self.counters;
-    visit(self.name, of.associations_opened, of.associations_failed, of.messages_received, of.bytes_received,
-          of.messages_sent, of.bytes_sent);
+    visit(self.name);
+    PeerCounters::FromFacts(self.counters, visit);
   }
+};
+
+struct CountedPeer {
+  std::string name;
+  IpAddress origin;  // if it has no name
+  PeerCounters counters;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.name, self.origin, self.counters); }
 };
 
 // Messages that were delivered and are not yet consumed.
@@ -65,11 +86,14 @@ struct Unread {
 // What all of one peer's associations hold, and have done.
 struct PeerAccount {
   size_t inbound_bytes() const { return held_bytes + unread.bytes; }
+  // What a successor would know too. Operators are shown only this, so that no counter falls at a takeover.
+  PeerCounters Replicated() const;
 
   size_t associations = 0;  // with those that we are still dialling
   size_t held_bytes = 0;
   Unread unread;
   PeerCounters counters;
+  std::optional<PeerCounters> restated;  // by the last fact or snapshot that had them
   Affiliation peer;
 };
 
@@ -85,13 +109,18 @@ struct AccountTie {
 // peer lasts, for its counters; any other only while it holds something.
 class PeerAccounts {
  public:
+  // Operators are shown every peer that has a name, and the first so many of the others.
+  static constexpr size_t kMostUnnamedListed = 256;
+
   PeerAccount* Find(std::string_view name) const;
   PeerAccount* Find(const IpAddress& unnamed) const;
   size_t peers_with_associations() const { return peers_with_associations_; }
   const auto& unnamed() const { return by_address_; }
 
-  std::vector<NamedCounters> CountersOfNamed() const;
-  void Restate(std::span<const NamedCounters> all);
+  // Of the listed peers: what a snapshot carries, and what a follower that has had one may lack.
+  std::vector<CountedPeer> ReplicatedCounters() const;
+  std::vector<CountedPeer> UnreplicatedCounters() const;
+  void Restate(const CountedPeer& peer);
 
   AccountTie Join(const Affiliation& peer);
   void Leave(const AccountTie& tie);
@@ -110,11 +139,13 @@ class PeerAccounts {
   };
 
   void CloseIfEmpty(const PeerAccount& account);
+  std::vector<const PeerAccount*> Listed() const;
 
   absl::btree_map<std::string, std::shared_ptr<PeerAccount>, std::less<>> by_name_;
   absl::btree_map<IpAddress, std::shared_ptr<PeerAccount>> by_address_;
   absl::flat_hash_map<AssociationId, Bequest> bequests_;
   size_t peers_with_associations_ = 0;
+  bool has_had_unlisted_ = false;  // So a snapshot may have left out a peer that is listed now.
 };
 
 }  // namespace hitless::sctp

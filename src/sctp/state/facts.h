@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/random.h"
+#include "sctp/state/accounts.h"
 #include "sctp/state/standing_orders.h"
 #include "sctp/state/tcb.h"
 #include "sctp/state/tcb_table.h"
@@ -180,6 +181,13 @@ struct HoldChanged {
   static void Fields(auto& self, auto&& visit) { visit(self.hold, self.held); }
 };
 
+// Version 1 cannot read it.
+struct PeersCounted {
+  static constexpr uint8_t kType = 30;
+  std::vector<CountedPeer> peers;
+  static void Fields(auto& self, auto&& visit) { visit(self.peers); }
+};
+
 // The rest occur only in snapshots. They tell the application nothing, and leave a store that knows them unchanged.
 
 struct TombstonesRestated {
@@ -214,7 +222,7 @@ struct SendRestated {
 using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
                           ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
                           AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated,
-                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged, PathMtuLowered>;
+                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged, PathMtuLowered, PeersCounted>;
 
 class Recorder {
  public:

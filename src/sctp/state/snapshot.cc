@@ -16,6 +16,7 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
                                [](const DirectivesChanged&) -> Subject { return std::nullopt; },
                                [](const ListeningChanged&) -> Subject { return std::nullopt; },
                                [](const HoldChanged&) -> Subject { return std::nullopt; },
+                               [](const PeersCounted&) -> Subject { return std::nullopt; },
                                [](const Opened& opened) -> Subject { return opened.image.control.id; },
                                [](const ImageRestated& restated) -> Subject { return restated.image.control.id; },
                                [](const auto& other) -> Subject { return other.id; }},

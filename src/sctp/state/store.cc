@@ -158,6 +158,11 @@ std::span<const PeerAsconf> Store::EarlierAsconfsOf(AssociationId id) const {
   return found == earlier_asconfs_.end() ? std::span<const PeerAsconf>{} : found->second;
 }
 
+bool Store::On(const PeersCounted& fact) {
+  for (const CountedPeer& peer : fact.peers) accounts_.Restate(peer);
+  return true;
+}
+
 bool Store::On(const PathMtuLowered& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.path_mtu < kMinPathMtu || fact.path_mtu >= tcb->path_mtu()) return false;

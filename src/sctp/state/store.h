@@ -64,7 +64,6 @@ class Store {
   const Tombstones& tombstones() const { return tombstones_; }
   const Orphans& orphans() const { return orphans_; }
   const PeerAccounts& accounts() const { return accounts_; }
-  void RestateCounters(std::span<const NamedCounters> all) { accounts_.Restate(all); }
   const Directives& directives() const { return directives_; }
   // The answers before the TCB's own to ASCONFs that may be repeated in one packet with it (RFC 5061, 5.2).
   std::span<const PeerAsconf> EarlierAsconfsOf(AssociationId id) const;
@@ -92,6 +91,7 @@ class Store {
   bool On(const AsconfAnswered& fact);
   bool On(const Reaffiliated& fact);
   bool On(const PathMtuLowered& fact);
+  bool On(const PeersCounted& fact);
   bool On(const DirectivesChanged& fact);
   bool On(const TombstonesRestated& fact);
   bool On(const ImageRestated& fact);

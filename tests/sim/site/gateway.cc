@@ -80,14 +80,14 @@ void Gateway::ReportCounters() const {
 }
 
 Instant Gateway::Turn() {
-  if (node_->exit()) return kNever;
+  if (node_->may_exit()) return kNever;
   run_.Require(run_.now() - 30min < asked_to_stop_at_, "a node that was asked to stop never does");
   if (machine_.processor.is_modelled()) ReportLoad();
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks(), ChargeProcessor()});
   if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
   if (machine_.config.pair.has_spares()) KeepTenure();
-  if (node_->exit()) Do(Effect::kAny, [this] { run_.After(0s, [this] { Exit(); }); });
+  if (node_->may_exit()) Do(Effect::kAny, [this] { run_.After(0s, [this] { Exit(); }); });
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
     SpringTrap();
@@ -132,9 +132,7 @@ void Gateway::Exit() {
                "a node takes its predecessor for another machine");
   // Nobody has asked for that, so the service manager starts it again.
   if (node_->side_is_taken()) run_.After(250ms, [this] { machine_.StartGateway(); });
-  if (node_->exit() == node::Node::Exit::kSafe) return machine_.around.copies.OnExit(machine_, asked_to_stop_at_);
-  run_.Require(machine_.disk.was_full_since(asked_to_stop_at_), "a node gives up on a sound disk");
-  machine_.around.copies.Strike(machine_, [this] { machine_.KillGateway(); });
+  machine_.around.copies.OnExit(machine_, asked_to_stop_at_);
 }
 
 Machine& Gateway::MateOn(Wire wire) const {

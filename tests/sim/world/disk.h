@@ -44,11 +44,7 @@ class Disk {
   void OnPowerLost();
 
   void SetLatency(Duration latency) { latency_ = latency; }
-  void SetFull(bool full) {
-    full_ = spools.full = full;
-    filled_or_freed_at_ = run_.now();
-  }
-  bool was_full_since(Instant instant) const { return full_ || filled_or_freed_at_ >= instant; }
+  void SetFull(bool full) { full_ = spools.full = full; }
   bool full() const { return full_; }
   Duration DrawLatency() { return run_.dice.Between(latency_ / 2, latency_); }
   void Replace(Files files) { files_ = std::move(files); }
@@ -78,7 +74,6 @@ class Disk {
   uint64_t processes_died_ = 0;
   Duration latency_ = 1ms;
   bool full_ = false;
-  Instant filled_or_freed_at_ = kLongAgo;
 };
 
 }  // namespace hitless::sim

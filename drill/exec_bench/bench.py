@@ -50,7 +50,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--links", type=int, default=60, help="associations")
     parser.add_argument("--group", type=int, default=1, help="ASPs that share the load of an AS")
     parser.add_argument("--uneven", action="store_true", help="half of the messages go to a twentieth of the links")
-    parser.add_argument("--ledger", choices=["write", "stdio", "tcp"], help="how the echo enters each message")
+    parser.add_argument("--ledger", choices=["write", "stdio", "tcp", "mapping"], help="how the echo enters a message")
+    parser.add_argument("--threads", action="store_true", help="the echo has one for each association")
     parser.add_argument("--disk", type=Path, default=Path("/var/tmp"), help="where the WALs go")
     parser.add_argument("--sidecar", type=Path, help="another hitless-exec, to compare with")
     parser.add_argument("--option", action="append", default=[], help="for hitless exec, as --option=--cold-standby")
@@ -111,7 +112,7 @@ class Bench:
             return 2905, stp_command(self.pair.folder, self.options.links, self.options.group)
         if self.options.program == "diameter":
             return 3868, diameter_command(self.pair.folder)
-        command: list[object] = [self.options.bin / "hitless-exec-echo"]
+        command: list[object] = [self.options.bin / "hitless-exec-echo", "threads" if self.options.threads else "epoll"]
         if self.options.ledger == "tcp":
             for host in HOSTS:
                 self.pair.start(host, "ledger", [sys.executable, "-c", LEDGER_SERVER, self.ledger])

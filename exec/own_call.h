@@ -29,7 +29,7 @@ struct FenceCommons {
   std::atomic<uint64_t>& PlaceOf(uint64_t identity) { return inside[identity % inside.size()]; }
   bool holds_output() const { return output_passed != output_taken; }
 
-  // Bytes of standard output and error. No later write may overtake those that the sidecar has yet to pass on.
+  // Bytes of standard error. No later write may overtake those that the sidecar has yet to pass on.
   std::atomic<uint64_t> output_taken, output_passed;
   // Some of the pipes and sockets that have been found to lead only to the program itself.
   std::array<std::atomic<uint64_t>, 1024> inside;

@@ -11,6 +11,8 @@
 #include <climits>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
+#include <set>
 #include <span>
 
 namespace hitless::exec {
@@ -57,11 +59,13 @@ pid_t StatusField(pid_t thread, std::string_view name) {
   return 0;
 }
 
-// The sidecar is a subreaper, so all of the program's processes stay its descendants.
-bool IsOfProgram(pid_t thread) {
-  while (thread > 0 && (thread = StatusField(thread, "PPid:")) != getpid()) {
-  }
-  return thread > 0;
+// The children that the sidecar had before it started the program, as after `server & exec hitless exec`.
+const std::set<pid_t>& InheritedChildren() {
+  static const std::set<pid_t> inherited = [] {
+    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+    return std::set<pid_t>(std::istream_iterator<pid_t>(children), {});
+  }();
+  return inherited;
 }
 
 bool Reads(pid_t process, uint64_t pipe) {
@@ -74,7 +78,7 @@ bool AnyDescendantReads(pid_t process, uint64_t pipe) {
   for (const fs::path& thread : EntriesOf(fmt::format("/proc/{}/task", process))) {
     std::ifstream children(thread / "children");
     for (pid_t child = 0; children >> child;) {
-      if (Reads(child, pipe) || AnyDescendantReads(child, pipe)) return true;
+      if ((Reads(child, pipe) && IsOfProgram(child)) || AnyDescendantReads(child, pipe)) return true;
     }
   }
   return false;
@@ -126,6 +130,17 @@ bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && fil
 
 }  // namespace
 
+// The sidecar is a subreaper, so all of the program's processes stay its descendants. It may also adopt the orphans of
+// others, but those lack the filter.
+bool IsOfProgram(pid_t thread) {
+  static const int own_filters = StatusField(getpid(), "Seccomp_filters:");
+  if (StatusField(thread, "Seccomp_filters:") <= own_filters) return false;
+  while (thread > 0 && thread != getpid() && !InheritedChildren().contains(thread)) {
+    thread = StatusField(thread, "PPid:");
+  }
+  return thread == getpid();
+}
+
 pid_t ProcessOf(const seccomp_notif& call) { return StatusField(ThreadOf(call), "Tgid:"); }
 
 bool AsksForConnection(const seccomp_notif& call) {
@@ -161,8 +176,9 @@ std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most) {
 Effects::Effects(FenceCommons& commons, int commons_file)
     : commons_(commons),
       commons_identity_(IdentityAt(PathOf(getpid(), commons_file))),
-      output_identity_(IdentityAt(PathOf(getpid(), STDOUT_FILENO))),
-      error_identity_(IdentityAt(PathOf(getpid(), STDERR_FILENO))) {}
+      log_identity_(IdentityAt(PathOf(getpid(), STDERR_FILENO))) {
+  InheritedChildren();
+}
 
 std::string_view Effects::EscapeOf(const seccomp_notif& call) {
   switch (NumberOf(call)) {
@@ -220,10 +236,7 @@ Reach Effects::ReachOfWrite(pid_t thread, int descriptor, bool may_be_held) {
   struct stat file {};
   if (stat(PathOf(thread, descriptor).c_str(), &file) != 0) return Reach::kOutside;
   const uint64_t identity = IdentityOf(file);
-  if (!IsNullDevice(file) && (identity == output_identity_ || identity == error_identity_)) {
-    const bool is_error = identity == error_identity_ && (descriptor == STDERR_FILENO || identity != output_identity_);
-    return !may_be_held ? Reach::kOutside : is_error ? Reach::kStandardError : Reach::kStandardOutput;
-  }
+  if (!IsNullDevice(file) && identity == log_identity_) return may_be_held ? Reach::kLog : Reach::kOutside;
   if (Now() >= forget_at_ || leads_inside_.size() >= kMostRemembered) {
     forget_at_ = Now() + kRememberFor;
     leads_inside_.clear();

@@ -15,11 +15,11 @@ namespace hitless::exec {
 
 enum class Reach {
   kInside,  // only the program's own processes can learn of it
-  kStandardOutput,
-  kStandardError,
+  kLog,     // the sidecar's standard error
   kOutside,
 };
 
+bool IsOfProgram(pid_t thread);
 pid_t ProcessOf(const seccomp_notif& call);
 bool AsksForConnection(const seccomp_notif& call);
 bool OpensSctp(const seccomp_notif& call);
@@ -43,7 +43,7 @@ class Effects {
 
   FenceCommons& commons_;
   uint64_t commons_identity_;
-  uint64_t output_identity_, error_identity_;
+  uint64_t log_identity_;
   absl::flat_hash_map<uint64_t, bool> leads_inside_;  // by identity
   Instant forget_at_ = kLongAgo;
 };

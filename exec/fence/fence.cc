@@ -46,20 +46,18 @@ void Fence::OnCall(const seccomp_notif& call) {
     filter_.Continue(call.id);
     return;
   }
-  if (reach == Reach::kStandardOutput && HoldOutput(call, STDOUT_FILENO)) return;
-  if (reach == Reach::kStandardError && HoldOutput(call, STDERR_FILENO)) return;
+  if (reach == Reach::kLog && HoldOutput(call)) return;
   // A caller that has just been killed cannot be looked into, so its call seems to be an effect. It will never be made.
   if (!filter_.IsWaiting(call.id)) return;
   waiters_.push_back({call.id, work_.Await(OpenWork::Urgency::kEffect), commons_.output_taken});
 }
 
 // Returns false if the bytes cannot be read, or are too many. The write is then an effect like any other.
-bool Fence::HoldOutput(const seccomp_notif& call, int stream) {
+bool Fence::HoldOutput(const seccomp_notif& call) {
   std::optional<std::string> text = ReadWritten(call, output_.room());
   if (!text) return false;
   const auto size = static_cast<int64_t>(text->size());
-  output_.Hold(stream, *std::move(text),
-               work_.Await(OpenWork::Urgency::kOutput));  // before the program can write again
+  output_.Hold(*std::move(text), work_.Await(OpenWork::Urgency::kOutput));  // before the program can write again
   filter_.Return(call.id, size);
   return true;
 }

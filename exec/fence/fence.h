@@ -14,7 +14,7 @@ namespace hitless::exec {
 // Nobody outside the program may learn of a read or a send that can still be undone.
 //
 // The filter stops each system call that could be seen from outside. The fence lets it go on once all that the program
-// had read and sent before it is safe. A write to standard output or error returns at once instead, and its bytes wait.
+// had read and sent before it is safe. A write to standard error returns at once instead, and its bytes wait.
 class Fence {
  public:
   // It is given the sidecar's end of each connection that the library asks for, with the process that has the other.
@@ -41,7 +41,7 @@ class Fence {
   };
 
   void OnCall(const seccomp_notif& call);
-  bool HoldOutput(const seccomp_notif& call, int stream);
+  bool HoldOutput(const seccomp_notif& call);
   void Connect(const seccomp_notif& call);
   void Refuse(const seccomp_notif& call);
 

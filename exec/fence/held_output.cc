@@ -10,28 +10,16 @@ namespace {
 
 constexpr size_t kMostHeld = 4 << 20;
 
-// After a failure the text is dropped. The program meets that failure itself with its next write that is not held.
-void WriteWhole(int stream, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(stream, text.data(), text.size());
-    if (written < 0 && errno != EAGAIN && errno != EINTR) return;
-    if (written >= 0) {
-      text.remove_prefix(written);
-    } else {
-      pollfd watch{stream, POLLOUT};
-      poll(&watch, 1, -1);
-    }
-  }
-}
-
 }  // namespace
 
-size_t HeldOutput::room() const { return kMostHeld - (commons_.output_taken - commons_.output_passed); }
+size_t HeldOutput::room() const {
+  return has_failed_ ? 0 : kMostHeld - (commons_.output_taken - commons_.output_passed);
+}
 
-void HeldOutput::Hold(int stream, std::string text, uint64_t mark) {
+void HeldOutput::Hold(std::string text, uint64_t mark) {
   if (text.empty()) return;
   commons_.output_taken += text.size();
-  held_.push_back({stream, std::move(text), mark});
+  held_.push_back({std::move(text), mark});
 }
 
 void HeldOutput::Release(const OpenWork& work) {
@@ -62,8 +50,8 @@ void HeldOutput::Finish() {
 }
 
 void HeldOutput::WriteAll() {
-  const auto end_marked_line = [this](int stream) {
-    if (std::exchange(in_marked_line_[stream], false)) WriteWhole(stream, "\n");
+  const auto end_marked_line = [this] {
+    if (std::exchange(in_marked_line_, false)) WriteWhole("\n");
   };
   for (;;) {
     std::unique_lock lock(mutex_);
@@ -72,22 +60,35 @@ void HeldOutput::WriteAll() {
     const std::deque<Piece> pieces = std::exchange(released_, {});
     lock.unlock();
     for (const Piece& piece : pieces) {
-      if (!piece.undone) end_marked_line(piece.stream);
-      WriteWhole(piece.stream, piece.undone ? Marked(piece) : piece.text);
+      if (!piece.undone) end_marked_line();
+      WriteWhole(piece.undone ? Marked(piece) : piece.text);
       commons_.output_passed += piece.text.size();
     }
   }
-  end_marked_line(STDOUT_FILENO);
-  end_marked_line(STDERR_FILENO);
+  end_marked_line();
+}
+
+void HeldOutput::WriteWhole(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
+    if (written >= 0) {
+      text.remove_prefix(written);
+    } else if (errno == EAGAIN || errno == EINTR) {
+      pollfd watch{STDERR_FILENO, POLLOUT};
+      poll(&watch, 1, -1);
+    } else {
+      has_failed_ = true;
+      return;
+    }
+  }
 }
 
 std::string HeldOutput::Marked(const Piece& piece) {
   std::string marked;
-  bool& in_line = in_marked_line_[piece.stream];
   for (const char each : piece.text) {
-    if (!in_line) marked += kUndone;
+    if (!in_marked_line_) marked += kUndone;
     marked += each;
-    in_line = each != '\n';
+    in_marked_line_ = each != '\n';
   }
   return marked;
 }

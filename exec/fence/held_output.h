@@ -11,8 +11,8 @@
 
 namespace hitless::exec {
 
-// What the program has written to its standard output and error, which are also the sidecar's. Each write is passed on,
-// in order, once the work before it is safe. If that work is undone, each of its lines is marked.
+// What the program has written to its standard error, which is also the sidecar's. Each write is passed on, in order,
+// once the work before it is safe. If that work is undone, each of its lines is marked.
 //
 // A thread of its own does the writing, since a slow reader must not hold up the sidecar's signs of life.
 class HeldOutput {
@@ -22,15 +22,15 @@ class HeldOutput {
   explicit HeldOutput(FenceCommons& commons) : commons_(commons) {}
   ~HeldOutput() { Finish(); }
 
-  size_t room() const;  // in bytes
-  void Hold(int stream, std::string text, uint64_t mark);
+  // In bytes. There is none once a write has failed, so that the program meets such a failure itself.
+  size_t room() const;
+  void Hold(std::string text, uint64_t mark);
   void Release(const OpenWork& work);
   // Takes the rest for undone, and returns when all has been written.
   void Finish();
 
  private:
   struct Piece {
-    int stream = 0;
     std::string text;
     uint64_t mark = 0;
     bool undone = false;
@@ -38,6 +38,7 @@ class HeldOutput {
 
   void PassOldest(bool undone);
   void WriteAll();
+  void WriteWhole(std::string_view text);
   std::string Marked(const Piece& piece);
 
   FenceCommons& commons_;
@@ -48,8 +49,9 @@ class HeldOutput {
   bool finishing_ = false;
   std::condition_variable changed_;
 
-  std::thread writer_;                    // started by the first release
-  std::array<bool, 3> in_marked_line_{};  // by stream; the writer's
+  std::thread writer_;           // started by the first release
+  bool in_marked_line_ = false;  // the writer's
+  std::atomic<bool> has_failed_ = false;
 };
 
 }  // namespace hitless::exec

@@ -37,6 +37,12 @@ void Cadence::OnFed(Instant now, size_t messages, bool more_waits) {
   was_limited_ |= more_waits && fed_ >= batch_;
 }
 
+void Cadence::OnWait(size_t waiters) {
+  if (state_ == State::kClear) return;
+  ++waits_;
+  most_waiters_ = std::max(most_waiters_, waiters);
+}
+
 void Cadence::Hold(Instant now) {
   if (state_ == State::kFeeding) Enter(State::kHolding, now);
 }
@@ -119,6 +125,14 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
   return {releases ? Commit::kDoubtful : Commit::kNone, due};
 }
 
+size_t Cadence::NextBatch() const {
+  const size_t waits_allowed = kSmallestBatch * most_waiters_;
+  const bool was_cheap = !was_doubtful_ || waits_ < waits_allowed;
+  const bool grows = was_limited_ && was_cheap && stirred_ < opened_ + kLongestQuickStep;
+  const size_t wanted = grows ? batch_ * 2 : was_doubtful_ ? batch_ / 2 : batch_;
+  return std::clamp(std::max(wanted, waits_allowed), kSmallestBatch, kLargestBatch);
+}
+
 void Cadence::OnCommitted(Commit commit) {
   HITLESS_ASSERT(commit != Commit::kNone);
   output_since_ = kNever;
@@ -129,14 +143,11 @@ void Cadence::OnCommitted(Commit commit) {
   }
   if (state_ == State::kClear) return;
   HITLESS_ASSERT(rest_seen_);
-  if (was_doubtful_) {
-    batch_ = std::max(batch_ / 2, kSmallestBatch);
-  } else if (was_limited_ && stirred_ < opened_ + kLongestQuickStep) {
-    batch_ = std::min(batch_ * 2, kLargestBatch);
-  }
+  batch_ = NextBatch();
+  follows_waits_ = waits_ != 0;
   state_ = State::kClear;
   opened_ = kNever;
-  fed_ = 0;
+  fed_ = waits_ = most_waiters_ = 0;
   rest_seen_ = was_limited_ = was_doubtful_ = was_restless_ = false;
 }
 

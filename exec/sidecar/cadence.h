@@ -37,6 +37,8 @@ class Cadence {
   void OnStir(Instant now);  // It has written, called, or been waited on.
   void OnRead(Instant now);
   void OnFed(Instant now, size_t messages, bool more_waits);
+  // A thread begins to wait for the pair, and then so many do.
+  void OnWait(size_t waiters);
   void Hold(Instant now);  // It is given nothing more in this step.
 
   size_t Allowance(Instant now) const;  // messages that it may be given now
@@ -50,9 +52,12 @@ class Cadence {
   Instant opened() const { return opened_; }  // when the program was first fed after its last rest
   Instant next_look() const { return is_clear() ? kNever : next_look_; }
   size_t batch() const { return batch_; }
+  // If not, a socket gets one share of the batch at a time. A backlog in one would hold up the step for all others.
+  bool allows_backlog() const { return !is_restless() && !follows_waits_; }
 
   // A batch is what a death leaves in doubt if the program has outside effects. It starts small, doubles with each
-  // clean step that it has limited, and halves with each step that needed a doubtful commit.
+  // step that it has limited, and halves with each step that needed a doubtful commit. But such a step may take three
+  // round trips to the pair, and threads that wait together share theirs.
   static constexpr size_t kSmallestBatch = 3, kLargestBatch = 2048;
 
  private:
@@ -60,6 +65,7 @@ class Cadence {
 
   void Open(Instant now);
   void Enter(State state, Instant now);
+  size_t NextBatch() const;
   bool IsOutOfPatience(Instant now, Activity activity) const;
 
   State state_ = State::kClear;
@@ -71,7 +77,10 @@ class Cadence {
   size_t batch_ = kSmallestBatch;
   size_t fed_ = 0;
   bool rest_seen_ = false;
+  bool follows_waits_ = false;  // The last step had some.
   // Of this step:
+  size_t waits_ = 0;
+  size_t most_waiters_ = 0;
   bool was_limited_ = false;
   bool was_doubtful_ = false;
   bool was_restless_ = false;

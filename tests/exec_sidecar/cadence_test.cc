@@ -35,6 +35,20 @@ class CadenceTest : public testing::Test {
     ASSERT_EQ(RunFor(1ms), Commit::kClean);
   }
 
+  // Each thread waits for the pair once for so many of its messages. Returns how many round trips the step takes.
+  size_t StepWithWaits(size_t threads, size_t messages_a_wait = 1) {
+    size_t waits = std::max<size_t>(cadence.Allowance(now) / messages_a_wait, 1), round_trips = 0;
+    FeedBatch();
+    for (; waits != 0; ++round_trips) {
+      for (size_t waiters = 1; waiters <= threads && waits != 0; ++waiters, --waits) cadence.OnWait(waiters);
+      pending.deadline = now;
+      EXPECT_EQ(RunFor(0s), Commit::kDoubtful);
+      cadence.OnStir(now += 1ms);
+    }
+    EXPECT_EQ(RunFor(1ms), Commit::kClean);
+    return round_trips;
+  }
+
   Instant now = Instant(1h);
   Cadence cadence;
   Cadence::Pending pending;
@@ -172,6 +186,28 @@ TEST_F(CadenceTest, TheBatchGrowsWithCleanStepsAndShrinksWithEffects) {
   EXPECT_EQ(cadence.Allowance(now), Cadence::kLargestBatch);
   for (int step = 0; step < 12; ++step) StepWithEffect();
   EXPECT_EQ(cadence.Allowance(now), Cadence::kSmallestBatch);
+}
+
+TEST_F(CadenceTest, ThreadsThatWaitForThePairTogetherAreEachGivenABatch) {
+  constexpr size_t kThreads = 400;
+  for (int step = 0; step < 7; ++step) StepWithWaits(kThreads);
+  for (int step = 0; step < 20; ++step) {
+    EXPECT_EQ(cadence.Allowance(now), kThreads * Cadence::kSmallestBatch);
+    EXPECT_FALSE(cadence.allows_backlog());
+    EXPECT_EQ(StepWithWaits(kThreads), 3U);
+  }
+}
+
+TEST_F(CadenceTest, OneThreadWithAnEffectForEachMessageNeverHasMoreThanThreeInDoubt) {
+  for (int step = 0; step < 20; ++step) {
+    EXPECT_EQ(cadence.Allowance(now), 3U);
+    StepWithWaits(1);
+  }
+}
+
+TEST_F(CadenceTest, AProgramWithOneEffectForAllItHasReadCatchesUpInLargeBatches) {
+  for (int step = 0; step < 12; ++step) StepWithWaits(1, SIZE_MAX);
+  EXPECT_EQ(cadence.Allowance(now), Cadence::kLargestBatch);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ inline uint64_t OwnCall(int descriptor) { return kOwnCallMark | static_cast<uint
 // `ioctl(-1, kAskForConnection)` stops in the filter, and returns a new connection to the sidecar. No stranger can make
 // that call, and it needs neither a descriptor nor a path.
 inline constexpr uint32_t kAskForConnection = 0x48584301;
+inline constexpr uint32_t kOpenedNamedPipe = 0x48584302;  // likewise, but it only tells the sidecar so
 
 // Names a file, pipe or socket. It is never zero.
 inline uint64_t IdentityOf(const struct stat& file) { return (uint64_t{file.st_dev} << 40 ^ file.st_ino) | 1ULL << 63; }

@@ -12,7 +12,6 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
-#include <set>
 #include <span>
 
 namespace hitless::exec {
@@ -57,15 +56,6 @@ pid_t StatusField(pid_t thread, std::string_view name) {
     if (line.starts_with(name)) return std::stoi(line.substr(name.size()));
   }
   return 0;
-}
-
-// The children that the sidecar had before it started the program, as after `server & exec hitless exec`.
-const std::set<pid_t>& InheritedChildren() {
-  static const std::set<pid_t> inherited = [] {
-    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-    return std::set<pid_t>(std::istream_iterator<pid_t>(children), {});
-  }();
-  return inherited;
 }
 
 bool Reads(pid_t process, uint64_t pipe) {
@@ -126,9 +116,24 @@ bool EnclosesDescriptors(const seccomp_notif& call) {
   return false;
 }
 
+// The filter stops these only for the InheritedInputs.
+bool CopiesInput(const seccomp_notif& call) {
+  static const int copying[] = {SYS_dup, SYS_dup3, seccomp_syscall_resolve_name("dup2")};
+  if (NumberOf(call) != SYS_fcntl) return std::ranges::count(copying, NumberOf(call)) != 0;
+  return IntegerOf(call, 1) == F_DUPFD || IntegerOf(call, 1) == F_DUPFD_CLOEXEC;
+}
+
 bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 3); }
 
 }  // namespace
+
+const std::set<pid_t>& InheritedChildren() {
+  static const std::set<pid_t> inherited = [] {
+    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+    return std::set<pid_t>(std::istream_iterator<pid_t>(children), {});
+  }();
+  return inherited;
+}
 
 // The sidecar is a subreaper, so all of the program's processes stay its descendants. It may also adopt the orphans of
 // others, but those lack the filter.
@@ -192,8 +197,10 @@ std::string_view Effects::EscapeOf(const seccomp_notif& call) {
       return (IntegerOf(call, 2) & SHM_RDONLY) == 0 ? "it uses System V shared memory" : "";
     case SYS_sendmsg:
       return PassesDescriptorsOut(call) ? "it has passed a descriptor to another program" : "";
+    case SYS_ioctl:
+      return IntegerOf(call, 0) == -1 && IntegerOf(call, 1) == kOpenedNamedPipe ? "it reads a named pipe" : "";
     default:
-      return {};
+      return CopiesInput(call) ? "it has copied a descriptor of its input" : "";
   }
 }
 
@@ -223,6 +230,13 @@ Reach Effects::ReachOf(const seccomp_notif& call) {
     case SYS_rt_sigqueueinfo:
     case SYS_rt_tgsigqueueinfo:
       return IsOfProgram(IntegerOf(call, 0)) ? Reach::kInside : Reach::kOutside;
+    case SYS_read:
+    case SYS_readv:
+    case SYS_preadv2:
+    case SYS_recvfrom:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+      return Reach::kInput;
     case SYS_socket:
     case SYS_mmap:
     case SYS_shmat:

@@ -4,6 +4,7 @@
 #include <linux/seccomp.h>
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "own_call.h"
@@ -16,9 +17,12 @@ namespace hitless::exec {
 enum class Reach {
   kInside,  // only the program's own processes can learn of it
   kLog,     // the sidecar's standard error
+  kInput,   // It takes some of the InheritedInputs.
   kOutside,
 };
 
+// The children that the sidecar had before it started the program, as after `server & exec hitless exec`.
+const std::set<pid_t>& InheritedChildren();
 bool IsOfProgram(pid_t thread);
 pid_t ProcessOf(const seccomp_notif& call);
 bool AsksForConnection(const seccomp_notif& call);

@@ -42,7 +42,7 @@ void Fence::OnCall(const seccomp_notif& call) {
   if (!escape.empty()) work_.FenceEverySend(escape);
   const bool is_free = work_.IsAllSafe() && !commons_.holds_output();
   const Reach reach = is_free ? Reach::kInside : escape.empty() ? effects_.ReachOf(call) : Reach::kOutside;
-  if (reach == Reach::kInside) {
+  if (reach == Reach::kInside || (reach == Reach::kInput && !work_.HasOpenSends())) {
     filter_.Continue(call.id);
     return;
   }

@@ -11,16 +11,17 @@
 #include <sstream>
 
 #include "channel.h"
+#include "fence/inputs.h"
 #include "own_call.h"
 
 namespace hitless::exec {
 namespace {
 
 // The calls by which nobody outside can learn anything. Any other is stopped, also one that is newer than this list.
-// To close a descriptor, shut it down or take input from it tells no more than the program's death would.
+// To close a descriptor or shut it down tells no more than the program's death would.
 constexpr char kUnseen[] = R"(
-  read readv pread64 preadv preadv2 recvfrom recvmsg recvmmsg accept accept4 getdents getdents64 lseek readahead fadvise64
-  close close_range shutdown dup dup2 dup3 pipe pipe2 socketpair eventfd eventfd2 memfd_create pidfd_open
+  pread64 preadv accept accept4 getdents getdents64 lseek readahead fadvise64
+  close close_range shutdown pipe pipe2 socketpair eventfd eventfd2 memfd_create pidfd_open
   getsockname getpeername getsockopt setsockopt
   poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait epoll_pwait epoll_pwait2
   inotify_init inotify_init1 inotify_add_watch inotify_rm_watch io_setup io_getevents io_pgetevents io_destroy
@@ -40,19 +41,40 @@ constexpr char kUnseen[] = R"(
   setuid setgid setreuid setregid setresuid setresgid setfsuid setfsgid setgroups capget capset
   prctl arch_prctl personality seccomp chroot unshare setns
 )";
+// These are unseen too, unless their descriptor is one of the InheritedInputs.
+constexpr const char* kOfInput[] = {"read",     "readv", "preadv2", "recvfrom", "recvmsg",
+                                    "recvmmsg", "dup",   "dup2",    "dup3"};
 constexpr const char* kMayBeOwn[] = {"write", "writev", "sendto", "sendmsg", "connect"};
 
-// Allows the call, or only those uses of it that meet the condition. An architecture may lack some calls.
-void Allow(scmp_filter_ctx rules, const char* call, std::optional<scmp_arg_cmp> condition = std::nullopt) {
+// Allows the call, or only those uses of it that meet the conditions. An architecture may lack some calls.
+void Allow(scmp_filter_ctx rules, const char* call, std::initializer_list<scmp_arg_cmp> conditions = {}) {
   const int number = seccomp_syscall_resolve_name(call);
-  if (number >= 0)
-    seccomp_rule_add_array(rules, SCMP_ACT_ALLOW, number, condition ? 1 : 0, condition ? &*condition : nullptr);
+  if (number >= 0) seccomp_rule_add_array(rules, SCMP_ACT_ALLOW, number, conditions.size(), conditions.begin());
 }
+void Allow(scmp_filter_ctx rules, const char* call, scmp_arg_cmp condition) { Allow(rules, call, {condition}); }
 
 scmp_arg_cmp Masked(unsigned argument, uint64_t mask, uint64_t value) {
   return {argument, SCMP_CMP_MASKED_EQ, mask, value};
 }
 scmp_arg_cmp Is(unsigned argument, uint32_t value) { return Masked(argument, UINT32_MAX, value); }
+
+void AllowOtherInput(scmp_filter_ctx rules) {
+  const auto allow = [&](scmp_arg_cmp descriptors) {
+    for (const char* const call : kOfInput) Allow(rules, call, descriptors);
+    for (const int command : {F_DUPFD, F_DUPFD_CLOEXEC}) Allow(rules, "fcntl", {descriptors, Is(1, command)});
+  };
+  // A rule takes one condition for each argument, so the gaps between the inputs are covered by aligned blocks.
+  uint32_t first = 0;
+  for (const uint32_t input : InheritedInputs()) {
+    while (first < input) {
+      const uint32_t size = 1U << std::countr_zero(first | std::bit_floor(input - first));
+      allow(Masked(0, ~(size - 1), first));
+      first += size;
+    }
+    first = input + 1;
+  }
+  allow({0, SCMP_CMP_GE, first});
+}
 
 void AllowUnseen(scmp_filter_ctx rules) {
   std::istringstream calls(kUnseen);
@@ -64,7 +86,7 @@ void AllowUnseen(scmp_filter_ctx rules) {
   Allow(rules, "mmap", Masked(3, MAP_ANONYMOUS, MAP_ANONYMOUS));
   Allow(rules, "socket", Is(0, AF_UNIX));
   Allow(rules, "kill", Is(1, 0));
-  for (const int command : {F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETLK, F_GETPIPE_SZ}) {
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETLK, F_GETPIPE_SZ}) {
     Allow(rules, "fcntl", Is(1, command));
   }
   for (const int request : {FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ, TCGETS, TIOCGWINSZ, TIOCGPGRP, SIOCGIFINDEX,
@@ -80,6 +102,7 @@ std::vector<sock_filter> Compile() {
   seccomp_attr_set(rules.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_NOTIFY);
   seccomp_attr_set(rules.get(), SCMP_FLTATR_CTL_OPTIMIZE, kBinaryTree);
   AllowUnseen(rules.get());
+  AllowOtherInput(rules.get());
   const Descriptor file(memfd_create("filter", MFD_CLOEXEC));
   if (seccomp_export_bpf(rules.get(), file.get()) != 0) return {};
   std::vector<sock_filter> instructions(BPF_MAXINSNS);

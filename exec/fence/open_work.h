@@ -21,6 +21,7 @@ class OpenWork {
   virtual ~OpenWork() = default;
 
   virtual bool IsAllSafe() const = 0;
+  virtual bool HasOpenSends() = 0;
   // Returns a mark that stands for all that the program has read and sent so far. Marks get their fates in order.
   virtual uint64_t Await(Urgency urgency) = 0;
   virtual Fate FateOf(uint64_t mark) const = 0;

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 
 struct ScriptedWork : OpenWork {
   bool IsAllSafe() const override { return FateOf(mark) == Fate::kSafe; }
+  bool HasOpenSends() override { return false; }
   Fate FateOf(uint64_t of) const override { return fates.contains(of) ? fates.at(of) : Fate::kOpen; }
   uint64_t Await(Urgency urgency) override {
     ++(urgency == Urgency::kEffect ? effects : outputs);
@@ -47,7 +48,7 @@ class FenceTest : public ::testing::Test {
     fs::create_directory(folder);
     fflush(nullptr);
     const Descriptor output(open((folder / "output").c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
-    dup2(output.get(), STDOUT_FILENO);
+    dup2(output.get(), STDERR_FILENO);
     fence.emplace(poller, work, commons, commons_file.get(), [](Descriptor, pid_t) {});
   }
   ~FenceTest() override {
@@ -55,7 +56,7 @@ class FenceTest : public ::testing::Test {
     fence.reset();
     fflush(nullptr);
     if (HasFailure()) Put(own_output.get(), Output());
-    dup2(own_output.get(), STDOUT_FILENO);
+    dup2(own_output.get(), STDERR_FILENO);
     fs::remove_all(folder);
   }
 
@@ -93,7 +94,7 @@ class FenceTest : public ::testing::Test {
 
   const fs::path folder = fs::temp_directory_path() / fmt::format("hitless-fence-{}", getpid());
   const fs::path ledger = folder / "ledger";
-  const Descriptor own_output{dup(STDOUT_FILENO)};
+  const Descriptor own_output{dup(STDERR_FILENO)};
   const Descriptor commons_file{memfd_create("commons", 0)};
   Poller poller;
   ScriptedWork work;
@@ -173,9 +174,9 @@ TEST_F(FenceTest, ChildThatReadsAPipeWaitsInItsTurn) {
 
 TEST_F(FenceTest, OutputReturnsAtOnceAndIsPassedOnAfterTheCommit) {
   EXPECT_FALSE(IsStopped([] {
-    Put(STDOUT_FILENO, "one\n");
+    Put(STDERR_FILENO, "one\n");
     const iovec pieces[] = {{const_cast<char*>("tw"), 2}, {const_cast<char*>("o\n"), 2}};
-    syscall(SYS_writev, dup(STDOUT_FILENO), pieces, 2);
+    syscall(SYS_writev, dup(STDERR_FILENO), pieces, 2);
   }));
   EXPECT_EQ(work.outputs, 2);
   EXPECT_EQ(Output(), "");
@@ -185,7 +186,7 @@ TEST_F(FenceTest, OutputReturnsAtOnceAndIsPassedOnAfterTheCommit) {
 }
 
 TEST_F(FenceTest, OutputThatIsLeftAtADeathIsMarkedLineByLine) {
-  Start([] { Put(STDOUT_FILENO, "one\ntw"), Put(STDOUT_FILENO, "o\nthr"); });
+  Start([] { Put(STDERR_FILENO, "one\ntw"), Put(STDERR_FILENO, "o\nthr"); });
   RunToEnd();
   fence->Finish();
   EXPECT_EQ(Output(), fmt::format("{0}one\n{0}two\n{0}thr\n", HeldOutput::kUndone));
@@ -193,7 +194,7 @@ TEST_F(FenceTest, OutputThatIsLeftAtADeathIsMarkedLineByLine) {
 
 TEST_F(FenceTest, OutputThatIsTooLongToHoldWaitsAndKeepsItsPlace) {
   const std::string much(5 << 20, 'x');
-  ASSERT_TRUE(IsStopped([&] { Put(STDOUT_FILENO, "first"), Put(STDOUT_FILENO, much), Put(STDOUT_FILENO, "last"); }));
+  ASSERT_TRUE(IsStopped([&] { Put(STDERR_FILENO, "first"), Put(STDERR_FILENO, much), Put(STDERR_FILENO, "last"); }));
   MakeSafe();
   fence->Finish();
   EXPECT_TRUE(Output() == "first" + much + "last");
@@ -201,7 +202,7 @@ TEST_F(FenceTest, OutputThatIsTooLongToHoldWaitsAndKeepsItsPlace) {
 
 TEST_F(FenceTest, FileInPlaceOfStandardOutputIsNoOutput) {
   const Descriptor file = Ledger();
-  EXPECT_TRUE(IsStopped([&] { dup2(file.get(), STDOUT_FILENO), Put(STDOUT_FILENO, "entry"); }));
+  EXPECT_TRUE(IsStopped([&] { dup2(file.get(), STDERR_FILENO), Put(STDERR_FILENO, "entry"); }));
 }
 
 TEST_F(FenceTest, SharedMappingWaitsAndMakesEverySendWait) {

@@ -1,8 +1,13 @@
-"""What lies outside the program, though it has come with the sidecar: its standard output, and its earlier children."""
+"""What lies outside the program, though it has come with the sidecar: its standard streams and earlier children."""
 
+import contextlib
+import os
+import signal
 import subprocess
 import sys
+import time
 
+import hitless
 import pytest
 from lab import _PRELUDE, BIN, TIMEOUT_S, eventually
 
@@ -57,7 +62,9 @@ def test_a_log_that_has_failed_is_no_longer_held(under, peer, port):
     with open("/dev/full", "w") as full:
         sidecar = under(STORES % 2, stderr=full)
     association = peer.connect(port)
-    eventually(lambda: (peer.send(association, b"more"), sidecar.poll())[1])
+    with contextlib.suppress(hitless.NoAssociation):
+        eventually(lambda: (peer.send(association, b"more"), sidecar.poll())[1])
+    assert sidecar.wait(TIMEOUT_S) != 0
 
 
 def test_no_answer_runs_ahead_of_the_standard_output(under, peer, port):
@@ -90,3 +97,26 @@ os.kill(os.getpid(), signal.SIGKILL)
     peer.send(association, b"end")
     assert peer.await_last(b"end") == [b"end"]
     assert aside.payloads() == [b"charge"]
+
+
+@pytest.mark.parametrize("orders", ["0", "os.dup(0)", "os.open('orders', os.O_RDONLY)"])
+def test_input_that_outlives_the_program_is_not_taken_ahead_of_the_commit(under, peer, port, tmp_path, orders):
+    text = f"""
+orders, ours = {orders}, listening().accept()[0]
+while order := os.read(orders, 3):
+    ours.send(order)
+"""
+    os.mkfifo(tmp_path / "orders")
+    with open(tmp_path / "orders", "r+b", 0) as pipe:
+        stdin = subprocess.DEVNULL if "open" in orders else pipe
+        first = under(text, stdin=stdin)
+        peer.connect(port)
+        pipe.write(b"...")
+        peer.await_last(b"...")
+        first.send_signal(signal.SIGSTOP)
+        pipe.write(b"".join(b"%03d" % number for number in range(50)))
+        time.sleep(0.1)
+        first.kill()
+        first.wait()
+        under(text, stdin=stdin)
+        assert len(peer.await_last(b"049")) >= 50  # The order in its hands dies with it.

@@ -13,17 +13,18 @@
 #include <cstdint>
 #include <cstring>
 
+#include "outbox.h"
 #include "own_call.h"
 
 // What the preloaded library and the sidecar share. docs/exec.md has the picture.
 //
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
 // The pair is the connection of the call that made the socket, so that needs no second descriptor.
-// Messages travel over it as records. Every other call is a request, on a connection of its own. What a send or
-// a receive must know lies in shared memory.
+// Messages travel over it as records, but for the small writes that go by the Outbox. Every other call is a request, on
+// a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000b;
+inline constexpr uint32_t kChannelVersion = 0x4858000c;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -88,6 +89,8 @@ struct Outbound {
   uint64_t step = 0;        // of Commons::steps, taken before the write
   uint32_t by_address = 0;  // nonzero if it is for the peer, whichever association that has
 };
+
+using WriteOutbox = Outbox<Outbound>;
 
 // What a write takes of its association's credit.
 inline int32_t CreditFor(size_t size) { return static_cast<int32_t>(size) + 64; }
@@ -154,6 +157,19 @@ class SocketNames {
   Both names_;
 };
 
+// At least as many as the records that wait for the program in one socket. An end or a hang-up counts as a record that
+// is never removed.
+class Backlog {
+ public:
+  void Reset(uint64_t cookie) { word_ = cookie << 32; }
+  void Add() { ++word_; }     // before it is written
+  void Remove() { --word_; }  // after it has been read
+  bool IsEmpty(uint64_t cookie) const { return word_ == cookie << 32; }
+
+ private:
+  std::atomic<uint64_t> word_;
+};
+
 struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
   Latch ready;                   // opened when the call that has made the socket is done
@@ -171,6 +187,7 @@ struct SocketSlot {
   SocketNames names;
 
   std::atomic<uint32_t> closers;           // calls of close that the sidecar has yet to hear of
+  std::atomic<uint32_t> writes_in_socket;  // None may pass these by the outbox.
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
@@ -226,6 +243,9 @@ struct Commons {
   std::array<std::atomic<uint64_t>, kSlots / 64> written;
 
   FenceCommons fence;
+  WriteOutbox outbox;
+  std::atomic<uint32_t> feeds;  // grows after any of the backlogs has
+  std::array<Backlog, kSlots> backlogs;
 
   std::atomic<uint32_t> sockets_used;  // no slot beyond these has been
   std::array<SocketSlot, kSlots> sockets;
@@ -251,11 +271,12 @@ enum class Call : uint32_t {
   kClosed,     // a descriptor of the socket has just been closed
   kGetOption,  // level, name; the argument goes both ways
   kSetOption,
-  kComplain,  // a sentence, to be logged once
-  kRoom,      // association, or zero for all, and stream; answered once each has credit, or the socket is full
-  kFence,     // answered once all writes so far are safe, or never will be
-  kJoin,      // this process is about to read or send for the first time
-  kExit,      // whether it has finished all its messages
+  kComplain,    // a sentence, to be logged once
+  kRoom,        // association, or zero for all, and stream; answered once each has credit, or the socket is full
+  kFence,       // answered once all writes so far are safe, or never will be
+  kJoin,        // this process is about to read or send for the first time
+  kAwaitInput,  // a value of Commons::feeds; the connection is closed once that has changed
+  kExit,        // whether it has finished all its messages
 };
 
 using Token = std::array<char, 32>;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "preload/holds.h"
+#include "preload/polls.h"
 
 namespace hitless::exec {
 namespace {
@@ -172,6 +173,7 @@ Result Close(const Handle& handle) {
   CopyForHolders(handle);
   ++handle.slot().closers;
   const Result result = Checked(syscall(SYS_close, handle.descriptor));
+  ForgetPolled(handle.descriptor);
   Ask(handle, {Call::kClosed});
   return result;
 }

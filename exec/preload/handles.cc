@@ -10,6 +10,7 @@
 #include "preload/calls.h"
 #include "preload/holds.h"
 #include "preload/jumps.h"
+#include "preload/polls.h"
 
 namespace hitless::exec {
 namespace {
@@ -156,6 +157,7 @@ bool HasSocket(bool inheritable) {
 
 // A child of vfork shares our memory but not our descriptors, so an entry is only ever replaced, and never cleared.
 void NoteCopy(int from, int to) {
+  ForgetPolled(to);
   if (IsListed(from) && IsListed(to) && slot_of[from] != 0) slot_of[to] = slot_of[from].load();
 }
 
@@ -186,7 +188,7 @@ Answer Ask(const Handle& handle, const Question& question) {
   enclosure.Enclose(asked, question.brings_socket ? connection.get() : -1, question.enclosure);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
   if (commons) ++TheCommons().waits;
-  if (question.is_news) return {};
+  if (question.is_news) return {.enclosure = std::move(connection)};
 
   Answer answer;
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
@@ -211,6 +213,7 @@ Result TakeSocket(Answer answer, int flags) {
   if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
   slot_of[descriptor] = answer.reply.value + 1;
+  ForgetPolled(descriptor);
   return descriptor;
 }
 

@@ -59,7 +59,8 @@ Result PeekHeader(int descriptor, Inbound& header) {
 
 void Discard(const Handle& handle) {
   msghdr nowhere{};
-  RawReceive(handle.descriptor, &nowhere, MSG_DONTWAIT);
+  if (RawReceive(handle.descriptor, &nowhere, MSG_DONTWAIT | MSG_TRUNC) <= 0) return;
+  if (handle.slot().cookie == handle.cookie) TheCommons().backlogs[handle.index].Remove();
 }
 
 void Remove(const Handle& handle, const Inbound& header) {

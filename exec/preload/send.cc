@@ -8,6 +8,9 @@
 namespace hitless::exec {
 namespace {
 
+using Cell = WriteOutbox::Cell;
+using Receipt = WriteOutbox::Receipt;
+
 constexpr int kEndings = SCTP_EOF | SCTP_ABORT;
 constexpr size_t kMaxDestinations = 8;
 
@@ -161,6 +164,51 @@ std::atomic<int32_t>* CreditOf(const sctp_sndrcvinfo& info) {
   return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id ? &slot.credit : nullptr;
 }
 
+// Null if the write must go by the socket, which also reports a buffer at address zero.
+Cell* ClaimCell(const Handle& handle, const Outbound& header, std::span<const iovec> buffers) {
+  Commons& commons = TheCommons();
+  const std::atomic<int32_t>* const credit = CreditOf(header.info);
+  const bool fits = header.size <= WriteOutbox::kLargest && std::ranges::all_of(buffers, &iovec::iov_base);
+  const bool may_pass = credit && *credit > 0 && !commons.SlotOf(header.info.sinfo_assoc_id).connecting &&
+                        handle.slot().writes_in_socket == 0;
+  return fits && may_pass ? commons.outbox.Claim() : nullptr;
+}
+
+Result Post(const Handle& handle, Cell& cell, const Outbound& header, std::span<const iovec> buffers, bool is_fenced) {
+  cell.receipt = is_fenced ? Receipt::kAwaited : Receipt::kUnwanted;
+  cell.socket = handle.index;
+  cell.cookie = handle.cookie;
+  cell.header = header;
+  void* end = cell.bytes.data();
+  for (const iovec& buffer : buffers) end = mempcpy(end, buffer.iov_base, buffer.iov_len);
+  if (!TheCommons().outbox.Post(cell)) return header.size;
+  Outbound nothing;
+  iovec piece{&nothing, sizeof nothing};
+  const msghdr record{.msg_iov = &piece, .msg_iovlen = 1};
+  const bool is_hung_up =
+      handle.IsCurrent() && RawSend(handle.descriptor, &record, MSG_DONTWAIT | MSG_NOSIGNAL) == -EPIPE;
+  return is_hung_up ? -EPIPE : Result{header.size};
+}
+
+Result WriteToSocket(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
+  ++handle.slot().writes_in_socket;
+  const Result written = Write(handle, header, buffers, flags);
+  if (written < 0) --handle.slot().writes_in_socket;
+  if (written >= 0) TheCommons().WrittenWord(handle.index) |= Commons::WrittenBit(handle.index);
+  return written;
+}
+
+Result AwaitReceipt(const Handle& handle, Cell& cell) {
+  constexpr timespec kLookForSidecar{0, 100'000'000};
+  ++TheCommons().waits;
+  for (cell.AwaitReceipt(kLookForSidecar); cell.receipt == Receipt::kAwaited; cell.AwaitReceipt(kLookForSidecar)) {
+    if (handle.IsHungUp() && cell.receipt == Receipt::kAwaited) return -ECONNRESET;
+  }
+  const bool is_safe = cell.receipt == Receipt::kSafe;
+  TheCommons().outbox.Free(cell);
+  return is_safe ? 0 : -ECONNRESET;
+}
+
 // A process that has no descriptor to ask with goes on without credit, until the sidecar says that its socket is full.
 Result AwaitRoom(const Handle& handle, const sctp_sndrcvinfo& info, int flags) {
   const bool is_to_all = (info.sinfo_flags & SCTP_SENDALL) != 0;
@@ -204,10 +252,13 @@ Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> b
   }
   Join();
   if (const Result failed = AwaitRoom(handle, info, flags)) return failed;
+  pthread_testcancel();
+  const bool is_fenced = commons.fences_sends;
+  Cell* const cell = ClaimCell(handle, header, buffers);
   header.step = ++commons.steps;
-  const Result written = Write(handle, header, buffers, flags);
+  const Result written =
+      cell ? Post(handle, *cell, header, buffers, is_fenced) : WriteToSocket(handle, header, buffers, flags);
   if (written < 0) return written;
-  commons.WrittenWord(handle.index) |= Commons::WrittenBit(handle.index);
   ++commons.steps;
   if (commons.muted) return -ECONNRESET;
 
@@ -217,7 +268,9 @@ Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> b
     Ask(handle, {Call::kRoom, info.sinfo_assoc_id});
     if (handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);
   }
-  const Result fenced = commons.fences_sends ? AwaitSafety(handle) : 0;
+  const Result fenced = cell && is_fenced      ? AwaitReceipt(handle, *cell)
+                        : commons.fences_sends ? AwaitSafety(handle)
+                                               : 0;
   return fenced < 0 ? fenced : written;
 }
 

@@ -1,4 +1,4 @@
-// The waits of libc that this library stands in front of, only to learn that a thread is done with its last message.
+// The waits of libc that this library stands in front of, to learn that a thread is done with its last message.
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "preload/calls.h"
+#include "preload/polls.h"
 
 namespace {
 
@@ -32,7 +33,7 @@ int OurPoll(pollfd* watches, nfds_t count, int timeout) __asm__("poll");
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) __asm__("ppoll");
 int OurPoll(pollfd* watches, nfds_t count, int timeout) {
   NoteWait(watches, count);
-  return HITLESS_NEXT(poll)(watches, count, timeout);
+  return PollMany(watches, count, timeout);
 }
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) {
   NoteWait(watches, count);

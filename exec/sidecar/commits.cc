@@ -55,7 +55,9 @@ Commits::Mark Commits::Hurry() {
   deadline_ = context_.now;
   awaited_since_ = std::min(awaited_since_, context_.now);
   OnStir();
-  return awaited_ = ++context_.commons.steps;
+  waits_.push_back(awaited_ = ++context_.commons.steps);
+  cadence_.OnWait(waits_.size());
+  return awaited_;
 }
 
 Commits::Mark Commits::Hasten() {
@@ -68,7 +70,19 @@ Commits::Fate Commits::FateOf(Mark mark) const {
   return mark <= safe_ ? Fate::kSafe : Fate::kOpen;
 }
 
+bool Commits::HasOpenSends() {
+  context_.outflow.CollectWrites();
+  return FateOf(written_) != Fate::kSafe;
+}
+
 void Commits::OnFence(Caller caller) { senders_.emplace_back(Hurry(), std::move(caller)); }
+
+void Commits::OnFence(WriteOutbox::Cell& cell) { senders_.emplace_back(Hurry(), &cell); }
+
+void Commits::Release(Sender& sender, bool is_safe) {
+  if (Caller* const caller = std::get_if<Caller>(&sender)) return caller->Finish(is_safe ? 0 : ECONNRESET);
+  std::get<WriteOutbox::Cell*>(sender)->GiveReceipt(is_safe);
+}
 
 void Commits::AssumeUnseenEffects() {
   sees_effects_ = false;
@@ -93,6 +107,7 @@ void Commits::OnRead(const Association& association, bool is_message, Errand err
 }
 
 void Commits::OnWritten(Errand errand) {
+  written_ = std::max<Mark>(context_.commons.steps, committed_ + 1);
   --balance_;
   uncounted_writes_.push_back(errand);
 }
@@ -143,8 +158,8 @@ bool Commits::MayRest() const {
 
 Instant Commits::Turn() {
   const Instant now = context_.now;
-  const bool awaits_pair = awaited_ > safe_;
   Collect();
+  const bool awaits_pair = awaited_ > safe_;
   if (context_.clearance.Ask()) Collect();
   Instant due = kNever;
   if (died_at_ != kNever) {
@@ -247,8 +262,9 @@ void Commits::PollSafety() {
   safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
   if (void_.second != UINT64_MAX && exposed_ >= safe_) context_.commons.safe_steps = safe_;
   if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
+  while (!waits_.empty() && waits_.front() <= safe_) waits_.pop_front();
   for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
-    senders_.front().second.Finish(FateOf(senders_.front().first) == Fate::kSafe ? 0 : ECONNRESET);
+    Release(senders_.front().second, FateOf(senders_.front().first) == Fate::kSafe);
   }
 }
 
@@ -362,7 +378,7 @@ void Commits::WriteOff(bool is_undone) {
   context_.clearance.Forget();
   context_.forwards = {};
   awaited_since_ = kNever;
-  for (auto& [mark, sender] : std::exchange(senders_, {})) sender.Finish(ECONNRESET);
+  for (auto& [mark, sender] : std::exchange(senders_, {})) Release(sender, /*is_safe=*/false);
 }
 
 }  // namespace hitless::exec

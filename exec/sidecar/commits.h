@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "fence/open_work.h"
 #include "sidecar/association.h"
 #include "sidecar/cadence.h"
@@ -35,7 +37,9 @@ class Commits {
   Mark Hasten();  // the next commit, for which no thread waits
   bool IsAccepted(Mark mark) const { return mark <= safe_; }
   Fate FateOf(Mark mark) const;
+  bool HasOpenSends();
   void OnFence(Caller caller);
+  void OnFence(WriteOutbox::Cell& cell);
   // For a program that may have effects which nobody sees. Each send then waits, and no read is undone.
   void AssumeUnseenEffects();
 
@@ -66,6 +70,9 @@ class Commits {
  private:
   enum class Exit { kNone, kFinished, kUnfinished };
 
+  using Sender = std::variant<Caller, WriteOutbox::Cell*>;
+
+  static void Release(Sender& sender, bool is_safe);
   Mark Hurry();
   void Collect();
   bool MayRest() const;
@@ -88,9 +95,11 @@ class Commits {
   Mark safe_;
   Mark exposed_;  // The program may have any effect up to here without asking.
   Mark awaited_ = 0;
+  Mark written_ = 0;  // stands for all writes that have been collected
   // Marks after the first and up to the second are void. That is open-ended while the program holds such work.
   std::pair<Mark, Mark> void_{0, 0};
-  std::deque<std::pair<Mark, Caller>> senders_;
+  std::deque<Mark> waits_;  // one for each thread whose mark is not safe yet
+  std::deque<std::pair<Mark, Sender>> senders_;
   Instant awaited_since_ = kNever;
   Instant deadline_ = kNever;
   Instant output_since_ = kNever;  // a line of the log has been waiting

@@ -136,7 +136,7 @@ Instant Inflow::Feed() {
       if (next->is_message() && next->is_suspect && allowance != 0)
         return FeedSuspect(socket) ? context_.now : context_.now + kLookForHunger;
       // A backlog in the socket would keep a restless program from ever resting.
-      const bool is_behind = cadence.is_restless() && socket.pipe.has_unread();
+      const bool is_behind = !cadence.allows_backlog() && socket.pipe.has_unread();
       const size_t most = is_behind ? 0 : std::min(share, allowance);
       if (most != 0 || !next->is_message()) context_.commits.OnStir();
       const size_t fed = sockets.Feed(socket, most);

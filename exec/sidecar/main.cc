@@ -112,6 +112,7 @@ class Supervisor : private OpenWork {
  private:
   // The fence outlasts a stack.
   bool IsAllSafe() const override { return commons_.is_all_safe(); }
+  bool HasOpenSends() override { return stack_->commits().HasOpenSends(); }
   uint64_t Await(Urgency urgency) override {
     NoteOrphans();  // What a wrapper does next says nothing of what its dead child had read.
     return stack_->commits().Await(urgency);

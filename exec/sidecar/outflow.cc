@@ -23,6 +23,7 @@ Association* LaterFor(const Association& association, const Write& write) {
 // only for such a write, since it must keep its plug.
 void Outflow::CollectWrites() {
   SocketTable& sockets = context_.sockets;
+  CollectPosted();
   absl::erase_if(sockets.readable, [&](Socket* socket) { return sockets.backed_up.contains(socket); });
   for (uint32_t first = 0; first < sockets.slots(); first += 64) {
     for (uint64_t bits = context_.commons.WrittenWord(first); bits != 0; bits &= bits - 1) {
@@ -36,9 +37,55 @@ void Outflow::CollectWrites() {
   }
 }
 
+// A cell of a later step may have been posted after an earlier one of its thread that this search has just missed.
+void Outflow::CollectPosted() {
+  using Cell = WriteOutbox::Cell;
+  WriteOutbox& outbox = context_.commons.outbox;
+  const uint64_t step = context_.commons.steps;
+  outbox.TakePosted([&](Cell& cell) { return cell.header.step <= step && posted_.emplace_back(&cell); });
+  std::ranges::sort(posted_, {}, [](const Cell* cell) { return cell->header.step; });
+  while (!posted_.empty()) {
+    Cell& cell = *posted_.front();
+    posted_.pop_front();
+    const Outbound& header = cell.header;
+    Socket* const socket = context_.sockets.Find(cell.socket);
+    const bool is_taken = socket && socket->slot.cookie == cell.cookie && header.size <= cell.bytes.size();
+    if (is_taken) {
+      Take(*socket, {.info = header.info,
+                     .payload = {cell.bytes.begin(), cell.bytes.begin() + header.size},
+                     .step = header.step,
+                     .by_address = header.by_address != 0});
+    } else {
+      ++context_.counters.writes_lost;
+    }
+    if (cell.receipt == WriteOutbox::Receipt::kUnwanted) {
+      outbox.Free(cell);
+    } else if (is_taken) {
+      context_.commits.OnFence(cell);
+    } else {
+      cell.GiveReceipt(/*is_safe=*/false);
+    }
+  }
+}
+
+bool Outflow::MaySleepUntil(Instant due) {
+  constexpr Duration kWriteMayWait = 100us;
+  const bool is_soon = due <= context_.now + kWriteMayWait;
+  WriteOutbox& outbox = context_.commons.outbox;
+  outbox.SetAttention(is_soon ? WriteOutbox::Attention::kSoon : WriteOutbox::Attention::kLate);
+  return (is_soon && !context_.commons.fences_sends) || !outbox.HasPosted();
+}
+
+void Outflow::Take(Socket& socket, Write write) {
+  context_.inflow.CollectReads(socket);
+  context_.commits.OnStir();
+  Route(socket, std::move(write));
+}
+
 // A program that goes on writing cannot hold us here: this is more than its socket holds.
 void Outflow::Drain(Socket& socket) {
   constexpr int kMostRounds = 32;
+  CollectPosted();
   context_.commons.WrittenWord(socket.index) &= ~Commons::WrittenBit(socket.index);
   for (int round = 1; ReadWrites(socket); ++round) {
     if (round < kMostRounds) continue;
@@ -51,9 +98,9 @@ void Outflow::Drain(Socket& socket) {
 // Returns whether there may be more.
 bool Outflow::ReadWrites(Socket& socket) {
   const Pipe::Reading reading = socket.pipe.Read([&](Write write) {
-    context_.inflow.CollectReads(socket);
-    context_.commits.OnStir();
-    Route(socket, std::move(write));
+    CollectPosted();  // Some may have come before it.
+    Take(socket, std::move(write));
+    --socket.slot.writes_in_socket;
   });
   if (reading == Pipe::Reading::kGarbled) {
     context_.complaints.Add(

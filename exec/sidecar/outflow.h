@@ -12,6 +12,8 @@ class Outflow {
   explicit Outflow(Context& context) : context_(context) {}
 
   void CollectWrites();
+  // Afterwards a write wakes the sidecar, unless it can wait until then.
+  bool MaySleepUntil(Instant due);
   void Drain(Socket& socket);  // of its writes, and then of its reads
   void Route(Socket& socket, Write write);
   void OnWrite(Socket& socket, Association& association, Write write);
@@ -29,6 +31,8 @@ class Outflow {
   Instant last_part() const { return last_part_; }
 
  private:
+  void CollectPosted();
+  void Take(Socket& socket, Write write);
   bool ReadWrites(Socket& socket);
   void Queue(Association& association, Write write);
   void NotePart(Association& association);
@@ -36,6 +40,7 @@ class Outflow {
   void Congest(Socket& socket, Association& association);
 
   Context& context_;
+  std::deque<WriteOutbox::Cell*> posted_;  // by their steps
   Instant last_part_ = kLongAgo;
 };
 

@@ -41,7 +41,16 @@ std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
 
 }  // namespace
 
-Pipe::Pipe(SocketSlot& slot, Descriptor ours) : slot_(&slot), ours_(std::move(ours)) { SizeBuffer(ours_.get()); }
+Pipe::Pipe(Commons& commons, uint32_t index, Descriptor ours)
+    : commons_(&commons), slot_(&commons.sockets[index]), backlog_(&commons.backlogs[index]), ours_(std::move(ours)) {
+  SizeBuffer(ours_.get());
+  backlog_->Reset(slot_->cookie);
+}
+
+void Pipe::AddToBacklog() {
+  backlog_->Add();
+  ++commons_->feeds;
+}
 
 bool Pipe::Prepare(SocketSlot& slot, bool writable, int programs_end) {
   SizeBuffer(programs_end);
@@ -66,6 +75,7 @@ Pipe::Fed Pipe::Feed(size_t most_messages, bool takes_suspects) {
     Record& record = records_[written_];
     if (record.is_message() && (fed.messages == most_messages || (record.is_suspect && !takes_suspects))) break;
     if (record.role == Record::Role::kEnd) {
+      AddToBacklog();
       shutdown(ours_.get(), SHUT_WR);
     } else if (record.role != Record::Role::kSilent && !Transmit(record)) {
       fed.is_full = true;
@@ -140,7 +150,11 @@ bool Pipe::Transmit(Record& record) {
     if (write(file.get(), &record.payload[inline_size], rest) != rest) return false;
     enclosure.Enclose(message, file.get());
   }
-  if (sendmsg(ours_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return false;
+  AddToBacklog();
+  if (sendmsg(ours_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+    backlog_->Remove();
+    return false;
+  }
   ++last_serial_;
   return true;
 }
@@ -203,6 +217,7 @@ bool Pipe::IsHungUp() const {
 
 void Pipe::Announce() {
   const Inbound arrival{.kind = Inbound::Kind::kArrival};
+  AddToBacklog();
   send(ours_.get(), &arrival, sizeof arrival, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 

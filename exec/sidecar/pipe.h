@@ -46,7 +46,7 @@ class Pipe {
 
   // Makes the slot that end's, and plugs it unless `writable`. Returns whether it could.
   static bool Prepare(SocketSlot& slot, bool writable, int programs_end);
-  Pipe(SocketSlot& slot, Descriptor ours);
+  Pipe(Commons& commons, uint32_t index, Descriptor ours);
 
   void Push(Record record) { records_.push_back(std::move(record)); }
   struct Fed {
@@ -81,6 +81,9 @@ class Pipe {
   void Announce();
   void Retract(int programs_end);
 
+  // Before anything that makes the program's end readable.
+  void AddToBacklog();
+
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
   uint64_t last_serial() const { return last_serial_; }
@@ -89,7 +92,9 @@ class Pipe {
  private:
   bool Transmit(Record& record);
 
+  Commons* commons_;
   SocketSlot* slot_;
+  Backlog* backlog_;
   Descriptor ours_;
   std::deque<Record> records_;
   size_t written_ = 0;  // of those

@@ -11,7 +11,8 @@ constexpr uint16_t kFirstEphemeral = 32768, kLastEphemeral = 60999;
 }  // namespace
 
 SocketTable::~SocketTable() {
-  for (const Socket& socket : all()) {
+  for (Socket& socket : all()) {
+    socket.pipe.AddToBacklog();
     for (const auto& [id, association] : socket.associations) commons_.SlotOf(id).id = 0;
   }
 }
@@ -32,7 +33,7 @@ Socket* SocketTable::Add(Visit& visit, int family, Style style, const Options& o
   }
   const uint32_t index = free_slots_.back();
   free_slots_.pop_back();
-  Pipe pipe(commons_.sockets[index], visit.caller.GiveAndKeep({.value = static_cast<int>(index)}, answer));
+  Pipe pipe(commons_, index, visit.caller.GiveAndKeep({.value = static_cast<int>(index)}, answer));
   sockets_[index].reset(new Socket{index, commons_.sockets[index], std::move(pipe), family, style, options});
   Socket& socket = *sockets_[index];
   socket.last_caller = visit.process;
@@ -60,6 +61,7 @@ void SocketTable::Remove(Socket& socket) {
   const auto entry = std::find_if(first, last, [&](const auto& each) { return each.second == &socket; });
   if (entry != last) by_port_.erase(entry);
   socket.slot.cookie = 0;
+  socket.pipe.AddToBacklog();
   free_slots_.push_back(socket.index);
   sockets_[socket.index].reset();
 }
@@ -164,6 +166,7 @@ Socket* SocketTable::TakeNextToFeed() {
 
 size_t SocketTable::Feed(Socket& socket, size_t most_messages, bool takes_suspects) {
   const Pipe::Fed fed = socket.pipe.Feed(most_messages, takes_suspects);
+  WakePollers();
   if (socket.pipe.has_unread()) unread.insert(&socket);
   if (socket.pipe.next_unwritten() && !fed.is_full) QueueForFeeding(socket);
   if (fed.is_full != std::exchange(socket.awaits_room, fed.is_full)) {
@@ -178,9 +181,22 @@ void SocketTable::OnEvents(Instant now, Socket& socket, uint32_t events) {
   if ((events & EPOLLOUT) != 0) QueueForFeeding(socket);
   if ((events & EPOLLIN) != 0) readable.insert(&socket);
   if ((events & (EPOLLRDHUP | EPOLLHUP)) == 0 || !socket.pipe.IsHungUp()) return;
+  socket.pipe.AddToBacklog();  // Its number may be another file's by now.
   socket.dropped_at = std::min(socket.dropped_at, now);
   if (AnyOf([](const Socket& each) { return each.dropped_at == kNever; })) return;
   for (Socket& each : all()) each.went_with_all = true;
+}
+
+// A poll that something else has ended leaves its caller here.
+void SocketTable::AwaitInput(Visit& visit) {
+  constexpr size_t kMostPollers = 64;
+  WakePollers();
+  if (pollers_.size() == kMostPollers) pollers_.erase(pollers_.begin());
+  if (static_cast<uint32_t>(visit.request.first) == feeds_polled_) pollers_.push_back(std::move(visit.caller));
+}
+
+void SocketTable::WakePollers() {
+  if (const uint32_t feeds = commons_.feeds; std::exchange(feeds_polled_, feeds) != feeds) pollers_.clear();
 }
 
 void SocketTable::Unplug(Socket& socket) {

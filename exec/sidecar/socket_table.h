@@ -46,6 +46,10 @@ class SocketTable {
   void OnEvents(Instant now, Socket& socket, uint32_t events);
   void Unplug(Socket& socket);
 
+  // For threads that sleep in a poll which leaves out the empty sockets. See preload/polls.cc.
+  void AwaitInput(Visit& visit);
+  void WakePollers();
+
   absl::flat_hash_set<Socket*> readable;   // may have writes
   absl::flat_hash_set<Socket*> unread;     // have records that the program has not read
   absl::flat_hash_set<Socket*> backed_up;  // are full
@@ -61,7 +65,9 @@ class SocketTable {
   std::vector<std::unique_ptr<Socket>> sockets_;  // by slot
   std::vector<uint32_t> free_slots_;
   std::multimap<uint16_t, Socket*> by_port_;  // those that were bound, and not accepted or peeled off
-  std::deque<uint32_t> to_feed_;              // slots, in turn
+  std::vector<Caller> pollers_;
+  uint32_t feeds_polled_ = 0;     // what they have seen of Commons::feeds
+  std::deque<uint32_t> to_feed_;  // slots, in turn
 };
 
 }  // namespace hitless::exec

@@ -27,6 +27,7 @@ Context& Stack::AtPresent() {
 
 void Stack::OnVisit(Visit visit) {
   if (visit.request.call == Call::kAttach) return visit.caller.Give({}, {}, commons_file_);
+  if (visit.request.call == Call::kAwaitInput) return context_.sockets.AwaitInput(visit);
   AtPresent().calls.OnVisit(std::move(visit));
 }
 
@@ -77,13 +78,15 @@ void Stack::OnEvent(client::Event event) {
 
 // What the program has done is committed before it is given more.
 Instant Stack::Turn() {
+  context_.commons.outbox.SetAttention(WriteOutbox::Attention::kAtOnce);
   AtPresent().outflow.ReleaseFull();
   if (context_.now >= next_tick_) Tick();
   const Instant commit_due = context_.commits.Turn();
   const Instant due = std::min({next_tick_, commit_due, context_.replays.Turn(), context_.ownership.Turn(),
                                 context_.aside.Turn(), AtPresent().inflow.Feed()});
   const bool has_more = !context_.sockets.readable.empty() || context_.commits.has_news();
-  return has_more ? context_.now : due;
+  context_.sockets.WakePollers();
+  return has_more || !context_.outflow.MaySleepUntil(due) ? context_.now : due;
 }
 
 void Stack::Tick() {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "fence/effects.h"
 #include "sidecar/program.h"
 
 namespace hitless::exec {
@@ -86,7 +87,8 @@ void Threads::ListProcesses() {
     for (const pid_t thread : ThreadsOf(parent)) {
       std::ifstream children(fmt::format("/proc/{}/task/{}/children", parent, thread));
       for (pid_t child = 0; children >> child;) {
-        if (processes_.emplace(child, 0).second) parents.push_back(child);
+        const bool is_stranger = InheritedChildren().contains(child);
+        if (!is_stranger && processes_.emplace(child, 0).second) parents.push_back(child);
       }
     }
   }

@@ -378,7 +378,7 @@ std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
 // One life of a socket program after another, held to what docs/exec.md promises. Each message is answered once, or is
 // set aside. A death undoes only reads and sends of which no peer can have learnt, and those reads are made again.
 void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, const std::filesystem::path& folder) {
-  const bool is_mapped = Option("style") == "mapped", holds_at_rest = Option("style") == "loop";
+  const bool is_mapped = Option("style") == "mapped";
   const std::unordered_set<uint64_t> aside = ReadSetAside(folder / "aside.txt");
   const auto first_opening = [](const Log& life) {
     const auto found = std::ranges::find(life, kOpening, &Record::type);
@@ -446,19 +446,11 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
       last_reads[r.id] = {&r, ending};
     }
   }
-  std::vector<const Record*> died_in_memory;
   for (const auto& [id, last] : last_reads) {
     const auto [r, ending] = last;
     if (answered.contains(id) || aside.contains(id) || associations[r->conn].peer_down) continue;
-    if (holds_at_rest && ending != kStopped)
-      died_in_memory.push_back(r);
-    else
-      Find(ending == kStopped ? "successor_lacks_unanswered" : "successor_lacks_undone", *r);
+    Find(ending == kStopped ? "successor_lacks_unanswered" : "successor_lacks_undone", *r);
   }
-  uint64_t& reported = counts["in_reported_unanswered"];
-  std::ifstream(folder / "unanswered.txt") >> reported;
-  counts["in_unanswered_when_killed"] = died_in_memory.size();
-  for (const Record* r : died_in_memory | std::views::drop(reported)) Find("in_unanswered_unreported", *r);
   for (const uint64_t id : aside) {
     Message& m = messages[kIn][id];
     if (!m.received) m.received = m.sent, ++counts["in_being_read_when_killed"];

@@ -138,6 +138,7 @@ void Read(Slot& slot) {
 void Write(Slot& slot) {
   static uint64_t id = uint64_t(number) << 40;
   for (; !slot.queue.empty(); slot.queue.pop_front()) {
+    id += (id + 1) % 256 == 1;  // A message that began with M3UA's version could pass for one of its errors.
     const std::string m = MakeMessage(++id, slot.queue.front().due, slot.queue.front().size);
     const uint16_t unordered = DrawUnordered();
     sctp_sndinfo info{.snd_sid = uint16_t(DrawZipf(kStreams)),

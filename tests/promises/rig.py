@@ -33,10 +33,13 @@ def sh(script):
     subprocess.run(["bash", "-ec", script], check=True, stdout=subprocess.DEVNULL)
 
 
-def read_records(path):
+def read_records(path, last=None):
     with open(path, "rb") as f:
         header = f.read(RECORD.size).ljust(RECORD.size, b"\0")  # Its writer may have only just made it.
-        return RECORD.iter_unpack(f.read(RECORD.unpack(header)[1] * RECORD.size))
+        count = RECORD.unpack(header)[1]
+        wanted = min(count, last or count)
+        f.seek((count - wanted) * RECORD.size, os.SEEK_CUR)
+        return RECORD.iter_unpack(f.read(wanted * RECORD.size))
 
 
 class UnixConnection(http.client.HTTPConnection):

@@ -22,7 +22,6 @@ from scenarios import SCENARIOS, SETS
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 STALL_LIMIT_MS = 3000
-UNANSWERED = r"written nothing for (\d+)"
 # No promise forbids these.
 HARMLESS = {
     "ended_by_block",
@@ -137,17 +136,13 @@ def play(site, scenario, rng):
 
 
 def write_reports_of_exec(site):
-    """What an operator is told: each message that is set aside, and how many reads died unanswered."""
-    unanswered = 0
+    """What an operator is told: each message that is set aside."""
     with open(f"{site.dir}/aside.txt", "w") as f:
         for name in site.applications():
-            log = open(f"{site.dir}/{name}.log", errors="replace").read()
-            unanswered += sum(map(int, re.findall(UNANSWERED, log)))
             if os.path.exists(site.aside(name)):
                 export = [site.hitless(name), "exec", "aside", "export", "--aside", site.aside(name)]
                 for item in map(json.loads, subprocess.check_output(export).splitlines()):
                     print(item["payload_protocol"], item["payload"], file=f)
-    print(unanswered, file=open(f"{site.dir}/unanswered.txt", "w"))
 
 
 def write_exact_spools(site):

@@ -5,7 +5,7 @@ import re
 import signal
 from time import sleep
 
-from rig import HOSTILE, UP, now, read_records
+from rig import HOSTILE, RECEIVE, UP, now, read_records
 
 
 class Clients:
@@ -25,8 +25,14 @@ class Clients:
         self.site.start(name)
 
     def caught_up(self):
-        """Each answer takes the program a round trip, so a backlog would be laid on the next fault."""
-        self.wait_for("the program to catch up", lambda: self.held() < 0.05, 10)
+        """A backlog would be laid on the next fault. The gateway also holds what a program has read and put by."""
+        is_current = self.reads_fresh_messages if self.site.s.sockets == "loop" else lambda: self.held() < 0.05
+        self.wait_for("the program to catch up", is_current, 10)
+
+    def reads_fresh_messages(self):
+        log = f"{self.site.dir}/app-{self.site.starts}.rec"
+        waits = [r[0] - r[2] for r in read_records(log, 200) if r[8] == RECEIVE] if os.path.exists(log) else []
+        return len(waits) >= 50 and max(waits) < 20e6
 
     def pause_application(self, length="0.03-0.6"):
         self.pause(self.rng.choice(self.site.applications()), length)

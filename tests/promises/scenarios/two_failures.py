@@ -36,6 +36,23 @@ SCENARIOS = {
         application="remote twins",
         quiet=6,
     ),
+    # A spool passes from machine to machine, so each may lose its disk in turn. Its reading outlasts another cold start.
+    "spool-copied": Scenario(
+        [
+            f"backlog 20 500; {ALONE}; off primary; on standby; until leads standby; on primary; until spool primary; {f}; read"
+            for f in (
+                "until protected; kill primary empty; until protected; kill standby empty; until protected",
+                "wait 0.05-0.3; power standby; until protected; kill primary empty",
+                "wait 0.05-0.3; power primary; until protected; kill primary empty",
+                "until protected; read 3000; wait 0.5-1; off primary; until wal standby; wait 0.3; off standby; "
+                "on primary; until leads primary; wait 1; on standby",
+                "until protected; read 3000; wait 0.5-1; crash primary standby; start primary standby",
+            )
+        ],
+        seconds=0,
+        config=COLD,
+        quiet=6,
+    ),
     "resume": Scenario(
         [
             f"may_stall; {held}{first}; until wal primary; wait 0.01-1; {second} primary{length}; {back}; read"

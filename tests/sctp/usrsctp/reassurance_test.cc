@@ -117,6 +117,28 @@ TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
   EXPECT_EQ(received(), messages);
 }
 
+// journal/bug-messages-missing-in-surge.md
+TEST_F(RealUsrsctp, StarvedPeerKeepsWhatWasNeverSackedForSecondsAndThenDeliversItAll) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  Bytes answer;
+  loses_outbound = [&](const Bytes& packet) { return Has(packet, kHeartbeatAck) && !(answer = packet).empty(); };
+  while (answer.empty()) Run(kStep);
+  size_t sacks = 0;
+  loses_outbound = [&](const Bytes& packet) { return sacks += Has(packet, kSack), false; };
+  Run(10s);
+  peer.Receive(answer);  // It has lain in the peer's socket, and is taken for a round trip.
+  constexpr size_t kMessages = 100;
+  for (size_t count = 0; count < kMessages; ++count) ASSERT_TRUE(peer.Send(250));
+  peer.sent.clear();
+  Run(4500ms);
+  EXPECT_EQ(received(), 0u);
+  EXPECT_EQ(sacks, 0u);
+  EXPECT_EQ(open(), 1u);
+  Run(15s);
+  EXPECT_EQ(received(), kMessages);
+}
+
 // journal/bug-late-samples-lengthen-the-timeout.md
 class LateSamples : public RealUsrsctp {
  protected:

@@ -1,6 +1,6 @@
 # A link that fell to a tenth ended associations before it cost the standby
 
-Review: new. Found by a tester. Status: mended.
+Review: new. Found by a tester. Status: no association ends, but the standby [is now kept](sharing-a-slow-link.md), so `choked-link` waits 7 s.
 
 **How it showed.** A link fell from 200 to 20 Mbit/s, a little less than the peers alone offered. The standby was dropped 3.3 s later. By then `carrier` peers had aborted 3 to 36 associations, and messages had waited for 3.2 to 6.5 s. c223497 did no better.
 

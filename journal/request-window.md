@@ -1,6 +1,6 @@
 # Few sends wait ahead of a commit
 
-Once an application's requests have queued at the gateway for 200 ms, its library may have only 150 ms of sends on their way, and at least 512 KiB. Further sends get `kQueueFull`; a commit without sends never does.
+While an application's requests queue at the gateway, its library may have only 150 ms of sends on their way, and at least 64 KiB. Further sends get `kQueueFull`, those of the busiest associations first; a commit without sends never does.
 There is no such limit while the gateway keeps up.
 
 ## The problem
@@ -17,4 +17,16 @@ An overloaded gateway reads requests at as little as 5 MB/s, and the library too
 | **A limit from the rate of reading, only while requests queue** | With 10 MB/s offered and 5 MB/s read, in virtual time, a commit is accepted within 160 ms, and the gateway still reads over 95% of what it can. |
 
 The gateway already knew how long requests wait, from the stamps in the pings. It tells the limit, and the last request that it has read, in the `Role` that it sends every 50 ms. The limit is three of those intervals, so the queue does not run dry between two.
-A pause of the gateway does not start it, because the wait must last (`SlowReading.*`). The gain under a real overload has not been measured.
+A pause of the gateway does not start it, because the wait must last (`SlowReading.*`).
+
+## Sends that starved in `storm`
+
+With the window, `storm` had outbound gaps of 2.6 to 3.4 s. We suspected the gateway's queues. But the application's own record showed that it had *offered* nothing for those associations, for 3.6 s, and that the gateway passed on what it was given within 0.3 s.
+The drill's application took 128 messages from each queue in turn. Before the window it was never refused as a whole, so its queues were always short. Now 2,000 were long, and a round was 256,000 messages.
+
+No library can send what it is not given, nor reorder commits. So the application now takes fewer from each queue the more are waiting, and the guide tells others to. That alone, with a smoother window, took seed 5 from 3,433 ms to 1,093 and 949 in two runs whose generator was short of cores.
+
+An application that calls `Send` needs no queues of its own to be fair. The library refuses an association that holds more than four times what is free of the window, and keeps the last eighth for those that hold nothing. Before, one busy association made it refuse all the others.
+
+- **The window follows the mean of four intervals.** By the last one alone it collapsed between two spurts of reading. By the recent peak it let in two large commits at once.
+- **It begins when the wait has risen three times in a row,** after 150 ms in place of about 400. In `slowed-link` the first second then took on 1,900 sends in place of 2,900.

@@ -63,6 +63,8 @@ class Server {
   Epoch later_lineage_began() const { return later_lineage_began_; }
   // How long messages wait to be offered because we have yet to read their owner's commits, roughly.
   Duration DeliveriesWait() const;
+  // Among the applications whose requests queue, the longest that those wait, or that a message stays unconsumed.
+  Duration unfinished_for() const { return unfinished_for_; }
   std::vector<ApplicationStatus> Describe() const;
   // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
   uint64_t HeardSince(Instant since) const;
@@ -136,6 +138,7 @@ class Server {
   std::map<std::string, std::optional<AssociationId>> disputers_;
   std::set<uint64_t> told_of_spool_;  // instances, whichever try
   bool saw_later_state_ = false;
+  Duration unfinished_for_{};
   Epoch later_lineage_began_;
 };
 

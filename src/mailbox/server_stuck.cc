@@ -8,6 +8,13 @@ namespace hitless::mailbox {
 
 void Server::WatchConsumption(Instant now) {
   for (const auto& [name, mailbox] : service_->store.mailboxes()) ages_[name].Look(now, mailbox);
+  unfinished_for_ = 0s;
+  for (const auto& [id, each] : connections_) {
+    constexpr Duration kSlowDelivery = 100ms;
+    if (!each->attachment || !each->window.size()) continue;
+    unfinished_for_ =
+        std::max({unfinished_for_, each->delay.At(each->last_heard), ages_[each->application].age() - kSlowDelivery});
+  }
   for (const auto& [id, connection] : connections_) {
     const auto deadline = config_.stuck_after.find(connection->application);
     if (!connection->attachment || deadline == config_.stuck_after.end()) continue;

@@ -54,6 +54,8 @@ constexpr Duration kLookAtBacklogEvery = 200us;
 // By what waits to be committed.
 constexpr size_t kWalLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
+// Whole reads would give each connection 13 Mbit/s, which is most of a thin link.
+constexpr size_t kRationOnFullLink = 2 * kKiB;
 
 }  // namespace
 
@@ -75,6 +77,11 @@ pair::Processor LoadController::ProcessorAt(Instant now) const {
   constexpr Duration kBeforeTakingRoleBack = 10min;
   const bool declines = host_.processor == pair::Processor::kFree && now < handed_over_at_ + kBeforeTakingRoleBack;
   return declines ? pair::Processor::kBusy : host_.processor;
+}
+
+Bottleneck LoadController::bottleneck() const {
+  using enum Bottleneck;
+  return commit_.wal_bytes >= kWalLimit / 2 ? kDisks : commit_.link_half_full && !is_late() ? kLink : kProcessor;
 }
 
 void LoadController::MeasureRate(Instant now) {
@@ -114,6 +121,8 @@ void LoadController::Decide() {
                        ? kOneReadNowAndThen
                    : against_requests >= kRequestsYieldIfAnswersWait ? kOneReadInTurn
                                                                      : kAll;
+
+  pace_.request_ration = commit_.link_holds_requests ? kRationOnFullLink : SIZE_MAX;
 
   const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
   pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;

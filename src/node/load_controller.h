@@ -34,6 +34,8 @@ struct CommitLoad {
   friend bool operator==(const CommitLoad&, const CommitLoad&) = default;
 };
 
+enum class Bottleneck { kProcessor, kLink, kDisks };
+
 // How much of a turn's time each source of input may take, in percent. Every source is served at least once.
 struct TurnShares {
   // The lion's share. An application that is not read waits, but a packet that is not read is lost and resent.
@@ -62,7 +64,8 @@ struct Pace {
   Duration linger{};                // An association's output waits so long, to share packets.
   Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual.
   Requests requests = Requests::kAll;
-  bool congested = false;  // A peer that causes more than its share of work is held to it.
+  size_t request_ration = SIZE_MAX;  // The most bytes in one of those reads now and then.
+  bool congested = false;            // A peer that causes more than its share of work is held to it.
   bool rations_cookies = false;
   bool runs_engine = true;  // Otherwise it makes no packets but those that answer others at once.
   bool rations_inits = false;
@@ -85,6 +88,7 @@ class LoadController {
     Decide();
   }
   void OnDeliveriesWait(Duration wait) { deliveries_wait_ = wait; }
+  void OnApplicationsWait(Duration wait) { applications_wait_ = wait; }
   void OnEngineWait(Duration wait) { engine_wait_ = wait; }
   void OnRequestsRead(size_t bytes) { request_bytes_ += bytes; }
   void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
@@ -103,6 +107,9 @@ class LoadController {
   bool is_starved() const { return host_.processor == pair::Processor::kStarved; }
 
   const Pace& pace() const { return pace_; }
+  Duration applications_wait() const { return applications_wait_; }
+  // If peers or applications are being held back, this is the reason.
+  Bottleneck bottleneck() const;
   const HostLoad& host() const { return host_; }
   // How long packets have been waiting inside this machine, to be read or to be sent. An answer that has not come may
   // be among them, so while the node is late, silence and delay are no evidence against its mate, its port or a peer.
@@ -133,6 +140,7 @@ class LoadController {
   Duration engine_wait_{};
   double request_bytes_ = 0;  // these two lately
   double packet_bytes_ = 0;
+  Duration applications_wait_{};
   bool saving_ = false;
   Pace pace_;
 

@@ -92,7 +92,10 @@ void MateFeed::EndTurn(bool gating) {
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
   context_.counters.back_pressure +=
-      back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0, .delay = Delay(), .round_trip = round_trip_});
+      back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
+                                  .delay = Delay(),
+                                  .round_trip = round_trip_,
+                                  .applications_wait = context_.load.applications_wait()});
 }
 
 // An acknowledgement may be among what this node has yet to read.

@@ -202,6 +202,7 @@ Instant Node::Turn(Instant now) {
   if (standby() && kept_.empty() && standby()->disk().PollWalNeedless()) EraseWal();
 
   context_.load.OnDeliveriesWait(server_.DeliveriesWait());
+  context_.load.OnApplicationsWait(server_.unfinished_for());
   const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush();
   for (Role former = role(); StepMembership(); former = role()) {

@@ -18,6 +18,7 @@ pair::Findings Node::Measure() const {
   if (config.single) return findings;
   self_test_.Measure(findings);
   findings.Set(Check::kDisk, self_test_.disk().finding());
+  if (primary()) findings.Note(Check::kLinkRate, !primary()->link_is_too_slow());
   findings.Note(Check::kUnsavedSpool, !spooler_.has_single_copy());
   findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
                 context_.arbiter.longest_unseen_loss());

@@ -160,8 +160,9 @@ Instant Primary::FlushEngine() {
   engine_->OnInputWait(context_.watch.now(), InputWait());
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
-  if (engine_->throttles() || pace.requests == Pace::Requests::kOneReadNowAndThen)
-    held_back_at_ = context_.watch.awake();
+  const bool holds_back = engine_->throttles() || pace.requests == Pace::Requests::kOneReadNowAndThen;
+  overload_.Note(context_.watch.awake(), holds_back ? std::optional(context_.load.bottleneck()) : std::nullopt,
+                 context_.environment);
   engine_->ExtendSackDelay(pace.extra_sack_delay);
   return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "base/promise.h"
 #include "mailbox/server.h"
 #include "node/durability.h"
 #include "node/ingress.h"
+#include "node/overload_log.h"
 #include "replication/barrier.h"
 #include "replication/catch_up_pace.h"
 
@@ -58,7 +60,9 @@ class Primary final : private sctp::PacketSink {
   bool pressed_lately() const {
     return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
   }
-  bool is_overloaded() const { return context_.watch.AwakeSince(held_back_at_) < 1s; }
+  // Messages have been waiting for it so long that some will miss the promised stall.
+  bool link_is_too_slow() const { return mate_ && mate_->back_pressure().pressed_for() > kPromisedStall * 2 / 3; }
+  bool is_overloaded() const { return overload_.is_overloaded(context_.watch.awake()); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   bool awaits_mate() const { return mate_ && !mate_->follower().feed().unacknowledged().empty(); }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
@@ -115,7 +119,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   bool disproved_by_mate_ = false;
-  AwakeTime held_back_at_ = kLongAgoAwake;
+  OverloadLog overload_;
   bool leased_ = false;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output

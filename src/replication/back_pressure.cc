@@ -1,6 +1,7 @@
 #include "replication/back_pressure.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace hitless::replication {
@@ -14,8 +15,13 @@ constexpr int kPeriodsUntilRelieved = 4;
 constexpr double kLeastLimit = 128 * kKiB;
 constexpr double kGreatestLimit = 8 * kMiB;
 
-// Of the link. The peers are held to the rest, so requests that have had clearly more are the ones to wait.
-constexpr double kShareOfRequests = 0.65;
+// Of the link, for requests. The peers are held to the rest, so requests that have had clearly more are the ones to
+// wait.
+constexpr double kLeastShare = 1.0 / 7;
+constexpr double kGreatestShare = 0.65;
+// Above the wait that mailbox::RequestWindow allows, or a greater share would widen the window and so sustain itself.
+constexpr Duration kShareGrowsFrom = 200ms;
+constexpr Duration kShareGrowsOver = 300ms;
 // Of the limit. Only a mate that is catching up gets so far behind, and it must then gain on the log.
 constexpr double kFarBehind = 2;
 constexpr double kClearlyMore = 1.15;
@@ -37,6 +43,8 @@ void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
 
 Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
+  const double urgency = Milliseconds(reading.applications_wait - kShareGrowsFrom) / Milliseconds(kShareGrowsOver);
+  share_ = std::lerp(kLeastShare, kGreatestShare, std::clamp(urgency, 0.0, 1.0));
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.pressed |= IsHalfFull(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.full |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
@@ -65,11 +73,11 @@ Duration BackPressure::full_for() const {
 
 bool BackPressure::HoldsRequests(size_t backlog) const {
   if (backlog >= Limit(kFarBehind)) return true;
-  return IsHalfFull(backlog) && requests_per_period_ >= Limit(kShareOfRequests);
+  return IsHalfFull(backlog) && requests_per_period_ >= Limit(share_);
 }
 
 Duration BackPressure::PeersExcess(size_t backlog) const {
-  if (!IsHalfFull(backlog) || requests_per_period_ > Limit(kClearlyMore * kShareOfRequests)) return 0s;
+  if (!IsHalfFull(backlog) || requests_per_period_ > Limit(kClearlyMore * share_)) return 0s;
   return std::chrono::duration_cast<Duration>(period_length_ * (static_cast<double>(backlog) / Limit(1) - 0.5));
 }
 

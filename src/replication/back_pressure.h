@@ -9,14 +9,17 @@ namespace hitless::replication {
 // is the limit, messages wait where they come from, and each commit is still quick; see journal/back-pressure.md.
 //
 // It does not ask whether the load has grown or the link has slowed down. Applications' requests are held back first,
-// at half of the limit. But they finish what the peers have begun, so they keep up to two thirds of the link. If the
-// backlog still grows, that is the peers' doing, and their windows narrow. At the limit their packets are held back.
+// at half of the limit, because an application is told so at once and a peer's user is not. They keep a seventh of the
+// link. That grows to two thirds as work that has been taken on waits for them, as when an application stops consuming
+// until it can answer. If the backlog still grows, that is the peers' doing, and their windows narrow. At the limit
+// their packets are held back. See journal/sharing-a-slow-link.md.
 class BackPressure {
  public:
   struct Reading {
     size_t backlog = 0;
     Duration delay{};  // of its oldest batch
     Duration round_trip{};
+    Duration applications_wait{};  // of their requests, or of the messages that they leave unconsumed meanwhile
   };
 
   explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}
@@ -58,6 +61,7 @@ class BackPressure {
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes
   double requests_per_period_ = 0;
+  double share_ = 0;  // of the link, that requests keep
   AwakeTime acknowledged_at_;
   AwakeTime judged_at_;
   Period period_;

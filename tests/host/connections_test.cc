@@ -178,6 +178,25 @@ TEST_F(ConnectionsTest, ApplicationThatIsHeldBackIsStillReadALittleNowAndThen) {
   EXPECT_GE(Now() - written_at, 40ms);
 }
 
+TEST_F(ConnectionsTest, ApplicationIsHeldToItsRationAndLosesNothingThoughItWritesNoMore) {
+  const Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  gateway.wants_requests = false;
+  gateway.connections.SetPace({.request_ration = 1000});
+  Bytes sends(5500);
+  for (size_t index = 0; index < sends.size(); ++index) sends[index] = static_cast<uint8_t>(index % 251);
+  const Instant written_at = Now();
+  ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
+  ASSERT_TRUE(RunUntil([&] {
+    gateway.connections.Flush(Party::kApplication);
+    return gateway.received.size() == sends.size();
+  }));
+  EXPECT_GE(Now() - written_at, 5 * node::Pace::kNowAndThen);
+  EXPECT_TRUE(std::ranges::equal(gateway.received, sends));
+}
+
 TEST_F(ConnectionsTest, GoodbyeFollowsAWriteThatIsUnderWay) {
   End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);

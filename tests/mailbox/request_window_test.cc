@@ -41,7 +41,70 @@ TEST_F(SlowReading, CommitWaitsBehindLittleAndTheGatewayIsNeverIdle) {
   while (owner.core.Acceptance(commit.ticket) != Status::kOk) Offer(2 * kRate, 1ms);
   EXPECT_LE(Milliseconds(now - asked_at), 160);
   Run(60ms);
+  EXPECT_THAT(owner.Drain(), ::testing::Contains("writable 1"));
+}
+
+TEST_F(SlowReading, BusyAssociationIsRefusedAndAQuietOneIsNot) {
+  const AssociationId quiet = a().replica->Open("app", 1024 * kMiB);
+  owner.read_per_step = kRate;
+  Offer(2 * kRate, 2s);
+  owner.Drain();
+  for (int step = 0; step < 100; ++step) {
+    Offer(10 * kRate, 7ms);
+    ASSERT_EQ(owner.Send(quiet, "rare"), Status::kOk) << step;
+  }
+  const Bytes payload(1000);
+  client::Result result;
+  while (result) result = owner.core.Send({.association = id.value, .payload = payload});
+  EXPECT_EQ(result.full, id.value);
+  EXPECT_TRUE(owner.core.HasRoom(quiet.value));
+}
+
+TEST_F(SlowReading, CommitsAreRefusedAsAWholeAndHearWhenThereIsRoom) {
+  owner.read_per_step = kRate;
+  Offer(2 * kRate, 2s);
+  const Bytes payload(1000);
+  const std::array sends{client::Outgoing{.association = id.value, .payload = payload}};
+  client::Result result;
+  size_t taken = 0;
+  for (; result; taken += payload.size()) result = owner.core.Commit(sends, std::nullopt);
+  EXPECT_EQ(result.status, Status::kQueueFull);
+  EXPECT_EQ(result.full, 0);
+  EXPECT_LT(taken, 160 * kRate);
+  Run(60ms);
   EXPECT_THAT(owner.Drain(), ::testing::Contains("writable 0"));
+}
+
+TEST_F(SlowReading, SendsWaitLittleHoweverSlowlyTheyAreRead) {
+  owner.read_per_step = kRate / 20;
+  Offer(kRate / 10, 3s);
+  const client::Result commit = owner.core.Commit({}, std::nullopt);
+  const Instant asked_at = now;
+  while (owner.core.Acceptance(commit.ticket) != Status::kOk) Offer(kRate / 10, 1ms);
+  EXPECT_LE(Milliseconds(now - asked_at), 300);
+}
+
+TEST_F(SlowReading, LimitBeginsBeforeMuchHasQueued) {
+  owner.read_per_step = kRate;
+  EXPECT_LT(Offer(6 * kRate, 500ms), 250 * 6 * kRate);
+}
+
+TEST_F(SlowReading, WorkIsUnfinishedOnlyWhileTheApplicationConsumesNothingAndItsSendsQueue) {
+  const auto run = [&](size_t rate, bool consumes) {
+    int steps_blocked = 0;
+    for (int step = 0; step < 200; ++step) {
+      a().replica->Arrive(id, "request");
+      if (consumes) owner.Drain(), owner.core.Commit({}, std::nullopt);
+      Offer(rate, 10ms);
+      steps_blocked += a().server.unfinished_for() > 200ms;
+    }
+    return steps_blocked;
+  };
+  owner.read_per_step = kRate;
+  EXPECT_EQ(run(2 * kRate, /*consumes=*/true), 0);
+  EXPECT_GT(run(2 * kRate, /*consumes=*/false), 160);
+  run(0, /*consumes=*/false);
+  EXPECT_EQ(a().server.unfinished_for(), 0s);
 }
 
 TEST_F(SlowReading, LimitEndsWithTheQueue) {

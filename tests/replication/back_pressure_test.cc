@@ -26,7 +26,9 @@ class Pressure : public testing::Test {
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
       longest_excess_ = std::max(longest_excess_, pressure_.PeersExcess(backlog_));
-      pressure_.Note(now_, {.backlog = backlog_, .delay = delay, .round_trip = round_trip_});
+      pressure_.Note(
+          now_,
+          {.backlog = backlog_, .delay = delay, .round_trip = round_trip_, .applications_wait = applications_wait_});
     }
   }
 
@@ -50,6 +52,7 @@ class Pressure : public testing::Test {
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
   size_t commit_size_ = kMessage;
+  Duration applications_wait_ = 150ms;
   Duration round_trip_ = 100us;
   size_t packets_ = 0, requests_ = 0;  // that wait
   size_t backlog_ = 0;
@@ -80,7 +83,25 @@ TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileThePeersNeedLittleOfTheLink) {
   EXPECT_NEAR(requests_, 3000 * 15'000, 1e6);
 }
 
-TEST_F(Pressure, RequestsKeepTheirShareHoweverMuchThePeersSend) {
+// journal/sharing-a-slow-link.md
+TEST_F(Pressure, PeersDoNotWaitForSendsWhileTheyAloneFitTheLink) {
+  link_rate_ = 8000;
+  packet_rate_ = request_rate_ = 6000;
+  Run(1s);
+  longest_excess_ = 0s;
+  Run(14s);
+  EXPECT_EQ(packets_, 0);
+  EXPECT_LT(longest_excess_, 5ms);
+}
+
+TEST_F(Pressure, RequestsKeepASeventhHoweverMuchThePeersSend) {
+  packet_rate_ = request_rate_ = 60'000;
+  Run(3s);
+  EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * link_rate_ / 7, 3000 * 0.02 * link_rate_);
+}
+
+TEST_F(Pressure, RequestsKeepTwoThirdsWhileWorkThatWasTakenOnWaitsLongForThem) {
+  applications_wait_ = 500ms;
   packet_rate_ = request_rate_ = 60'000;
   Run(3s);
   EXPECT_NEAR(3000 * request_rate_ - requests_, 3000 * 0.65 * link_rate_, 3000 * 0.05 * link_rate_);

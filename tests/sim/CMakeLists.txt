@@ -60,9 +60,10 @@ add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class re
          "fault: former arbiter back" "fault: arbiter reset again under one identity")
 add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121)
 add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591)
-add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130)
+add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130 --reach
+         "load: a slow link was shown")
 add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
-         "load: packets waited" "event: starved")
+         "load: packets waited" "event: starved" "event: overloaded")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 1)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)

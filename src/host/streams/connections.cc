@@ -79,6 +79,8 @@ Instant Connections::Flush(Party party) {
     if (connection.party != party) return false;
     connection.listed = false;
     if (connection.stream) deadline = std::min(deadline, Tend(id, connection));
+    if (connection.stream && connection.stream->has_remainder())
+      deadline = std::min(deadline, TendRemainder(id, connection));
     if (!connection.closed) return !connection.listed;
     connections_.erase(found);
     return true;
@@ -100,6 +102,14 @@ Instant Connections::Tend(ConnectionId id, Connection& connection) {
   if (!uses_thread_ || (rate < kReclaimAt && stream.backlog() == 0)) stream.Reclaim();
   thread_has_news_ = stream.PollNews() || connection.closed || thread_has_news_;
   connection.listed = true;
+  return kNever;
+}
+
+Instant Connections::TendRemainder(ConnectionId id, Connection& connection) {
+  connection.listed = true;
+  const Instant due = connection.read_at + node::Pace::kNowAndThen;
+  if (!observer_.WantsRequests() && Now() < due) return due;
+  Recall(id, connection);
   return kNever;
 }
 
@@ -195,7 +205,7 @@ void Connections::OnReady(ConnectionId id) {
     const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
     if (held_back && Now() < connection->read_at + node::Pace::kNowAndThen) return;
     if (held_back) connection->read_at = Now();
-    const ByteView bytes = stream.Read(*scratch_);
+    const ByteView bytes = stream.Read(*scratch_, held_back ? request_ration_ : SIZE_MAX);
     taken += bytes.size();
     connection->throughput.Add(bytes.size());
     ListForFlush(id, *connection);

@@ -50,6 +50,7 @@ class Connections {
   // Carries out its part of the pace, until the next call.
   void SetPace(const node::Pace& pace) {
     applications_yield_ = pace.requests != node::Pace::Requests::kAll;
+    request_ration_ = pace.request_ration;
     uses_thread_ = pace.uses_threads;
   }
 
@@ -76,6 +77,7 @@ class Connections {
   };
 
   Instant Tend(ConnectionId id, Connection& connection);
+  Instant TendRemainder(ConnectionId id, Connection& connection);
   Instant Write(Connection& connection);
   void Lend(ConnectionId id, Connection& connection);
   void WatchCarrier(ConnectionId id, Connection& connection);
@@ -95,6 +97,7 @@ class Connections {
   std::shared_ptr<const Credentials> credentials_;
   ConnectionId last_id_;
   bool applications_yield_ = false;
+  size_t request_ration_ = SIZE_MAX;
   bool uses_thread_ = true;
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;

@@ -13,7 +13,18 @@ constexpr size_t kSliceSize = kBlocksInSlice * ByteQueue::kBlockSize;
 
 }  // namespace
 
-ByteView Stream::Read(Scratch& scratch) {
+ByteView Stream::Read(Scratch& scratch, size_t most) {
+  if (has_remainder()) {
+    const std::span space = std::span(scratch.plain_).first(std::min(most, scratch.plain_.size()));
+    return space.first(remainder_.PopInto(space));
+  }
+  const ByteView bytes = ReadAnew(scratch);
+  if (bytes.size() <= most) return bytes;
+  remainder_.Push(bytes.subspan(most));
+  return bytes.first(most);
+}
+
+ByteView Stream::ReadAnew(Scratch& scratch) {
   if (lent() || rings_) return TakeIncoming(scratch);
   const Carrier::Received received = Decrypt(scratch);
   drained_ = received.drained;
@@ -42,8 +53,8 @@ ByteView Stream::TakeIncoming(Scratch& scratch) {
 }
 
 size_t Stream::Unread() const {
-  if (lent()) return incoming_size_ + left_in_carrier_;
-  return drained_ ? 0 : incoming_size_ + carrier_->Unread();
+  if (lent()) return remainder_.size() + incoming_size_ + left_in_carrier_;
+  return remainder_.size() + (drained_ ? 0 : incoming_size_ + carrier_->Unread());
 }
 
 void Stream::Send(ByteView bytes) {

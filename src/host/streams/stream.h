@@ -33,14 +33,16 @@ class Stream {
 
   // For the owner.
 
-  // Reads once. The result lies in `scratch`, and may be empty.
-  ByteView Read(Scratch& scratch);
-  bool drained() const { return drained_; }  // as of the last Read
+  // Reads once. The result lies in `scratch`, and may be empty. What is beyond `most`
+  // is the *remainder*, which the next calls return first. No descriptor shows it.
+  ByteView Read(Scratch& scratch, size_t most = SIZE_MAX);
+  bool has_remainder() const { return !remainder_.empty(); }
+  bool drained() const { return drained_ && !has_remainder(); }  // as of the last Read
   size_t Unread() const;
   // Read has more to give, though no descriptor may be readable.
   bool holds_unread() const { return !lent() && carrier_->holds_unread(); }
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
-  bool ended() const { return ended_; }
+  bool ended() const { return ended_ && !has_remainder(); }
   void Send(ByteView bytes);
   size_t backlog() const { return backlog_; }
   transport::Quality quality() const;
@@ -76,6 +78,7 @@ class Stream {
 
   static constexpr size_t kMostReadAhead = 512 * kKiB;
 
+  ByteView ReadAnew(Scratch& scratch);
   Carrier::Received Decrypt(Scratch& scratch);
   ByteView TakeIncoming(Scratch& scratch);
   bool WriteSlice();
@@ -106,6 +109,7 @@ class Stream {
   alignas(kCacheLine) bool drained_ = true;
   bool ended_ = false;
   bool has_news_ = false;
+  ByteQueue remainder_;
 };
 
 }  // namespace hitless::host

@@ -350,6 +350,8 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
     run_.Count("rollback: shown by the mate");
     run_.Require(machine_.around.circumstances.rolled_back, "the mate calls a sound WAL old");
   }
+  if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
+    run_.Count("load: a slow link was shown");
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

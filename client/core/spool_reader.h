@@ -114,7 +114,8 @@ class SpoolReader {
   uint64_t last_release_ = 0;
   Status outcome_ = Status::kNoSpool;  // of the last that has one
   bool has_new_release_ = false;
-  bool all_released_ = false;  // that the application has read
+  bool has_broken_off_ = false;  // the last reading that the application began, with something unreleased
+  bool all_released_ = false;    // that the application has read
 
   absl::flat_hash_set<std::pair<uint64_t, mailbox::SpoolDigest>> had_items_;  // by lineage
   absl::flat_hash_set<mailbox::SpoolId> told_of_;                             // that a gateway of revision 0 offers

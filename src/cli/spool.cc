@@ -133,14 +133,16 @@ Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, For
   // own.
   const bool tells_pair = !config.node.pair.single && !config.away && Pair::Around(config).nodes.front().status.ok();
   for (const spool::SpoolId id : *ids) {
-    const spool::SpoolDigest edition = spool::ReadIndex(folder, id).Edition();
+    const spool::Index index = spool::ReadIndex(folder, id);
     spool::Folder::Error error = spool::RemoveFiles(folder, id);  // first, because the disk may be full
-    if (!error && tells_pair) error = folder.Append(spool::RemovalName(edition), {});
+    if (!error && tells_pair) error = folder.Append(spool::RemovalName(index.Edition()), {});
     if (error) return absl::UnavailableError(*error);
     if (format != Format::kText) continue;
-    fmt::print("Removed spool {}. {}\n", spool::ToString(id),
-               tells_pair || config.node.pair.single ? "No application will get what it held."
-                                                     : "Any copy that another machine has of it stays.");
+    std::string_view outcome = "No application will get what it held.";
+    if (!config.node.pair.single && !tells_pair) outcome = "Any copy that another machine has of it stays.";
+    if (tells_pair && index.is_damaged())
+      outcome = "It was damaged. Another machine's copy that has more of it stays, and goes to the application.";
+    fmt::print("Removed spool {}. {}\n", spool::ToString(id), outcome);
   }
   if (format == Format::kJson) PrintJson({{"result", "removed"}, {"spools", options.ids}});
   return Exit::kDone;

@@ -83,6 +83,7 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
     const bool is_skipped = opened_.summary.exact && spool != spools.front();
     (is_skipped ? skipped_ : sources_).push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
     if (is_skipped) continue;
+    if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
     const mailbox::SpoolCount count = spool->index.Unreleased();
     opened_.unreleased.messages += count.messages;
     opened_.unreleased.sends += count.sends;
@@ -118,6 +119,8 @@ bool Reading::Fill(Source& source) {
   Spool* const spool = collection_.Find(source.id);
   if (spool == nullptr || spool->serial != source.serial) return false;
   while (!source.block) {
+    // The other machine will mend new damage. To pass over it now would give those messages after later ones.
+    if (spool->index.blocks.size() < source.blocks_on_other_disk) return false;
     const auto next = spool->index.blocks.lower_bound(source.next_block);
     if (next == spool->index.blocks.end()) break;
     const uint32_t number = next->first;

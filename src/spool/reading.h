@@ -36,6 +36,7 @@ class Reading {
     uint32_t next_block = 1;
     std::optional<mailbox::SpoolBlock> block;  // nothing at its end
     size_t item = 0;
+    size_t blocks_on_other_disk = 0;  // when the reading began
 
     Key key() const;
   };

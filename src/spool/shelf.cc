@@ -256,6 +256,12 @@ void Shelf::ReportSpools(Report& report) const {
 
 Report Shelf::TakeReport() {
   Review();
+  // What a caller had was of no use before the damage was found. It may be now.
+  size_t unreadable = 0;
+  for (const auto& [id, spool] : collection_.spools()) {
+    if (!spool.draft) unreadable += spool.index.label.blocks - spool.index.blocks.size();
+  }
+  if (unreadable > std::exchange(unreadable_blocks_, unreadable)) report_.gathered.clear();
   Report report = std::exchange(report_, {.seen = report_.seen,
                                           .gathered = report_.gathered,
                                           .offers = report_.offers,

@@ -59,7 +59,8 @@ class Shelf {
   View view_;
   std::map<std::string, Reader> readers_;  // by application
   std::set<SpoolDigest> removals_;         // that a follower's operator has made, until the log has them
-  bool needs_review_ = false;              // The spools or the releases have changed.
+  size_t unreadable_blocks_ = 0;
+  bool needs_review_ = false;  // The spools or the releases have changed.
   Conversation conversation_ = Conversation::kResting;
   std::optional<exchange::Message> next_call_;  // if it answers the last reply
   bool asked_ = false;                          // for a piece, in the last call

@@ -154,6 +154,17 @@ def test_operator_exports_and_removes_it_and_is_told_of_damage(folder, near, rec
     assert _listed(folder) == []
 
 
+def test_it_cannot_be_read_before_its_announcement_is_taken(near, attach, received):
+    application = attach(near.socket)
+    client = application.client
+    while not (batch := client.receive(5, limit=1)) or not client._live.holds(hitless.Spooled):
+        assert list(batch)
+    with pytest.raises(hitless.NoSpool):
+        client.read_spool(5)
+    assert [type(event) for event in batch] == [hitless.Spooled]
+    assert client.read_spool(5)
+
+
 def test_a_thread_may_read_it_while_another_receives(near, attach, received, monkeypatch):
     application = attach(near.socket)
     application.next(hitless.Spooled)

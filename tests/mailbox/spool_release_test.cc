@@ -218,6 +218,21 @@ TEST_F(SpoolCopies, TwoDamagedOnesMakeASoundOne) {
   EXPECT_EQ(b().folder.files, sound.files);
 }
 
+TEST_F(SpoolCopies, DamageThatAReadingFindsIsMendedBeforeLaterMessagesAreGiven) {
+  ComeBack(wal, /*exact=*/true);
+  Run(2s);
+  Succeed();
+  FlipBitOf(b().folder, Text('y'));
+  application->Receive();
+  EXPECT_THAT(Read(), ::testing::Not(Contains(Text('z'))));
+  EXPECT_EQ(status, client::Status::kNoSpool);
+  Run(2s);
+  application->Receive();
+  const Lines all = Read();
+  EXPECT_EQ(status, client::Status::kEndOfSpool);
+  EXPECT_TRUE(all == (Lines{"up 1", Text('x'), Text('y'), Text('z'), "unknown accepted"}));
+}
+
 TEST_F(SpoolCopies, ReleaseOfADamagedOneLeavesTheSoundOneToGiveTheRest) {
   ComeBack(wal, /*exact=*/true);
   machines[0].silent = true;

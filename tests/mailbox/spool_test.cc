@@ -534,6 +534,7 @@ TEST_F(Spools, ReadingThatATakeoverBreaksOffGoesOnFromTheLastRelease) {
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
   EXPECT_THAT(application->Receive(), SizeIs(1));
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kNoSpool);  // It would seem to cover "read".
   const Lines rest = Read();
   ASSERT_THAT(rest, SizeIs(32));
   EXPECT_EQ(rest[1], "read");
@@ -736,6 +737,10 @@ TEST_F(Spools, DamageToAnEarlierCopyIsToldThoughTheLatestIsSound) {
   FlipBitOf(b().folder, "forgotten");
   b().more_to_come = false;
   Run(600ms);
+  FlipBitOf(a().folder, "forgotten");
+  application->Receive();
+  EXPECT_THAT(Read(), IsEmpty());  // It breaks off, to try the other machine's copy.
+  Run(2s);
   application->Receive();
   EXPECT_THAT(Read(), ElementsAre("up 1", "kept"));
   EXPECT_EQ(status, Status::kSpoolDamaged);

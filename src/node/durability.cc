@@ -24,11 +24,6 @@ void Durability::Begin(Standby::Legacy& legacy) {
   }
   if (wal() && term_.reason == pair::Reason::kTakeover)
     wal()->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
-  // The WAL that was resumed may end in `Sole`.
-  if (term_.reason == pair::Reason::kResumed) {
-    claim_ = Claim::kSole;
-    claimed_id_ = term_.wal.id;
-  }
   log().RecordNoOp();
 }
 
@@ -42,7 +37,7 @@ void Durability::OnMatesDisk(const link::OnDisk& report) {
   if (report.epoch != term_.epoch) return;
   MatesDisk& mates = local_.mates_disk();
   mates = {std::max(mates.holds, std::min(report.holds, log().latest())), report.is_sound};
-  if (mates.holds > inherited_) context_.mates_wal = {term_.epoch, pair::kNoWal, mates.holds.value};
+  if (mates.holds > inherited_) context_.mate_reached = {term_.epoch, mates.holds.value};
 }
 
 void Durability::MatchWalToRules() {
@@ -95,22 +90,20 @@ Wal::Relief Durability::relief() const {
 }
 
 void Durability::TellMateOfDisk() {
-  if (mate_) mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
+  if (!mate_) return;
+  link::OnDisk report = local_.Report();
+  if (wal() && wal()->whole_through() > inherited_) report.synced = {term_.epoch, wal()->whole_through().value};
+  mate_->OnOwnDisk(report, /*whole=*/wal() && wal()->state() == WalState::kComplete);
 }
 
-// Output is made to wait for a witness only while there are two to choose from.
-sctp::Revival Durability::revival() const {
-  if (!wal()) return sctp::Revival::kImpossible;
-  return MatesDiskWorksAndCounts() && !context_.arbiter.lost() ? sctp::Revival::kPreventable : sctp::Revival::kPossible;
-}
-
-// A WAL that is put back to before `Shared` is resumed without the mate's, unless the record's mark forbids that.
+// A WAL that is put back can win a comparison with a late one, unless the record's mark forbids that. Logs are compared
+// only while the record names a standby.
 void Durability::SeekWitness() {
   const LogIndex needed = local_.needs_witness();
   const uint64_t mark = context_.arbiter.record()->wal.position;
   const bool on_both = wal() && std::min(wal()->whole_through(), local_.mates_disk().holds) >= needed;
-  const bool is_past_sole = mark >= claimed_at_.value || needed <= inherited_;
-  if (!wal() || mark >= needed.value || (on_both && is_past_sole)) {
+  const bool mark_helps = context_.arbiter.record()->standby && !context_.arbiter.lost();
+  if (!wal() || mark >= needed.value || on_both || !mark_helps) {
     local_.OnWitnessed();
     unwitnessed_from_ = {};
   } else if (unwitnessed_from_ == LogIndex{}) {
@@ -121,15 +114,7 @@ void Durability::SeekWitness() {
 Instant Durability::EndTurn() {
   SeekWitness();
   TellMateOfDisk();
-  if (mate_) {
-    if (wal() && wal()->whole_through() > inherited_) {
-      // A WAL that is put back to `Sole` looks honest, but to a mate that has heard of a later sync.
-      const LogIndex proof_needed_through = claim_ == Claim::kSole ? log().latest().next() : claimed_at_;
-      mate_->OnSynced({context_.arbiter.record()->wal.id, wal()->whole_through().value},
-                      mate_gates() ? proof_needed_through : LogIndex{});
-    }
-    mate_->EndTurn(mate_gates());
-  }
+  if (mate_) mate_->EndTurn(mate_gates());
   const size_t turn_bytes = local_.EndTurn(relief(), claim_ == Claim::kSole ? claimed_id_ : 0);
   TrackUnsynced(turn_bytes);
   return wal() ? WeighDisks() : kNever;
@@ -174,7 +159,6 @@ LogIndex Durability::Committed() const {
   if (unwitnessed_from_ != LogIndex{}) committed = std::min(committed, LogIndex{unwitnessed_from_.value - 1});
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
                !wal()->follower().lacks_unreplicated() || wal()->Holds() < wal()->began_at());
-  HITLESS_RULE(OnlyItsOwnDiskCountsWhileSole, !is_sole() || committed <= wal()->Holds());
   return committed;
 }
 

@@ -12,8 +12,8 @@ constexpr Duration kLongShut = 1s;
 // The primary's commit rule: output waits for both memories, and for one disk that *counts*.
 //
 // This machine's disk always counts. The mate's counts unless our WAL may end in `Sole`, under the id that the record
-// names. Such a WAL is resumed without asking the mate, so it must have everything that was revealed. A WAL that ends
-// in `Shared` is resumed only after the two machines have compared their logs. tests/model/disks.pml has these rules.
+// names. Such a WAL is resumed only if the machines' notes prove it: see pair/revealed.h. One that ends in `Shared` can
+// also win a comparison with the mate's. tests/model/disks.pml has these rules.
 //
 //          the mate's disk is away, and ours works
 //   shared ---------------------------------------> sole
@@ -45,7 +45,7 @@ class Durability {
   Unreplicated HandOver();
 
   replication::LogIndex Committed() const;
-  sctp::Revival revival() const;
+  replication::LogIndex inherited() const { return inherited_; }
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   bool is_sole() const { return claim_ != Claim::kShared; }
   // This machine's disk has all that was revealed, and will have all that is.

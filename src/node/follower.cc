@@ -102,7 +102,7 @@ void Follower::AdvanceSnapshot() {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
-    Restate(SnapshotEnded{log_.replica().resumptions,
+    Restate(SnapshotEnded{{},
                           log_.replica().associations.orphans(),
                           log_.replica().mailboxes.releases(),
                           {},

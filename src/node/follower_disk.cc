@@ -11,6 +11,7 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   primary_always_ = report.always;
   local_.mates_disk() = {std::max(local_.mates_disk().holds, report.holds), report.is_sound};
   local_.log().OnReleased(report.released);
+  if (report.synced.epoch == report.epoch) context_.mate_reached = report.synced;
   local_.OnWitnessed();
   local_.DemandWitness(report.needs_witness);
 }

@@ -1,7 +1,5 @@
 #include "node/local_log.h"
 
-#include "sctp/types/startup.h"
-
 namespace hitless::node {
 
 LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEnd>& recovered)
@@ -27,37 +25,16 @@ void LocalLog::Lead(const pair::Record& term) {
   comparable_ = context_.config.pair.wal_always;
 }
 
-// Probation is set outside the log, so a WAL that was running cannot go on. Recovery sets it again wherever a segment
-// of a later epoch continues a chain.
-Duration LocalLog::Resume(const pair::Record& term) {
-  const Duration quiet_time = QuietTime(term);
-  Replica& replica = log_.replica();
-  replica.epoch = term.epoch;
-  replica.resumptions.Add({term.epoch, term.wal.id, log_.latest().value});
-  replica.associations.PutOnProbation();
-  replica.associations.SkipForgottenIds(context_.environment);
+// Probation is set outside the log, so a WAL that was running cannot go on. The next segment tells Recovery to set it
+// again.
+void LocalLog::Resume(bool is_proved) {
   mates_disk_ = {};
-  wal_.emplace(context_, log_, std::exchange(recovered_, std::nullopt));
-  return quiet_time;
-}
-
-// A copy is resumed only if it has all that either machine knows it has revealed. So it has forgotten nothing if the
-// primary of the last epoch knows. Otherwise it may have forgotten what was sent before the machines' knowledge begins.
-Duration LocalLog::QuietTime(const pair::Record& term) const {
-  constexpr Duration kLongPast = -1h;
-  // An earlier resumption may have forgotten something, and its quiet time not be over.
-  const sctp::TcbTable& table = log_.replica().associations.table();
-  for (size_t place = 0; place < table.size(); ++place) {
-    if (table.At(place).probation.outbound) return sctp::kLongestPacketLife;
+  std::optional<WalEnd> recovered = std::exchange(recovered_, std::nullopt);
+  if (!is_proved) {
+    log_.replica().associations.PutOnProbation();
+    log_.replica().associations.SkipForgottenIds(context_.environment);
   }
-  const Revealed& ours = context_.revealed;
-  const bool was_sole = recovered_ && recovered_->sole == term.wal.id;
-  const pair::Vote mates =
-      was_sole ? pair::Vote{.is_quiet = true} : context_.mate.node_status().vote.value_or(pair::Vote{});
-  const Epoch last_known = std::max(ours.In(term.lineage), mates.revealed).epoch;
-  if (last_known.next() == term.epoch) return kLongPast;
-  const Duration known_for = mates.is_quiet ? context_.watch.now() - ours.known_since : 0s;
-  return std::max<Duration>(sctp::kLongestPacketLife - known_for, 0s);
+  if (recovered || !is_proved) wal_.emplace(context_, log_, recovered, /*begins_probation=*/!is_proved);
 }
 
 void LocalLog::EraseWal() {
@@ -82,11 +59,9 @@ link::OnDisk LocalLog::Report() const {
           .needs_witness = needs_witness_};
 }
 
-std::optional<pair::Vote> LocalLog::vote() const {
+std::optional<pair::LogStamp> LocalLog::reach() const {
   if (!log_.replica().whole || !comparable_) return std::nullopt;
-  return pair::Vote{.reach = {log_.replica().epoch, log_.latest().value},
-                    .mate_reached = {context_.mates_wal.epoch, context_.mates_wal.position},
-                    .revealed = context_.revealed.In(log_.replica().lineage)};
+  return pair::LogStamp{log_.replica().epoch, log_.latest().value};
 }
 
 }  // namespace hitless::node

@@ -22,9 +22,8 @@ class LocalLog {
   [[nodiscard]] bool Follow(const link::Facts& batch, EarlierCopies earlier);
   // The node becomes the primary of `term`.
   void Lead(const pair::Record& term);
-  // Nobody has served this copy for a while, and it may lack its last moments. Returns the quiet time: for how long a
-  // send that it has forgotten may still be in the network. That is far in the past if it has forgotten nothing.
-  Duration Resume(const pair::Record& term);
+  // After Lead, if nobody has served this copy for a while. Unless it `is_proved`, it may lack its last moments.
+  void Resume(bool is_proved);
 
   // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
   void SetComparable(bool comparable) { comparable_ = comparable; }
@@ -48,11 +47,9 @@ class LocalLog {
   // For the mate.
   link::OnDisk Report() const;
   // Of the copy in memory, which has at least what the disk has.
-  std::optional<pair::Vote> vote() const;
+  std::optional<pair::LogStamp> reach() const;
 
  private:
-  Duration QuietTime(const pair::Record& term) const;
-
   Context& context_;
   Log log_;
   std::optional<WalEnd> recovered_;  // until the copy is resumed

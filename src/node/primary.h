@@ -71,9 +71,6 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released() const { return released_; }
   sctp::Engine& engine() { return *engine_; }
 
-  // The lineage was resumed from a WAL that was shorter than the mate knew it to be.
-  bool disproved_by_mate() const { return disproved_by_mate_; }
-
  private:
   void Send(const sctp::Datagram& datagram) override {
     barrier_.OnSent(datagram);
@@ -118,7 +115,6 @@ class Primary final : private sctp::PacketSink {
   Egress egress_{context_, term_.epoch, mate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
-  bool disproved_by_mate_ = false;
   OverloadLog overload_;
   bool leased_ = false;
   bool mate_was_cut_off_ = false;

@@ -43,7 +43,7 @@ class Wal {
   };
 
   // With `recovered`, it continues the chain that the log's state was read from.
-  Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered);
+  Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered, bool begins_probation = false);
 
   // Removes every segment: for when they are void.
   static void Erase(Context& context) { context.environment.RemoveWal(context.first_segment, context.next_segment); }
@@ -134,6 +134,7 @@ class Wal {
 
   Context& context_;
   Log& log_;
+  bool begins_probation_;  // until its first segment has said so
   Phase phase_ = Phase::kFilling;
   uint64_t sole_ = 0;
   bool comparable_ = false;

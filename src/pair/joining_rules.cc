@@ -11,35 +11,75 @@ bool IsAtHome(const Remains& remains, const Record& record) {
   return remains.home == record.home() || remains.home == 0;
 }
 
-bool NamesWal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.mark.id != kNoWal && remains.lineage == record.lineage && IsAtHome(remains, record) &&
-         remains.mark.Reaches(record.wal);
-}
-
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
   return record.standby && !mate.HasOutlived(record.standby->incarnation) && !mate.HasPromisedOn(record);
 }
 
-// Whether `winner` has all that was revealed, by what the two nodes say. A disk that is behind what the other knew of
-// it was put back, and may have had more than either has now.
-bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
-  const bool both_are_honest = other.reach >= winner.mate_reached && winner.reach >= other.mate_reached;
-  return winner.can_resume && both_are_honest && winner.reach >= other.reach &&
-         winner.reach >= std::max(winner.revealed, other.revealed) && winner.reach.index >= record.wal.position;
+struct Choice {
+  Side side;
+  Prospect prospect;
+};
+
+bool IsOfLastPrimary(const Revealed& note, const Record& record) {
+  return note.lineage == record.lineage && note.self == record.primary.incarnation && note.home == record.home();
 }
 
-// After both have stopped serving. Nothing if the logs will not be compared, or neither can be resumed.
-std::optional<Prospect> Compare(const Config& config, const Arbiter& arbiter, const Mate& mate, const Vote& ours,
-                                Duration joining_for) {
+bool Reaches(const Vote& copy, const Vote& other) {
+  return copy.reach >= std::max(copy.revealed.stamp, other.revealed.stamp);
+}
+
+// Whether `winner` has all that was revealed, by what the two disks say. A disk that is behind what the other knew of
+// it was put back, and may have had more than either has now. An empty one says nothing.
+bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
+  if (!winner.sharing || !other.sharing || winner.sharing->is_sole || !record.standby) return false;
+  const bool both_are_honest =
+      other.reach >= winner.sharing->mate_reached && winner.reach >= other.sharing->mate_reached;
+  return both_are_honest && winner.reach >= other.reach && Reaches(winner, other) &&
+         winner.reach->index >= record.wal.position;
+}
+
+// Whose copy is resumed: that of the last primary's machine, for choice.
+std::optional<Choice> Choose(const Vote& primarys, const Vote& mates, const Record& record) {
+  const bool is_proved = IsOfLastPrimary(primarys.revealed, record) && primarys.revealed.mate == mates.revealed.self;
+  const auto suffices = [&](const Vote& copy, const Vote& other) {
+    return is_proved ? Reaches(copy, other) : Outranks(copy, other, record);
+  };
+  const Prospect prospect = is_proved ? Prospect::kResume : Prospect::kResumeOnProbation;
+  if (suffices(primarys, mates)) return Choice{record.primary.side, prospect};
+  // The note of a primary that was alone would not show that anybody has gone on without it.
+  if (IsOfLastPrimary(primarys.revealed, record) && primarys.revealed.was_alone()) return std::nullopt;
+  return suffices(mates, primarys) ? std::optional(Choice{Other(record.primary.side), prospect}) : std::nullopt;
+}
+
+// After the record's primary has stopped serving. Nothing if this node has no part in a resumption.
+std::optional<Prospect> WeighResumption(const Config& config, const Arbiter& arbiter, const Mate& mate,
+                                        const Vote& ours, Duration joining_for) {
   const Record& record = *arbiter.record();
-  const std::optional<Vote> theirs = VoteOfMate(arbiter, mate);
-  const bool they_win = theirs && Outranks(*theirs, ours, record);
-  if (theirs && Outranks(ours, *theirs, record) && (!they_win || record.primary.side == config.side))
-    return Prospect::kWin;
+  const bool was_primary = IsOfLastPrimary(ours.revealed, record);
+  if (was_primary && ours.revealed.was_alone())
+    return ours.reach >= ours.revealed.stamp ? std::optional(Prospect::kResume) : std::nullopt;
+  const bool may_prove = was_primary || ours.revealed.mate == record.primary.incarnation;
+  if (config.single || !(may_prove || (ours.sharing && record.standby))) return std::nullopt;
+
+  std::optional<Choice> chosen;
+  if (const std::optional<Vote> theirs = VoteOfMate(arbiter, mate))
+    chosen = record.primary.side == config.side ? Choose(ours, *theirs, record) : Choose(*theirs, ours, record);
   const NodeStatus& said = mate.node_status();
+  // A send that a put-back log has forgotten would take the TSN of a new one.
+  if (chosen && chosen->prospect == Prospect::kResumeOnProbation && !(ours.is_quiet && said.vote->is_quiet))
+    return Prospect::kWait;
+  if (chosen) return chosen->side == config.side ? chosen->prospect : Prospect::kWait;
   const bool has_spoken = mate.alive() && said.role == Role::kJoining && said.reading == arbiter.reading();
-  if (has_spoken && !they_win) return std::nullopt;
-  return joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
+  return !has_spoken && joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
+}
+
+// Version 1 left no note, so an upgrade resumes its WAL as it would have itself, unless this version has gone on from
+// it.
+bool NamesWalOfVersionOne(const Config& config, const Record& record, const Remains& remains, const Revealed& note) {
+  if (!remains.of_version_one || !remains.sound || (note.lineage == remains.lineage && note.epoch > remains.epoch))
+    return false;
+  if (config.single) return remains.home == record.home();
+  return record.primary.side == config.side && IsAtHome(remains, record) && remains.of_version_one->Reaches(record.wal);
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
@@ -72,19 +112,26 @@ bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listeni
 bool HadNoSuccessor(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
                                     record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
-  return ended_with_its_epoch && remains.sound && IsAtHome(remains, record) &&
-         (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
+  return ended_with_its_epoch && remains.sound && IsAtHome(remains, record);
 }
 
 bool IsLastWholeState(const Remains& remains, const Record& record) {
-  return HadNoSuccessor(remains, record) && remains.mark.id == kNoWal;
+  return HadNoSuccessor(remains, record) && !remains.from_wal;
 }
 
-// A primary with memory alone may have revealed what no disk has, and left no log of its epoch that would say so.
-std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record) {
-  if (config.single || !remains || !remains->vote || record.reason == Reason::kEnded) return std::nullopt;
-  const bool fits = remains->lineage == record.lineage && remains->epoch <= record.epoch && IsAtHome(*remains, record);
-  return fits && (config.wal_always || remains->vote->reach.epoch == record.epoch) ? remains->vote : std::nullopt;
+std::optional<Vote> VoteOf(const Config& config, const Progress& progress, const std::optional<Remains>& remains,
+                           const Record& record) {
+  const bool has_note = progress.revealed.lineage == record.lineage;
+  const bool has_copy =
+      remains && remains->reach && remains->lineage == record.lineage && remains->epoch <= record.epoch;
+  if (!(has_note || has_copy) || record.reason == Reason::kEnded) return std::nullopt;
+  // A primary with memory alone may have revealed what no disk has, and left no log of its epoch that would say so.
+  const bool is_comparable =
+      has_copy && IsAtHome(*remains, record) && (config.wal_always || remains->reach->epoch == record.epoch);
+  return Vote{.revealed = has_note ? progress.revealed : Revealed{},
+              .reach = has_copy ? remains->reach : std::nullopt,
+              .sharing = is_comparable ? remains->sharing : std::nullopt,
+              .is_quiet = progress.is_quiet};
 }
 
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
@@ -93,7 +140,7 @@ std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
   return is_current && mate.HasOutlived(arbiter.record()->primary.incarnation) ? said.vote : std::nullopt;
 }
 
-Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate, const Progress& progress,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
   if (!arbiter.known() || mate.is_too_old()) return Prospect::kWait;
   if (const std::optional<Record>& record = arbiter.record()) {
@@ -108,11 +155,11 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
       return mate.node_status().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
     }
     if (!confirmed) return Prospect::kWait;
-    if (remains && record->primary.side == config.side && NamesWal(*record, *remains)) {
-      return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
-    }
-    if (const std::optional<Vote> ours = VoteOf(config, remains, *record)) {
-      if (const auto prospect = Compare(config, arbiter, mate, *ours, joining_for)) return *prospect;
+    if (remains && NamesWalOfVersionOne(config, *record, *remains, progress.revealed))
+      return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait
+                                                                          : Prospect::kResumeOnProbation;
+    if (const std::optional<Vote> ours = VoteOf(config, progress, remains, *record)) {
+      if (const auto prospect = WeighResumption(config, arbiter, mate, *ours, joining_for)) return *prospect;
     }
   }
   if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for)) {

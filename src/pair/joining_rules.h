@@ -9,12 +9,12 @@ namespace hitless::pair {
 // What a node without a say should do next.
 enum class Prospect {
   kWait,
-  kFollow,  // the mate is primary
-  kResume,  // the record names our WAL
-  kWin,     // our log outranks the mate's, or is its equal
-  kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
-  kSpool,   // the lineage of what we hold has ended
-  kFound,   // nobody has any state: begin a lineage
+  kFollow,             // the mate is primary
+  kResume,             // our copy is proved to have all that was revealed
+  kResumeOnProbation,  // our copy is the best that there is, but nothing proves it
+  kEnd,                // nobody is known to be able to continue the lineage: see to it that nobody does
+  kSpool,              // the lineage of what we hold has ended
+  kFound,              // nobody has any state: begin a lineage
 };
 
 // Whether nobody went on from `remains` before their lineage ended, so that every commit in them holds.
@@ -22,13 +22,14 @@ bool HadNoSuccessor(const Remains& remains, const Record& record);
 // Whether a spool of them is exact. Of a WAL that is never known, because it may have lost its last moments.
 bool IsLastWholeState(const Remains& remains, const Record& record);
 
-// What a node that holds `remains` may tell its mate, with that record.
-std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record);
+// What a joining node tells its mate, with that record. Nothing if it knows nothing of the lineage.
+std::optional<Vote> VoteOf(const Config& config, const Progress& progress, const std::optional<Remains>& remains,
+                           const Record& record);
 // That of a mate whose process is not the record's primary. It holds for one record.
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
-Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate, const Progress& progress,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for);
 
 // Whether the record's primary, on the other machine, has been silent for so long that we give it up.

@@ -3,7 +3,7 @@
 #include "base/time.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
-#include "pair/record.h"
+#include "pair/revealed.h"
 
 // What the pair's rules need to know about the data, and nothing more.
 namespace hitless::pair {
@@ -57,7 +57,10 @@ struct Progress {
   Testimony testimony;
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<WalProgress> wal;            // of a primary
-  std::optional<Vote> vote;                  // of the copy in memory
+  Revealed revealed;                         // this machine's note
+  std::optional<LogStamp> reach;             // of the copy in memory, if that is whole
+  std::optional<Sharing> sharing;            // likewise
+  bool is_quiet = true;                      // see Vote
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
@@ -69,10 +72,12 @@ struct Progress {
 struct Remains {
   Lineage lineage;
   Epoch epoch;
-  WalMark mark;
-  bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
-  uint64_t home = 0;   // of the record under which it was last written; zero if that is not known
-  std::optional<Vote> vote;
+  bool from_wal = false;
+  bool sound = false;             // it has all that its epoch's primary revealed, as far as the node can tell
+  uint64_t home = 0;              // of the record under which it was last written; zero if that is not known
+  std::optional<LogStamp> reach;  // if it is whole, and can be held against a note
+  std::optional<Sharing> sharing;
+  std::optional<WalMark> of_version_one;  // in place of those two, for a whole WAL that has no stamps
 };
 
 }  // namespace hitless::pair

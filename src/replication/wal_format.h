@@ -28,14 +28,15 @@ struct SegmentHeader {
   static constexpr uint8_t kType = 1;
   uint32_t version = kWalVersion;
   WalName name;
-  Position after;  // the position before the segment's first batch
-  static void Fields(auto& self, auto&& visit) { visit(self.version, self.name, self.after); }
+  Position after;          // the position before the segment's first batch
+  bool is_proved = false;  // Otherwise, if it begins an epoch, the associations before it are on probation.
+  static void Fields(auto& self, auto&& visit) { visit(self.version, self.name, self.after, Appended(self.is_proved)); }
 };
 
 // How far the other machine's disk was known to reach.
 struct MatesReach {
   Epoch epoch;
-  uint64_t wal = 0;  // the record's id, if the mate was the primary
+  uint64_t wal = 0;  // unused
   uint64_t index = 0;
 
   static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.wal, self.index); }

@@ -77,8 +77,8 @@ class Engine {
   void SetHasStandby(bool has_standby);
   // Whether every follower can read the facts that version 1 lacks.
   void SetFollowersAreCurrent(bool are_current);
-  void SetRevival(Revival revival);
-  // Whether sends have been called never sent on the strength of Revival::kPreventable, since the last call.
+  // Whether sends have been called never sent since the last call, of an association whose peer may never hear of its
+  // end. A log that lacks that end would still send them.
   bool PollIrrevocableEnd();
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);

@@ -54,6 +54,10 @@ class Gateway:
     def signal(self, number):
         self._process.send_signal(number)
 
+    def stop(self):
+        self._process.terminate()
+        return self._process.wait(TIMEOUT_S)
+
     def kill(self):
         self._process.kill()
         self._process.wait()

@@ -92,7 +92,7 @@ def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near,
         failed.append(peer.next(hitless.SendFailed))
     assert [each.message.context for each in failed] == list(range(sent - len(failed), sent))
     assert len({each.name for each in failed}) == len(failed)
-    assert failed[-1].never_sent != far_has_wal  # A WAL that is put back could still send it.
+    assert failed[-1].never_sent
     assert peer.next(hitless.Down).reason == hitless.CloseReason.APPLICATION_ABORTED
     down = application.next(hitless.Down)
     assert (down.reason, down.abort_cause) == (hitless.CloseReason.PEER_ABORTED, 12)
@@ -112,14 +112,14 @@ def test_the_next_instance_goes_on_from_the_checkpoint(near, peer, attach):
     assert second.next(hitless.Message) == hitless.Message(up.association, b"seen", maybe_seen=True)
 
 
-def test_a_gateway_that_restarts_from_its_wal_costs_only_a_notice(folder, near, peer, attach):
+def test_a_gateway_that_restarts_from_its_wal_costs_nothing(folder, near, peer, attach):
     application = attach(near.address, key_file=folder / "app.key")
     association = application.next(hitless.Up).association
     near.kill()
     application.client.send(hitless.Message(association, b"while it was down"))
     near.start()
     assert peer.next(hitless.Message).payload == b"while it was down"
-    assert [type(event) for event in application.client.receive(0)] == [hitless.WalResumed]
+    assert list(application.client.receive(0)) == []
 
 
 def test_a_gateway_that_restarts_with_nothing_is_reported(folder, near, peer, attach):

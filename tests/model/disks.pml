@@ -2,7 +2,7 @@
 
    Output needs both memories and one disk that counts. Checked: whoever becomes primary has all that was ever revealed,
    and some disk has it, unless one was wiped or the disks were waived. The link, the lease and the swaps are atomic
-   here, because pair.pml has those.
+   here, because pair.pml has those. Every restart is a boot, after which only a comparison resumes a log. notes.pml has the rest.
 
    REVISIONS bounds the epochs, CRASHES the disks that are wiped, and RESETS the stores that are put back. RESTARTS adds
    disks that fail and begin anew, and WAIVERS adds wal.optional. */
@@ -63,12 +63,8 @@ byte revealed, made;
 #define OnWhole(n) (disk[n].epoch == epoch -> disk[n].has : 0)
 #define OnOwnDisk (OnWhole(P) | (filling[P] && IsCovered(P) && relied[P] / 16 == epoch -> before[P] | part[P] : 0))
 
-#ifdef WITHOUT_OnlyItsOwnDiskCountsWhileSole
-#define MateCounts (gating && shared_at != NEVER)
-#else
 #define MateCounts (gating && shared_at != NEVER && \
                     (shared_at == 0 || disk[P].epoch == epoch && disk[P].index >= shared_at))
-#endif
 
 #ifdef DEFECT_FILLING_WAL_HAS_NO_VETO
 #define IsLatest(n) true
@@ -86,15 +82,6 @@ byte revealed, made;
 #define Outranks(a, b) (Stamp(disk[a]) >= Stamp(disk[b]))
 #endif
 
-#if defined(DEFECT_RECORD_PROVES_SOLE)
-#define EndsInSole(n) (standby == NONE && disk[n].epoch != 0)
-#elif defined(DEFECT_ANY_ID_IS_SOLE)
-#define EndsInSole(n) (disk[n].sole != 0)
-#elif RESETS
-#define EndsInSole(n) false  /* A former store can have such a WAL resumed, which is why resets.pml gives it a home. */
-#else
-#define EndsInSole(n) (disk[n].sole == id)
-#endif
 #define MayResume(n) (role[n] == joining && flight[n].epoch == 0 && top < REVISIONS && !waived && disk[n].epoch != 0)
 
 inline GoSole() { shared_at = NEVER; mem[P].index++; mem[P].sole = id }
@@ -139,8 +126,7 @@ end:
   :: d_step { role[n] == follower && Leads -> Copy(mem[n], mem[P]); mem[n].sole = 0 }
   :: d_step { role[n] == follower && standby == n && !failsafe && top < REVISIONS -> NewId(); Lead(n) }
 
-  /* Resumption: alone, or after a comparison. */
-  :: d_step { MayResume(n) && P == n && EndsInSole(n) && IsLatest(n) -> Copy(mem[n], disk[n]); Lead(n) }
+  /* The gateway compares in fewer cases than this, since the disks here are never put back. */
   :: d_step { MayResume(n) && role[1 - n] == joining && flight[1 - n].epoch == 0 && Votes(0) && Votes(1) &&
               Outranks(n, 1 - n) -> Copy(mem[n], disk[n]); NewId(); Lead(n) }
   od

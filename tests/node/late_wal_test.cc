@@ -146,7 +146,7 @@ TEST_F(LateWal, OfASuccessorBecomesWholeAndIsThenResumedAlone) {
   MendDiskOfB();
   ASSERT_TRUE(SuccessorSacksWithin(700ms));
   pair.RunFor(6s);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   pair.Start(Side::kB);
   pair.RunFor(1s);
   EXPECT_EQ(MessagesResumed(), tsn);

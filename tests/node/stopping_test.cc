@@ -26,11 +26,13 @@ class Stopping : public ::testing::Test {
     return pair.node(side).may_exit();
   }
 
-  void ExpectToResume(Side side) {
+  // A primary whose standby could still have taken over needs the word of that machine.
+  void ExpectToResume(Side side, bool with_mate = false) {
     for (const Side each : kSides) pair.Kill(each);
     pair.arbiter_away = false;
     pair.sync_takes = 0s;
     pair.Start(side);
+    if (with_mate) pair.Start(Other(side));
     pair.RunFor(3s);
     EXPECT_EQ(pair.node(side).status().reading.record->reason, pair::Reason::kResumed);
     EXPECT_GE(pair.node(side).status().inbound_bytes, kMessages * kSize);
@@ -62,7 +64,7 @@ TEST_F(Stopping, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
   pair.Stop(Side::kB);
   ASSERT_TRUE(AwaitExit(Side::kB));
   EXPECT_EQ(pair.spooled_bytes, 0);
-  ExpectToResume(Side::kA);
+  ExpectToResume(Side::kA, /*with_mate=*/true);
 }
 
 TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
@@ -70,7 +72,7 @@ TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
   pair.Stop(Side::kA);
   ASSERT_TRUE(AwaitExit(Side::kA));
   EXPECT_EQ(pair.spooled_bytes, 0);
-  ExpectToResume(Side::kB);
+  ExpectToResume(Side::kB, /*with_mate=*/true);
 }
 
 TEST_F(Stopping, WalThatTheStandbyHasReliedOnIsNotGivenUp) {
@@ -153,7 +155,7 @@ TEST_F(Stopping, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
   pair.RunFor(3s);
   pair.Stop(Side::kA);
   ASSERT_TRUE(AwaitExit(Side::kA));
-  ExpectToResume(Side::kA);
+  ExpectToResume(Side::kA, /*with_mate=*/true);
 }
 
 TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
@@ -161,7 +163,7 @@ TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
   for (const Side side : kSides) pair.Stop(side);
   for (const Side side : kSides) ASSERT_TRUE(AwaitExit(side));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
-  ExpectToResume(Side::kA);
+  ExpectToResume(Side::kA, /*with_mate=*/true);
 }
 
 TEST_F(Stopping, PrimaryThatHandedOverToADeadStandbyTakesTheRoleBack) {
@@ -210,7 +212,7 @@ TEST_F(Stopping, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
   EXPECT_FALSE(AwaitExit(Side::kA, 2 * Departure::kAlarmInterval));
   EXPECT_EQ(pair.node(Side::kA).status().inbound_bytes, held);
   ASSERT_TRUE(AwaitExit(Side::kA, 20 * Departure::kAlarmInterval));
-  ExpectToResume(Side::kA);
+  ExpectToResume(Side::kA, /*with_mate=*/true);
 }
 
 TEST_F(Stopping, PrimaryWhoseDiskTakesNothingStaysUntilThereIsRoom) {

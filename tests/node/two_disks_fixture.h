@@ -21,8 +21,9 @@ class TwoDisks : public WalOnDisk {
     for (int i = 0; i < messages; ++i)
       pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, size));
   }
-  void KillBoth() {
-    for (const Side side : kSides) pair.Kill(side);
+  // After a boot, only a log that both machines shared to the end is resumed.
+  void KillBoth(bool boots = true) {
+    for (const Side side : kSides) boots ? pair.PowerOff(side) : pair.Kill(side);
     pair.arbiter_away = pair.disk_full = pair.disk_hangs = false;
     pair.disk_stalls.reset();
     pair.sync_takes = pair.sound_sync_takes = pair.sound_kib_takes = 0s;

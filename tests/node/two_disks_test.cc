@@ -172,7 +172,7 @@ TEST_F(TwoDisks, ThatAreBothSlowConfirmWhatTheFasterHasAndKeepTheStandby) {
 TEST_F(TwoDisks, OfALonePrimaryOnlyItsOwnCountsAndIsResumedAlone) {
   pair.Kill(Side::kB);
   ASSERT_TRUE(IsSackedWithin(1s));
-  KillBoth();
+  KillBoth(/*boots=*/false);
   pair.Start(Side::kA);
   pair.RunFor(200ms);
   EXPECT_EQ(MessagesResumed(), tsn);
@@ -198,7 +198,7 @@ TEST_F(TwoDisks, OfTwoEpochsTheLaterIsResumed) {
   pair.on_link = [](Bytes&) {};
   pair.RunFor(200ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   pair.arbiter().record->wal = {.id = 7};  // So its own WAL is no proof by itself.
   StartBoth();
   EXPECT_EQ(MessagesResumed(), 2u);
@@ -211,7 +211,7 @@ TEST_F(TwoDisks, AreComparedThoughASuccessorDiesBeforeItsFirstSync) {
   pair.Kill(Side::kA);
   pair.RunFor(200ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   StartBoth();
   EXPECT_EQ(MessagesResumed(), tsn);
 }
@@ -409,7 +409,7 @@ TEST_F(TwoDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
     pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
   pair.RunFor(1s);
   ASSERT_EQ(sacked, tsn);
-  KillBoth();
+  KillBoth(/*boots=*/false);
   pair.Start(Side::kB);
   pair.RunFor(1s);
   EXPECT_EQ(MessagesResumed(), tsn);

@@ -37,9 +37,11 @@ class BesideVersionOne : public WalOnDisk {
   link::Acknowledgement acknowledged;
 };
 
-TEST_F(BesideVersionOne, ThePrimarysWalStaysSoleAndIsResumedAlone) {
+TEST_F(BesideVersionOne, ThePrimarysWalStaysSoleAndIsResumedOnceTheMateIsDropped) {
   EXPECT_FALSE(pair.node(Side::kA).status().shares_log);
-  for (const Side side : kSides) pair.Kill(side);
+  pair.Kill(Side::kB);
+  pair.RunFor(200ms);
+  pair.Kill(Side::kA);
   pair.Start(Side::kA);
   pair.RunFor(2s);
   EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kResumed);

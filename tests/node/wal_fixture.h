@@ -35,15 +35,15 @@ class WalOnDisk : public ::testing::Test {
     ASSERT_TRUE(IsSackedWithin(100ms));
     ASSERT_FALSE(pair.node(Side::kA).status().shares_log);
   }
-  // As c223497 writes it.
-  void ForgetHomes() {
+  // As d15bcc54 writes it, or without homes as c223497 does.
+  void ForgetStamps(bool keeps_homes) {
     for (auto& [segment, bytes] : pair.wal(Side::kA)) {
       const Bytes written = std::exchange(bytes, {});
       replication::SegmentReader reader(segment);
       reader.Feed(written);
       while (auto entry = reader.Next()) {
         if (auto* const batch = std::get_if<replication::WalBatch>(&*entry))
-          *batch = {batch->position, batch->durable, batch->facts};
+          *batch = {batch->position, batch->durable, batch->facts, keeps_homes ? batch->home : 0};
         AppendEntry(bytes, segment, *entry);
       }
     }

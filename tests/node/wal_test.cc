@@ -191,24 +191,14 @@ class OldWal : public WalOnDisk {
     const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
     pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
     pair.RunFor(30ms);
-    seen = position(Side::kA).offered;
     pair.Kill(Side::kA);
     pair.wal(Side::kA) = earlier;
-  }
-  void Resume() {
-    pair.Start(Side::kA);
-    pair.RunFor(1s);
-    ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
-    ASSERT_LT(position(Side::kA).offered, seen);
   }
   void EndLineage() {
     pair.Start(Side::kB);
     pair.RunFor(5s);
     ASSERT_EQ(pair.node(Side::kB).status().reading.record->reason, pair::Reason::kColdStart);
   }
-  mailbox::Position position(Side side) { return pair.node(side).copies().front()->mailboxes.PositionOf("echo"); }
-
-  mailbox::DeliveryNumber seen;
 };
 
 TEST_F(OldWal, MakesNoExactSpool) {
@@ -217,28 +207,6 @@ TEST_F(OldWal, MakesNoExactSpool) {
   pair.RunFor(1s);
   EXPECT_GT(pair.spooled_bytes, 0u);
   EXPECT_EQ(pair.exact_spools, 0u);
-}
-
-TEST_F(OldWal, ThatWasResumedLeavesNoExactSpoolEither) {
-  Resume();
-  pair.paused = Side::kA;
-  EndLineage();
-  pair.paused.reset();
-  pair.RunFor(1s);
-  EXPECT_GT(pair.spooled_bytes, 0u);
-  EXPECT_EQ(pair.exact_spools, 0u);
-}
-
-TEST_F(OldWal, HasWhatItForgotOfferingFlaggedThoughTheRolesChangeFirst) {
-  Resume();
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
-  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  pair.RunFor(3s);
-  pair.Bid(Side::kB, {2}, /*credit=*/0);
-  pair.RunFor(1s);
-  ASSERT_EQ(position(Side::kB).owner.value, 2u);
-  EXPECT_GE(position(Side::kB).maybe_seen, seen);
 }
 
 class WalBesideItsStandby : public WalOnDisk {
@@ -306,69 +274,48 @@ class WalOfAFormerPrimary : public WalBesideItsStandby {
 TEST_F(WalOfAFormerPrimary, IsNotResumedByASingleGateway) { ExpectNoResumption(/*single=*/true); }
 
 TEST_F(WalOfAFormerPrimary, OfAnEarlierVersionIsNotResumedByASingleGateway) {
-  ForgetHomes();
+  ForgetStamps(/*keeps_homes=*/false);
   ExpectNoResumption(/*single=*/true);
   EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
-// Each case leaves only one sign that a pair wrote it, or none.
 class WalOfAnEarlierVersion : public WalOnDisk {
  protected:
-  WalOfAnEarlierVersion() { pair.wal_always = true; }
-  void BeSingle() {
+  WalOfAnEarlierVersion() {
+    pair.wal_always = pair.writes_spools = true;
     pair.configure = [](pair::Config& config) { config.single = true; };
-    pair.configure_sctp = [](sctp::Config& config) { config.addresses[Index(Side::kB)].clear(); };
+    IsResumed();
+    ReceiveTwoMessages();
+    pair.PowerOff(Side::kA);
   }
-  void StartSingle() {
-    BeSingle();
+  bool IsResumed() {
     pair.Start(Side::kA);
-    pair.RunFor(1s);
-  }
-  bool IsResumed(bool had_mate = false) {
-    for (const Side side : kSides) pair.Kill(side);
-    pair.Start(Side::kA);
-    if (had_mate) pair.RecallMate(Side::kA);
     pair.RunFor(1s);
     return pair.node(Side::kA).status().reading.record->reason == pair::Reason::kResumed;
   }
 };
 
-TEST_F(WalOfAnEarlierVersion, IsResumedByTheSingleGatewayThatWroteIt) {
-  StartSingle();
-  ReceiveTwoMessages();
-  ForgetHomes();
+TEST_F(WalOfAnEarlierVersion, IsResumedOnceByTheSingleGatewayThatWroteIt) {
+  ForgetStamps(/*keeps_homes=*/true);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+  EXPECT_TRUE(IsResumed() && pair.node(Side::kA).store().was_resumed());
+  pair.wal(Side::kA) = earlier;
+  EXPECT_FALSE(IsResumed());
+}
+
+// Version 1 cannot read this version's WAL, so it has begun another lineage.
+TEST_F(WalOfAnEarlierVersion, IsResumedThoughThisVersionRanBeforeItInTheSameBoot) {
+  ForgetStamps(/*keeps_homes=*/true);
+  const fuzz::SmallPair::Wal of_version_one = std::exchange(pair.wal(Side::kA), {});
+  ASSERT_FALSE(IsResumed());
+  pair.wal(Side::kA) = of_version_one;
   EXPECT_TRUE(IsResumed());
 }
 
-TEST_F(WalOfAnEarlierVersion, IsNotResumedOnAMachineThatHasHadAMate) {
-  StartSingle();
-  ReceiveTwoMessages();
-  ForgetHomes();
-  EXPECT_FALSE(IsResumed(/*had_mate=*/true));
-}
-
-TEST_F(WalOfAnEarlierVersion, AloneIsDoubted) {
-  StartSingle();
-  EXPECT_TRUE(IsResumed(/*had_mate=*/true));
-}
-
-TEST_F(WalOfAnEarlierVersion, IsNotResumedWithoutAnAssociationToShowWhoWroteIt) {
-  pair.Form();
-  ForgetHomes();
-  BeSingle();
+TEST_F(WalOfAnEarlierVersion, ThatDoesNotSayWhoWroteItIsSpooledWhole) {
+  ForgetStamps(/*keeps_homes=*/false);
   EXPECT_FALSE(IsResumed());
-}
-
-TEST_F(WalOfAnEarlierVersion, IsNotResumedByASingleGatewayThatHasTakenTheMatesAddressToo) {
-  pair.Form();
-  ASSERT_TRUE(pair.Open(Side::kB));
-  pair.RunFor(1s);
-  ForgetHomes();
-  BeSingle();
-  pair.configure_sctp = [](sctp::Config& config) {
-    config.addresses[Index(Side::kA)].push_back(std::exchange(config.addresses[Index(Side::kB)], {}).front());
-  };
-  EXPECT_FALSE(IsResumed());
+  EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
 // To A it looks as if nobody had taken over. But its WAL is not resumed without the mate's.

@@ -59,39 +59,12 @@ TEST_F(OnProbation, SackFromBeforeTheFailureLetsNoNewSendOut) {
   EXPECT_TRUE(condemned());
 }
 
-TEST_F(OnProbation, ForgottenSendThatComesInTheQuietTimeTakesNoNewSendsTsn) {
-  Resume({.quiet_time = kLongestPacketLife});
-  Send(1);
-  Answer(0);
-  gateway.Advance(kLongestPacketLife - 1ms);
-  EXPECT_EQ(peer.Take(kData), Lines{});
-  gateway.Advance(1ms);
-  Answer(0);  // A late copy of the first answer.
-  ASSERT_FALSE(peer.Take(kData).empty());
-  EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
-  question = LastData().tsn;
-  Answer(1);
-  EXPECT_TRUE(condemned());
-}
-
-TEST_F(OnProbation, NewSendsLeaveOnceThePeerHasAnsweredAfterTheQuietTime) {
-  Resume({.quiet_time = kLongestPacketLife});
-  Send(1);
-  Answer(0);
-  gateway.Advance(kLongestPacketLife);
-  ASSERT_EQ(peer.Take(kData).size(), 1u);
-  question = LastData().tsn;
-  Answer(0);
-  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
-}
-
 // usrsctp answers DATA with nothing but SHUTDOWN once it is closing, unless it has a gap. It may have had a forgotten
 // send with the stream sequence number of one of the three, and every SACK that showed that gap was lost.
-class ClosingInTheQuietTime : public OnProbation {
+class ClosingOnProbation : public OnProbation {
  protected:
-  ClosingInTheQuietTime() {
-    Resume({.quiet_time = kLongestPacketLife});
-    Answer(0);
+  ClosingOnProbation() {
+    Resume();
     Send(3);
   }
   void AnswerWithShutdowns(int count, Duration every) {
@@ -108,20 +81,20 @@ class ClosingInTheQuietTime : public OnProbation {
   }
 };
 
-TEST_F(ClosingInTheQuietTime, SendWhoseSsnAForgottenOneHasTakenIsNotDroppedSilently) {
-  AnswerWithShutdowns(1, kLongestPacketLife);
+TEST_F(ClosingOnProbation, SendWhoseSsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  AnswerWithShutdowns(1, 100ms);
   AnswerWithShutdowns(16, 0ms);
   ExpectCloseIsLetGoAndSendsComeBack();
 }
 
 // A peer with carrier timers gives up a close after 0.6 s.
-TEST_F(ClosingInTheQuietTime, PeerIsLetGoBeforeItGivesUp) {
+TEST_F(ClosingOnProbation, PeerIsLetGoBeforeItGivesUp) {
   AnswerWithShutdowns(30, 20ms);
   ExpectCloseIsLetGoAndSendsComeBack();
 }
 
-TEST_F(ClosingInTheQuietTime, SuccessorUsesNoNewTsnEither) {
-  AnswerWithShutdowns(1, kLongestPacketLife);
+TEST_F(ClosingOnProbation, SuccessorUsesNoNewTsnEither) {
+  AnswerWithShutdowns(1, 100ms);
   gateway.HandOver();
   gateway.Flush();
   peer.route.local = kSideB;
@@ -129,107 +102,21 @@ TEST_F(ClosingInTheQuietTime, SuccessorUsesNoNewTsnEither) {
   ExpectCloseIsLetGoAndSendsComeBack();
 }
 
-TEST_F(ClosingInTheQuietTime, PeerThatSacksAsWellGetsItsSendsAfterTheQuietTime) {
-  for (int repeats = 0; repeats < 20; ++repeats) {
-    AnswerWithShutdowns(1, 100ms);
-    Answer(0);
-  }
-  gateway.Advance(2s);
+TEST_F(ClosingOnProbation, PeerThatSacksAsWellGetsItsSends) {
+  AnswerWithShutdowns(1, 100ms);
   peer.Take();
-  question = LastData().tsn;
   Answer(0);
   EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
 TEST_F(OnProbation, PeerThatClosesBeforeItHasAnsweredIsNotAborted) {
-  Resume({.quiet_time = kLongestPacketLife});
+  Resume();
   Send(1);
   peer.Send(peer.Shutdown(0));
-  gateway.Advance(kLongestPacketLife);
+  gateway.Advance(100ms);
   for (int answers = 0; answers < 16 && inbox().downs.empty(); ++answers) peer.Send(peer.Shutdown(0));
   EXPECT_EQ(peer.Take(kAbort), Lines{});
   EXPECT_EQ(inbox().failed_sends.size(), 1u);
-}
-
-// Fails with: "DATA 1")) > (0)
-TEST_F(OnProbation, KnownBugPeerThatClosesInTheQuietTimeGetsItsSendsBeforeItGivesUp) {
-  Resume({.quiet_time = kLongestPacketLife});
-  Answer(0);
-  Send(1);
-  for (int repeats = 0; repeats < 30; ++repeats) {
-    peer.Send(peer.Shutdown(0));
-    gateway.Advance(20ms);
-  }
-  EXPECT_GT(std::ranges::count(peer.Take(kData), "DATA 1"), 0);
-}
-
-// A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
-class AfterTheQuietTime : public OnProbation {
- protected:
-  AfterTheQuietTime() {
-    ResumeWithSendsProven();
-    question = peer.gateway_initial_tsn;  // Answers now list the first new send as a duplicate.
-  }
-};
-
-TEST_F(AfterTheQuietTime, SendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
-  Send(1);
-  Answer(1);
-  EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
-  EXPECT_FALSE(condemned());
-}
-
-// To the gateway, this is what an honest WAL and one lost SACK look like.
-// Fails with: inbox().failed_sends.empty()
-TEST_F(AfterTheQuietTime, KnownBugSendWhoseTsnAForgottenOneHasTakenComesBackThoughThatSackIsLost) {
-  Send(1);
-  peer.Send(peer.Sack(1));
-  EXPECT_FALSE(inbox().failed_sends.empty());
-}
-
-TEST_F(AfterTheQuietTime, DuplicateOfWhatWasResentEndsNothing) {
-  Send(1);
-  peer.Take();
-  gateway.Advance(3s);
-  ASSERT_FALSE(peer.Take(kData).empty());
-  Answer(1);
-  EXPECT_TRUE(inbox().downs.empty());
-}
-
-TEST_F(AfterTheQuietTime, DuplicateOfWhatAPredecessorSentEndsNothing) {
-  Send(1);
-  gateway.HandOver();
-  peer.route.local = kSideB;
-  Answer(1);
-  EXPECT_TRUE(inbox().downs.empty());
-}
-
-TEST_F(AfterTheQuietTime, DuplicateEndsNothingAfterAChangeOfRoles) {
-  gateway.HandOver();
-  peer.route.local = kSideB;
-  Send(1);
-  ASSERT_EQ(std::ranges::count(peer.Take(kData), "DATA 1"), 1);
-  Answer(1);
-  EXPECT_TRUE(inbox().downs.empty());
-}
-
-// The WAL was whole, and the network has delivered the new send twice.
-// Fails with: inbox().downs.empty()
-TEST_F(AfterTheQuietTime, KnownBugDuplicateThatTheNetworkMadeEndsNothing) {
-  Send(1);
-  peer.Send(peer.Sack(1));
-  Answer(1);
-  EXPECT_TRUE(inbox().downs.empty());
-}
-
-TEST_F(AfterTheQuietTime, DuplicateEndsNothingOnceNoForgottenPacketCanLive) {
-  for (int seconds = 0; seconds < 120; ++seconds) {
-    gateway.Advance(1s);
-    peer.AnswerEveryHeartbeat();
-  }
-  Send(1);
-  Answer(1);
-  EXPECT_TRUE(inbox().downs.empty());
 }
 
 TEST_F(OnProbation, PeerThatListsNoDuplicatesIsBelievedAfterManySacks) {

@@ -195,18 +195,17 @@ TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
 }
 
 // The peer may still have the association, and a WAL that was put back would send them.
-TEST_P(Sending, NoneIsCalledNeverSentOnTheWordOfIcmpWhileThereIsAWal) {
+TEST_P(Sending, ThoseThatAreCalledNeverSentOnTheWordOfIcmpNeedAWitness) {
   Connect();
   ProveStandbysPaths();
   MaybeHandOver();
   Send(5, 1400);
   peer.Take();
   const SentPacket data = peer.LastPacketWith(kData);
-  gateway.engine().SetRevival(Revival::kPossible);
   gateway.engine().OnProtocolUnreachable(gateway.now(), {data.route, data.bytes});
   gateway.Flush();
   ASSERT_EQ(inbox().failed_sends.size(), 5u);
-  for (const auto& [send, outcome] : inbox().failed_sends) EXPECT_EQ(outcome, SendOutcome::kUnknown);
+  EXPECT_TRUE(gateway.engine().PollIrrevocableEnd());
 }
 
 TEST_P(Sending, ProbeOfAClosedWindowThatGetsNoAnswerCountsAgainstItsPath) {

@@ -46,6 +46,7 @@ class Host:
     bird: object = None  # Its routing daemon, on a routed site.
     after_boot: object = lambda: None
     frozen: bool = False
+    note: Path | None = None  # What its gateway keeps in memory for the next process.
     _switching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def port(self, network):
@@ -101,6 +102,8 @@ class Host:
         """Leaves the host as it is after a boot, with nothing running yet."""
         async with self._switching:
             await asyncio.to_thread(self._renew_namespace)
+            if self.note:
+                self.note.unlink(missing_ok=True)
             if self.disk:
                 await asyncio.to_thread(self.disk.restore_power, wipe)
 

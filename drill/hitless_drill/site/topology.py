@@ -89,7 +89,7 @@ class Topology:
         else:
             link, management = addresses.LINK[name], self._setting.management(name)
         ports += [Port(name, "link", (f"{link}/24",)), Port(name, "mgmt", (f"{management}/16",))]
-        return Host(name, ports)
+        return Host(name, ports, note=self._setting.scratch(name) / "revealed")
 
     def _peer(self, index):
         peers = self._setting.workload.peers

@@ -201,13 +201,9 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   context_.work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
-  const Revival revival = ending.peer_has_ended_it() ? Revival::kImpossible : context_.revival;
   const bool has_unsent = tcb.outbound.position().horizon < tcb.outbound.position().next;
-  const bool is_irrevocable = revival == Revival::kPreventable && has_unsent;
-  context_.has_irrevocable_end |= is_irrevocable;
-  const bool may_be_undone = revival != Revival::kImpossible && !is_irrevocable;
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), may_be_undone,
-              ending.unconfirmed);
+  context_.has_irrevocable_end |= has_unsent && !ending.peer_has_ended_it();
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed);
   on_closed_(id);
 }
 

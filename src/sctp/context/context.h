@@ -63,7 +63,6 @@ struct Context {
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
-  Revival revival = Revival::kImpossible;
   bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
@@ -75,7 +74,6 @@ struct Context {
   bool MatesAddressIsUsable() const { return mate_serves_since != kNever || holds_mates_address; }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
-  Instant quiet_until() const { return started + startup.quiet_time; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},

@@ -171,13 +171,11 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   const size_t index = path.destination;
   Destination& destination = paths_.DestinationOf(path);
   if (tsn == outstanding_.horizon()) {
-    if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
     if (!timed_) {
       timed_ = Timed{tsn, context_.now};
       timed_destination_ = static_cast<uint8_t>(index);
     }
   } else {
-    sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;
     ++tcb_.account->counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
@@ -194,9 +192,6 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
 }
 
 void Sender::ExpireTimers() {
-  if (next_question_ == NextQuestion::kAfterQuietTime && context_.now >= context_.quiet_until()) {
-    next_question_ = NextQuestion::kNow;
-  }
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     if (paths_.destinations()[index].retransmit_at <= context_.now) OnTimeout(index);
   }
@@ -229,7 +224,6 @@ void Sender::OnTimeout(size_t index) {
 
 Instant Sender::deadline() const {
   Instant deadline = early_.deadline();
-  if (next_question_ == NextQuestion::kAfterQuietTime) deadline = std::min(deadline, context_.quiet_until());
   for (const Destination& each : paths_.destinations()) deadline = std::min(deadline, each.retransmit_at);
   return deadline;
 }
@@ -252,9 +246,7 @@ void Sender::InheritWindow() {
 }
 
 void Sender::RepeatProbe() {
-  if (next_question_ != NextQuestion::kAfterQuietTime) {
-    next_question_ = timed_out_ ? NextQuestion::kAtTimeout : NextQuestion::kNow;
-  }
+  next_question_ = timed_out_ ? NextQuestion::kAtTimeout : NextQuestion::kNow;
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
 }
 

@@ -1,6 +1,5 @@
 // A WAL may have forgotten sends. The peer would take new ones under their TSNs for duplicates, and acknowledge
 // them. So the horizon stands still until the peer has shown that it has everything before it, and nothing more.
-// A forgotten send may still be on its way, so that counts only if the peer was asked after the quiet time.
 
 #include "sctp/sending/sender.h"
 
@@ -10,14 +9,12 @@ namespace {
 // So far back that no packet under this TSN can still be about, and so it never has two contents.
 constexpr uint32_t kQuestionBehind = 1 << 24;
 constexpr uint8_t kMostQuestions = 16;
-constexpr Duration kMaximumSegmentLifetime = 120s;  // RFC 9293, 3.4.2
 
 }  // namespace
 
-// Each epoch has its own, and another for its quiet time, so that no answer to an earlier one passes.
+// Each epoch has its own, so that no answer to an earlier one passes.
 wire::Tsn Sender::Question() const {
-  const uint32_t behind = context_.now < context_.quiet_until() ? 2 * kQuestionBehind : kQuestionBehind;
-  return {Wrap(outstanding_.horizon()).value - behind - context_.epoch.value % kQuestionBehind};
+  return {Wrap(outstanding_.horizon()).value - kQuestionBehind - context_.epoch.value % kQuestionBehind};
 }
 
 // Only DATA draws a SACK, and a duplicate draws one at once and is thrown away (RFC 9260, 6.2). It is timed like any
@@ -45,11 +42,6 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   if (cumulative.next() != horizon) return std::nullopt;
   if (!sack) return tcb_.state < State::kShutdownReceived ? std::nullopt : HearBareShutdown();
   bare_shutdowns_ = 0;
-  const bool may_use_new_tsn = has_unsent() || tcb_.state == State::kEstablished;
-  if (may_use_new_tsn && context_.now < context_.quiet_until()) {
-    next_question_ = NextQuestion::kAfterQuietTime;
-    return std::nullopt;
-  }
 
   // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be
   // late.
@@ -75,24 +67,6 @@ Outcome Sender::HearBareShutdown() {
   return Ending{.reason = CloseReason::kGatewayFailed,
                 .why = "the peer closes, and does not show which TSNs it has",
                 .lets_peer_close = true};
-}
-
-// The quiet time is no proof. If the peer has had twice what we sent once, the other may have been a forgotten send.
-// A network that duplicates looks the same, so this accuses no WAL, and no successor does it: a change of roles must
-// show the peer no ABORT.
-Outcome Sender::CheckDuplicates(const wire::Sack& sack) const {
-  const bool was_resumed = context_.startup.from_wal && tcb_.id < context_.store.first_since_wal();
-  if (!was_resumed || context_.now >= context_.quiet_until() + kMaximumSegmentLifetime) return std::nullopt;
-  const auto was_sent_once = [&](wire::Tsn wrapped) {
-    const Tsn tsn = Unwrap(wrapped, outstanding_.horizon());
-    return tsn < outstanding_.horizon() && outstanding_.horizon() <= tsn + sent_once_;
-  };
-  if (std::ranges::none_of(sack.duplicates, was_sent_once)) return std::nullopt;
-  constexpr std::string_view kWhy = "a forgotten send may have taken the TSN of a new one";
-  return Ending{.reason = CloseReason::kGatewayFailed,
-                .why = kWhy,
-                .objection = Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)},
-                .state_in_doubt = true};
 }
 
 }  // namespace hitless::sctp

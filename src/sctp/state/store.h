@@ -73,7 +73,9 @@ class Store {
   AssociationId next_id() const { return next_id_; }
   // A WAL may have forgotten sends to the associations before this one. It is zero if the lineage was never resumed.
   AssociationId first_since_wal() const { return first_since_wal_; }
-  bool was_resumed() const { return first_since_wal_ != AssociationId{}; }  // from a WAL, at any time in this lineage
+  bool was_resumed() const {
+    return first_since_wal_ != AssociationId{};
+  }  // without proof, at any time in this lineage
 
   // Where a peer may still have an association of a lineage that was lost. Each goes when one of ours comes up there.
   const absl::btree_set<PeerEndpoint>& leftovers() const { return leftovers_; }
@@ -150,6 +152,6 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb);
 // because the peer has been told that we have it.
 // `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {},
-                 bool may_be_undone = false, bool unconfirmed = false);
+                 bool unconfirmed = false);
 
 }  // namespace hitless::sctp

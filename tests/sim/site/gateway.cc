@@ -30,6 +30,7 @@ Gateway::Gateway(Machine& machine)
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
   node_->SetVoucherKeys({sctp::Secret{1}});
   death_notice_ = node_->DeathNotice();
+  node_->RecallBoot(machine.booted_at);
   node_->RecallRevealed(machine.revealed);
   if (machine.processor.is_modelled()) socket_buffer_ = 20'000;
   Recover();
@@ -346,10 +347,6 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
-  if (event == "wal_rolled_back" && message.starts_with("The mate")) {
-    run_.Count("rollback: shown by the mate");
-    run_.Require(machine_.around.circumstances.rolled_back, "the mate calls a sound WAL old");
-  }
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
   if (event == "role_changed") lineage_.reset();
@@ -482,9 +479,11 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
   });
 }
 
-void Gateway::NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
-  machine_.revealed = {lineage, stamp, machine_.revealed.known_since};
-  if (stamp != pair::LogStamp{}) machine_.around.copies.OnRevealed(*this, lineage, stamp);
+// Only a primary notes an index of its own epoch.
+void Gateway::NoteRevealed(const pair::Revealed& note) {
+  machine_.revealed = note;
+  const bool reveals = role() == node::Role::kPrimary && note.stamp > pair::LogStamp{note.epoch};
+  if (reveals) machine_.around.copies.OnRevealed(*this, note.lineage, note.stamp);
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -28,4 +28,7 @@ Once any peer had sent a message, the claim waited behind that, and nobody attac
 A release may also wait for a commit, which needs the disk in any case. So it was undone.
 
 **Later.** [The pair now owns its spools](pair-owns-its-spools.md), and one that would take the WAL's room stays in memory, where it is read and copied. The tests are `UnsavedSpool.StaysInMemory*` and `SpoolCopies.SpoolThatWouldTake*`.
-A disk that something else has filled still stops a lone primary.
+
+**A reserve.** The WAL's stock of files used to shrink with the free room, so it gave its last room to whatever filled the disk. It now keeps what it has, up to 96 MiB, and the core counts that as room, so it compacts before the files run out.
+In the rig, a lone primary served for 30 s on a full disk, and an application that was killed meanwhile attached again (`WalOnAFullDisk.*`). A node that stops gives the reserve up, because a spool may need it.
+A backlog of more than about a third of the reserve still stops a lone primary, as does any full disk that copies on write.

@@ -81,7 +81,7 @@ def main() -> int:
     parser.add_argument("--associations", type=int, default=2000)
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--real-peers", type=int, default=1, help="the others are lean")
-    parser.add_argument("--stack", choices=["usrsctp", "linux"], default="usrsctp", help="of the real peers")
+    parser.add_argument("--stack", choices=["usrsctp", "linux"], default="usrsctp", help="with linux, none is lean")
     parser.add_argument("--size", type=int, default=250)
     parser.add_argument("--skew", type=float, default=0.6)
     parser.add_argument("--delay-ms", type=float, default=0.0)
@@ -92,7 +92,8 @@ def main() -> int:
         file, report = Path(folder, "overload.toml"), Path(folder, "report.json")
         file.write_text(workload(options))
         command = [options.drill, file, "--json", report, "--cores", options.cores, *for_drill]
-        command += ["--lean", options.real_peers] if options.real_peers < options.peers else []
+        if options.stack == "usrsctp" and options.real_peers < options.peers:
+            command += ["--lean", options.real_peers]
         status = subprocess.run(list(map(str, command)), stdout=sys.stderr).returncode
         judged = json.loads(report.read_text()) if report.exists() else {}
     print(f"exit {status}", summary(judged) if "by_direction" in judged else "and no report")

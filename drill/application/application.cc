@@ -11,6 +11,12 @@
 #include "application/schedule.h"
 
 namespace hitless::drill {
+namespace {
+
+constexpr size_t kBatch = 1024;
+constexpr int kMostBatchesInTurn = 32;
+
+}  // namespace
 
 Application::Application(client::Client& client, const std::string& table, const std::string& schedule,
                          std::filesystem::path records, bool keeps_names, std::string rogue_address)
@@ -31,16 +37,19 @@ void Application::Run() {
     const timespec timeout{sleep_ns / std::nano::den, sleep_ns % std::nano::den};
     ppoll(sources.data(), sources.size(), next_work_ns ? &timeout : nullptr, nullptr);
     if (sources[0].revents != 0 && !ReadCommands()) return EndTenure();
-    if (sources[1].revents != 0 && WantsEvents()) ReceiveEvents();
+    // As many as a turn may send. With fewer, a backlog of sends would keep it from reading.
+    for (int batches = sources[1].revents != 0 ? kMostBatchesInTurn : 0; batches > 0 && WantsEvents(); --batches) {
+      if (!ReceiveEvents()) break;
+    }
     next_work_ns = tenure_ ? tenure_->Work() : std::nullopt;
     if (!next_work_ns) EndTenure();
   }
 }
 
 // An instance that must not consume still has to hear that the mailbox is now its own, and nothing more.
-void Application::ReceiveEvents() {
+bool Application::ReceiveEvents() {
   const int64_t began_ns = NowNs();
-  if (!client_.Receive(events_, {}, orders_.reading ? 1024 : 1)) return;
+  if (!client_.Receive(events_, {}, orders_.reading ? kBatch : 1)) return false;
   if (tenure_) tenure_->AfterLibraryCall(began_ns);
   int64_t now_ns = NowNs();
   for (const client::Event& event : events_) {
@@ -61,6 +70,7 @@ void Application::ReceiveEvents() {
       tenure_->AfterEvent(event, now_ns);
     }
   }
+  return events_.size() == kBatch;
 }
 
 void Application::EndTenure() {

@@ -18,7 +18,7 @@ class Application {
  private:
   bool WantsEvents() const { return !IsOwner() || (orders_.reading && !tenure_->must_commit()); }
   bool IsOwner() const { return tenure_ && !tenure_->between_lineages(); }
-  void ReceiveEvents();
+  bool ReceiveEvents();  // Returns whether the batch was full.
   void EndTenure();
   bool ReadCommands();
   bool Obey(const std::string& command);

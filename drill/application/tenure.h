@@ -102,6 +102,7 @@ class Tenure {
   bool CollectConfirmations();
   bool HasRoom() const;
   bool MaySend(int64_t now_ns) const { return orders_.origin_ns && now_ns >= no_room_until_ns_; }
+  bool IsFarBehind(int64_t now_ns) const;
   bool QueueWhatIsDue(int64_t now_ns);
   client::Status Commit();
   client::Result CommitShare();

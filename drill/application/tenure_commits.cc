@@ -12,6 +12,7 @@ using peer::Kind;
 constexpr size_t kMostUnconfirmed = 256;
 constexpr size_t kMostUnconfirmedBytes = 4 << 20;
 constexpr size_t kMostQueuedAtOnce = 1024;
+constexpr int kMostQueueings = 32;  // before one commit
 constexpr size_t kMostCommitsInTurn = 32;
 
 // The rest between commits counts towards each message's wait. A long checkpoint makes it longer. Workers rest
@@ -40,7 +41,7 @@ std::optional<int64_t> Tenure::Work() {
   bool deposed = !is_owner;
   if (now_ns >= resting_until_ns_) {
     for (size_t commits = 0; commits < kMostCommitsInTurn && !deposed && HasRoom(); ++commits) {
-      QueueWhatIsDue(now_ns);
+      for (int steps = 1; QueueWhatIsDue(now_ns) && IsFarBehind(now_ns) && steps < kMostQueueings;) ++steps;
       if (!uncommitted_ && !(outbox_.has_ready() && MaySend(now_ns))) break;
       deposed = Commit() == Status::kNotOwner;
       resting_until_ns_ = now_ns + kRestNs * workers_ + kRestPerQueueNs * std::ssize(bookmark_);
@@ -74,6 +75,13 @@ bool Tenure::CollectConfirmations() {
 
 bool Tenure::HasRoom() const {
   return unconfirmed_.size() < kMostUnconfirmed && unconfirmed_bytes_ < kMostUnconfirmedBytes;
+}
+
+// A short backlog is sent oldest first. In a long one, a quiet association must not wait behind all the others.
+bool Tenure::IsFarBehind(int64_t now_ns) const {
+  constexpr int64_t kFarNs = 200'000'000;
+  const peer::Entry* message = outbox_.Next();
+  return message != nullptr && orders_.origin_ns && *orders_.origin_ns + message->due_ns < now_ns - kFarNs;
 }
 
 // Returns whether there may be more.

@@ -150,7 +150,7 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .pressed_for = back_pressure_.pressed_for(),
           .overfull = back_pressure_.HoldsPackets(backlog()),
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),
-          .packets_wait = std::min(packets_wait, back_pressure_.full_for())};
+          .packets_wait = back_pressure_.Blame(packets_wait)};
 }
 
 }  // namespace hitless::node

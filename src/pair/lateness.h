@@ -18,6 +18,9 @@ class Lateness {
  public:
   // The rest of the 3 s is for working off what has waited.
   static constexpr Duration kLongestWaitForStarved = kPromisedStall * 2 / 3;
+  // For one that the link is seen to carry. Peers get signs of life meanwhile, which Linux ignores: with carrier timers
+  // it gives up after 1.3 s.
+  static constexpr Duration kLongestLargeCommit = 1s;
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;
 
@@ -29,7 +32,8 @@ class Lateness {
     const Duration moving = config_.link_fallback ? kRoundTripsToMove * follower.round_trip : 0s;
     const bool stands_still = standstill_.Note(awake, follower.lateness()) > timeout + moving;
     const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
-    const bool peers_would_give_up = follower.lateness() > longest || follower.delay > longest + config_.slow_standby;
+    const bool peers_would_give_up =
+        follower.lateness() > longest || follower.delay > std::max(longest + config_.slow_standby, kLongestLargeCommit);
     const bool starves_the_pair = follower.is_starved && follower.pressed_for > kLongestWaitForStarved;
     return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair;
   }

@@ -67,12 +67,11 @@ Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
 }
 
 Duration BackPressure::full_for() const {
-  const Duration excused = std::max<Duration>(longest_commit_ - period_length_, 0s);
-  return std::max<Duration>(judged_at_ - std::min(full_since_, judged_at_) - excused, 0s);
+  return std::max<Duration>(judged_at_ - std::min(full_since_, judged_at_) - excused(), 0s);
 }
 
 bool BackPressure::HoldsRequests(size_t backlog) const {
-  if (backlog >= Limit(kFarBehind)) return true;
+  if (backlog >= Limit(kFarBehind)) return requests_per_period_ >= Limit(kLeastShare);
   return IsHalfFull(backlog) && requests_per_period_ >= Limit(share_);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/time.h"
 
@@ -43,6 +45,8 @@ class BackPressure {
   Duration pressed_for() const { return judged_at_ - std::min(pressed_since_, judged_at_); }
   // For how long it has held back the peers' packets, but for one large commit, which has a limit of its own.
   Duration full_for() const;
+  // How much of the wait of the peers' packets shows that the link cannot carry them. Large commits do not.
+  Duration Blame(Duration packets_wait) const { return std::clamp<Duration>(packets_wait - excused(), 0s, full_for()); }
   // When the link was last the limit for more than a hiccup.
   AwakeTime lasted_until() const { return lasted_until_; }
 
@@ -57,6 +61,7 @@ class BackPressure {
   };
 
   size_t Limit(double share) const;
+  Duration excused() const { return std::max<Duration>(longest_commit_ - period_length_, 0s); }
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes

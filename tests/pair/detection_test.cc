@@ -238,9 +238,9 @@ TEST_F(Pair, SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts) {
 }
 
 TEST_F(Pair, LargeBatchThatMovesIsAwaitedButNotUntilACarriersPeerAborts) {
-  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.in_transit = b_->lag.delay += 1ms;
-  EXPECT_GT(b_->lag.delay, 550ms);
-  EXPECT_LT(b_->lag.delay, 570ms);
+  for (; AWaitsForB() && b_->lag.delay < 2s; Run(1ms)) b_->lag.in_transit = b_->lag.delay += 1ms;
+  EXPECT_GT(b_->lag.delay, 1000ms);
+  EXPECT_LT(b_->lag.delay, 1020ms);
 }
 
 class PairWithFallback : public Pair {

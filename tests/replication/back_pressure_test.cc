@@ -136,6 +136,23 @@ TEST_F(Pressure, OneLargeCommitDoesNotPassForALinkThatCannotCarryThePeers) {
   for (int step = 0; step < 600; ++step, Run(1ms)) ASSERT_LT(pressure_.full_for(), 150ms);
 }
 
+TEST_F(Pressure, NorDoesOneThatComesWhileThePeersFillTheLink) {
+  link_rate_ = 2500;
+  packet_rate_ = 3000;
+  Run(2s);
+  EXPECT_GT(pressure_.Blame(450ms), 400ms);
+  Take(requests_ += kMiB, kMiB);
+  Run(500ms);
+  EXPECT_LT(pressure_.Blame(550ms), 200ms);
+}
+
+TEST_F(Pressure, RequestsAreNotStoppedForAMateThatIsFarBehind) {
+  Take(packets_ += 60 * kMiB, 60 * kMiB);
+  EXPECT_FALSE(pressure_.HoldsRequests(backlog_));
+  pressure_.OnRequestsRead(32 * kKiB);
+  EXPECT_TRUE(pressure_.HoldsRequests(backlog_));
+}
+
 TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
   round_trip_ = 20ms;
   link_rate_ = 125'000;

@@ -12,7 +12,7 @@ Review: B24, X9. Found by an outside review. Status: partly mended.
 
 **Cost.** One more hash lookup when a send queue changes, which was not measured. Applications that ignore their parts can together hold about twice `send_memory`. One application has at most 384 connections, where it had 512.
 
-**Still open.** The gateway still leaves the limit for each *peer* to the library. What such an application lets one peer take is now only its own part (X9): `Refusals.KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary`.
+**Still open.** The gateway still leaves the limit for each *peer* to the library. What such an application lets one peer take is now only its own part (X9). That is [a limit](limits.md).
 
 **Tried.** The gateway aborted an association that was a whole message beyond the limit. That passes the test, and aborts an honest peer at a takeover: a correct library repeats what it took under an earlier, larger limit, in the very same frames (`Sends.TakenBeforeAPeersLimitFellAreAllQueued`).
 `hitless exec` also goes beyond the limit on purpose, as its program ends. To refuse the connection would stop all the application's peers, and to return single sends would leave a gap in a stream.

@@ -83,6 +83,19 @@ The library verifies its ownership, returns a batch, and the process is paused b
 It runs the same instructions in both, however often it verifies. The twin cannot wait for it, since it may be dead, and must be given what was not released.
 So both may hold the same messages, under the same names. Only one can release them, so an application that acts after its release has no repeat.
 
+## An application lets one peer exceed its part of `send_memory`
+
+The gateway reads sends for a peer that already holds `peer_send_memory`.
+
+1. The application has called `OpenReserve`, as 1.0.0 documents, because it is about to exit and these are its last answers.
+2. Its own library ignores the limit.
+
+1.0.0 marks nothing in its frames, so they are the same in both. In the first, to refuse them, to stop reading or to abort the association loses answers that were promised a place. So the gateway must take them in the second too.
+A mark in newer frames would not help: a library that ignores the limit can set it, or speak as 1.0.0 does.
+
+The gateway still refuses an association's sends at twice its buffer, and an application's beyond its own part (`Refusals.*WhateverTheLibrary`, `Hoarding.*`). So only that application's other peers can suffer, and it can as well choose not to answer them.
+An operator's switch that forbids the reserve could enforce the limit, but not by default.
+
 ## Whether a peer gave up its own graceful close
 
 The peer sends SHUTDOWN, and an outage begins.

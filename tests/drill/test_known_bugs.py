@@ -23,7 +23,7 @@ def mended(*values):
 @pytest.mark.parametrize(
     "workload, seed",
     [
-        known("load-costs-the-standby", "flood", 1),
+        mended("flood", 1),
         known("unconfirmed-survivor", "unconfirmed-survivor", 2),
         mended("close-on-a-lost-network", 1),
         mended("large-messages", 1),

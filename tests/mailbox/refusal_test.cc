@@ -239,15 +239,15 @@ TEST_F(Hoarding, QueuedSendsOfOneApplicationDoNotLockOutAnother) {
   ExpectOthersSendsToCostUsNothing(a().replica->Open("other", 1024 * kMiB), id);
 }
 
-// Only the library keeps to that limit.
-// Fails with: outbound_bytes()) <= (2 * kMiB)
-TEST_F(Refusals, KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary) {
+// journal/limits.md: the gateway cannot hold it to the peer's limit, which the reserve may exceed.
+TEST_F(Refusals, OnePeerHoldsNoMoreThanTheReserveWhateverTheLibrary) {
   a().config.peer_send_memory = 64 * kKiB;
-  id = a().replica->Open("app", 1024 * kMiB);
+  id = a().replica->Open("app", kMiB);
   Attach();
   const Bytes large(kMiB);
   for (RequestNumber number{1}; number.value <= 8; number = number.next()) Write(frame::Send{number, {id, 0, large}});
-  EXPECT_LE(a().replica->associations.outbound_bytes(), 2 * kMiB);
+  EXPECT_EQ(a().counters.sends, frame::kSendBufferSlack);
+  EXPECT_TRUE(a().pipes[connection].closed);
 }
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }

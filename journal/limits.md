@@ -128,3 +128,53 @@ When the machine returns, that message must be given in one of them, so it is gi
 
 To refuse further releases would leave SACKed messages waiting for a machine that may never return. Any design can only choose the bound.
 Ours is 5 MiB, because each snapshot restates the names in one piece. Messages take one range for each association, however many they are, so that is 190 lineages of 2,000 associations. Failed sends take a name each.
+
+## A verdict is as old as its checks
+
+A check passes at one moment, and the verdict is read a little later.
+
+1. Nothing has changed.
+2. A port broke, the arbiter was wiped or a router's filter was changed, and no packet has met that yet.
+
+The gateways have the same input, and must say "protected" in the first. The same holds the other way round for a fault that is mended, as when a held-down standby has yet to have its next trial.
+An arbiter or a router that pushes its changes only shortens the time, since it can vanish without a word.
+So what a design can choose is the age, which every answer states. A command that asks has the arbiter read after its question, and `drain` has the route tried too.
+
+## Light loss shows only after many probes
+
+A port that loses a share *p* passes *n* probes in a row with the chance (1 − *p*)^*n*, and a sound port passes them too. So no test finds it reliably in fewer than about 1/*p* probes.
+To call it worse than its mate, without ever blaming one of two equal ports in years of trying, takes some thirty losses.
+
+No two real ports lose exactly alike. So a pair in which any excess counted would in the end always be unprotected, and some rate must be the least that is a flaw.
+Ours is 0.1%, and twice the mate's. That number is a choice. The status shows the measured rate whatever it is.
+
+## A missed peer falls silent
+
+The standby does not reach a peer. Then that peer stops answering the primary too, and its association is still up.
+
+1. The peer has died. No call depends on the standby's way to it.
+2. The peer has paused, and goes on after the primary has died. Its association is lost.
+
+The packets are the same until it answers, so "protected" would be wrong in the second. We keep the flaw until the association ends, for at most 10 s.
+It ends 1.5 s after the peer's last answer if no association is left, and comes back with the next handshake.
+
+## A filter hides behind a peer that takes only one address
+
+A peer's firewall passes only the primary's address.
+
+1. The standby is sound.
+2. The standby drops what comes from that peer's address, and nothing else.
+
+The standby's probes from the primary's address reach the peer in both, and the primary's packets reach the standby in both. No packet of that peer's is ever addressed to the standby, so nothing meets the filter.
+Only moving the live address would show it. That is a takeover's own step, and in the second history it causes the very loss of traffic that the check is to warn of.
+A packet with the peer's address forged on it would not take the peer's way. If the filter is on the machine that has the address, the peer looks dead, for the same reason.
+
+## A filter hides while there is no association
+
+Neither machine has ever had a packet from the other on the peers' network, and no peer is there.
+
+1. Each machine admits only the peers' addresses, or each has a network of its own. The pair is sound.
+2. The standby drops all SCTP, both ways.
+
+Nobody sends a packet that the two would treat differently. A sound pair must say "protected", and with no association that is true of the second too: no failure could hit a call.
+The status lists the way to the peers as untested.

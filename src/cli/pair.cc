@@ -57,8 +57,9 @@ host::Config AsHeldNow(host::Config config) {
   return host::Seated(config, {side, machine, spare->at("own_pair")});
 }
 
-void Node::Refresh() {
-  status = ParseReply(client.Query("/status"));
+void Node::Refresh(bool fresh) {
+  const bool is_first = absl::IsUnknown(status.status());
+  status = ParseReply(client.Query(fresh || is_first ? "/status?fresh=1" : "/status"));
   if (status.ok() && !(IsStatus(*status) && status->at("node") == name)) {
     status = absl::UnavailableError("what answers is not the Hitless node " + name);
   }
@@ -92,8 +93,8 @@ Pair Pair::Around(const host::Config& config) {
   return pair;
 }
 
-void Pair::Refresh() {
-  for (Node& node : nodes) node.Refresh();
+void Pair::Refresh(bool fresh) {
+  for (Node& node : nodes) node.Refresh(fresh);
 }
 
 // A gateway that does not take the commands is judged by what it knows.
@@ -102,7 +103,7 @@ void Pair::RepeatSlowChecks(const Node& leaving) {
     if (&node != &leaving && node.status.ok()) node.client.Command("/try-route").IgnoreError();
   }
   std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
-  Refresh();
+  Refresh(/*fresh=*/true);
 }
 
 void Pair::AwaitSelfTests(bool needs_standby) {

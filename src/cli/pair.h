@@ -19,7 +19,7 @@ struct Node {
   host::AdminClient client;
   absl::StatusOr<Json> status = absl::UnknownError("it has not been asked");
 
-  void Refresh();
+  void Refresh(bool fresh = false);  // A fresh answer costs the arbiter a read. The first always is.
   bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
   bool in_maintenance() const { return status.ok() && status->value("maintenance", Json()).is_string(); }
   bool protected_pair() const { return status.ok() && status->at("protected"); }
@@ -35,8 +35,8 @@ struct Node {
 struct Pair {
   std::vector<Node> nodes;
 
-  static Pair Around(const host::Config& config);  // this machine first; both have been asked
-  void Refresh();
+  static Pair Around(const host::Config& config);  // this machine first; both have given a fresh answer
+  void Refresh(bool fresh = false);
 
   absl::StatusOr<const Node*> Primary() const;   // if both claim to be, the one with the later epoch
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods

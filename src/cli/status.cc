@@ -113,11 +113,20 @@ void PrintSpools(const Node& node) {
   }
 }
 
-// The first line names the checks that keep the pair from being protected. These do not, but have shown nothing.
+// The first line names the checks that keep the pair from being protected. These rows say what the others leave open.
 void PrintUntested(const Json& status) {
   for (const Json& check : status.value("checks", Json::array())) {
     if (check.at("check") == "some-peers" && check.at("result") == "nothing-to-test")
       PrintRow("untested", Text(check.at("node")) + "'s way to the peers: no association can show it");
+    if (check.at("check") == "route" && check.at("result") == "passed") {
+      PrintRow("route", fmt::format("{}'s to its mate's address was last tried {} ago", Text(check.at("node")),
+                                    TimeText(check.at("age_ms").get<int64_t>() * 1ms)));
+    }
+  }
+  const Json loss = status.value("probe_loss", Json::object());
+  for (const auto& [node, share] : loss.items()) {
+    if (share >= 1e-4)
+      PrintRow("loss", fmt::format("{:.2f}% of {}'s probes of the peers", 100 * share.get<double>(), node));
   }
 }
 

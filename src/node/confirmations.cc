@@ -35,7 +35,7 @@ bool Confirmations::IsAwaited(const sctp::Tcb& tcb) const {
     return side && !tcb.steering.HasReached(*side);
   };
   return tcb.is_up() && std::ranges::any_of(tcb.local_addresses, is_unconfirmed) &&
-         (all_missed_ || context_.peer_checks.WasMissedSince(sctp::NameOfPeer(tcb), missed_since_));
+         (all_missed_ || context_.peers.Find(sctp::NameOfPeer(tcb)).blamed_at >= missed_since_);
 }
 
 }  // namespace hitless::node

@@ -5,8 +5,8 @@
 #include "node/link.h"
 #include "node/load_controller.h"
 #include "node/note_keeper.h"
+#include "node/peer_table.h"
 #include "pair/membership.h"
-#include "pair/reachability_probe.h"
 #include "pair/steering.h"
 #include "sctp/types/startup.h"
 
@@ -20,7 +20,7 @@ struct Context {
 
   // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
   // answer to a probe that left after the pause.
-  bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
+  bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
   // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
 
@@ -31,10 +31,8 @@ struct Context {
   pair::Mate mate{config.pair, watch, environment.Next()};
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
-  pair::ReachabilityProbe reachability{watch};
   pair::Verdict verdict;  // as of the last turn
-  pair::PeerChecks peer_checks{config.pair.side, watch};
-  sctp::Ways broken_ways;  // those of this machine's that are silent, unlike the mate's
+  PeerTable peers{config.pair.side, watch};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.

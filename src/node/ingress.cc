@@ -42,7 +42,7 @@ Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const Duration work_before = engine_.work();
   const size_t held = store_.held_bytes();
   const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
-  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.reachability.OnPacket();
+  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.peers.OnPacket();
   assembled_this_turn_ += held - std::min(held, store_.held_bytes());
   context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
   context_.load.OnPacketProcessed(datagram.packet.size());
@@ -71,8 +71,8 @@ void Ingress::ReceiveRelayed() {
     decoder(relay);
     datagrams.push_back(relay.datagram);
     // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
-    const bool may_have_heard = context_.steering.shadows() &&
-                                !context_.peer_checks.IsSilent(context_.config.pair.side, relay.datagram.route.remote);
+    const bool may_have_heard =
+        context_.steering.shadows() && !context_.peers.IsSilent(context_.config.pair.side, relay.datagram.route.remote);
     const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
     arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
                        : relay.late   ? sctp::Arrival::kReplayed

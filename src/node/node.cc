@@ -47,8 +47,7 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
   primary() ? primary()->engine().Expect(datagrams) : sctp::Expect(replica_->associations, datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
-    self_test_.OnPacket(replica_->associations, datagram);
-    if (self_test_.DrivesAway(replica_->associations, datagram)) continue;
+    if (self_test_.Takes(replica_->associations, datagram)) continue;
     if (primary()) primary()->ingress().OnPacket(datagram);
     if (standby()) standby()->OnPacket(datagram);
     if (Joining* const joining = std::get_if<Joining>(&work_); joining && sctp::IsLoneHeartbeat(datagram)) {

@@ -38,7 +38,7 @@ void Node::ChangeRole(Role former) {
   const Side standbys = role() == Role::kPrimary ? Other(context_.config.pair.side) : context_.config.pair.side;
   context_.steering.OnRoleChanged(role(), context_.membership.term().reason,
                                   context_.verdict.ReachesAllPeers(standbys));
-  if (role() == Role::kPrimary) context_.peer_checks.Inherit(context_.verdict.of(standbys));
+  if (role() == Role::kPrimary) context_.peers.Inherit(context_.verdict.of(standbys));
   // What the host has yet to send is of an epoch that is over, even if we were only to forward it. The fence keeps it
   // in.
   if (primary() || role() == Role::kPrimary || role() == Role::kJoining)

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "node/earlier_mate.h"
 #include "node/node.h"
 #include "node/primary.h"
 #include "node/standby.h"
-#include "pair/earlier_mate.h"
 
 namespace hitless::node {
 
@@ -32,7 +32,7 @@ pair::Verdict Node::Judge(std::optional<std::string> why_out_of_sync) const {
   std::array<pair::Findings, 2> findings;
   findings[Index(self)] = findings_;
   if (self_test_.IsPaired() && context_.mate.alive()) {
-    findings[Index(Other(self))] = context_.MateIsCurrent() ? mate.findings : pair::FindingsOfEarlierMate(mate);
+    findings[Index(Other(self))] = context_.MateIsCurrent() ? mate.findings : FindingsOfEarlierMate(mate);
     self_test_.Compare(findings);
   }
   return {judge, std::move(why_out_of_sync), std::move(findings)};
@@ -53,6 +53,17 @@ void Node::UpdateVerdict() {
     context_.verdict = {Other(context_.config.pair.side), why_out_of_sync.value_or("the roles are changing"), {}};
   }
   LogVerdict();
+}
+
+void Node::Recheck() {
+  context_.steering.TryStandby();
+  self_test_.AskPeers();
+}
+
+bool Node::HasHeardArbiterSince(Instant since) {
+  if (!context_.verdict.is_protected() || context_.arbiter.confirmed_at() >= since) return true;
+  context_.arbiter.ReadSoon();
+  return false;
 }
 
 // A new standby has flaws until its first tests are done, and those are not worth a line in the log.
@@ -76,7 +87,7 @@ void Node::TellOfHealth(pair::NodeStatus& status) {
     status.findings = findings_;
   }
   status.gives_way = self_test_.GivesWay();
-  if (!context_.MateIsCurrent()) pair::TellEarlierMate(context_.verdict, context_.peer_checks, status);
+  if (!context_.MateIsCurrent()) TellEarlierMate(context_.verdict, context_.peers, status);
 }
 
 // By the primary alone, so that the two nodes' counts add up to the pair's.

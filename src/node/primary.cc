@@ -38,7 +38,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
           .limits_may_have_fallen =
               from_wal || mate.overdrawn || mate.fitness.digests.limits != context.config.digests.limits,
-          .broken_ways = legacy.session ? context.broken_ways : sctp::Ways{}};
+          .broken_ways = legacy.session ? context.peers.found().broken_ways : sctp::Ways{}};
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "pair/earlier_mate.h"
+#include "node/earlier_mate.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
 
@@ -10,23 +10,19 @@ namespace hitless::node {
 
 using pair::Check;
 
-void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram) {
-  prober_.NoteCaller(datagram);
+bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
+  using enum sctp::Prober::Answer::Kind;
+  probes_.NoteCaller(datagram);
   const std::optional<sctp::Prober::Answer> answer = prober_.Answered(store, datagram);
-  if (!answer) return;
-  if (!answer->full_size || answer->stateless) {
-    context_.reachability.OnAnswer(answer->asked_at);
-    counts_.is_stateless = answer->stateless;
-  }
-  routes_.OnAnswer(*answer);
-}
-
-// Each may be the only one that tells of some rounds.
-void SelfTest::OnHeartbeat() {
-  const pair::NodeStatus& mate = context_.mate.node_status();
-  if (!paired_as_ || mate.role < pair::Role::kStandby) return;
-  context_.peer_checks.Read(Other(self()), mate.fitness,
-                            context_.MateIsCurrent() ? mate.probes : pair::CountsOfEarlierMate(mate));
+  // A machine that has both addresses gets its own packets to the mate.
+  if (answer && answer->came_from_mate && sctp::SideOf(context_.config.sctp, datagram.route.remote) == self())
+    return true;
+  if (answer && answer->kind == kOurs) probes_.OnAnswer(*answer);
+  if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
+  if (answer && answer->came_from_mate) return true;
+  if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self())))
+    prober_.PassToMate(datagram, context_.config.digests.udp_port);
+  return DrivesAway(store, datagram);
 }
 
 // A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a
@@ -39,7 +35,11 @@ bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagr
     return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram);
   if (!tcb || !tcb->steering.HasReached(Other(context_.config.pair.side))) return false;
-  const std::optional<AwakeTime> since = routes_.NarrowSince(*tcb, datagram.route);
+  std::optional<AwakeTime> since;
+  for (const PeerTable::Way& way : context_.peers.Find(sctp::NameOfPeer(*tcb)).ways) {
+    const bool is_probed = std::ranges::count(way.routes, datagram.route.local, &sctp::Route::local) > 0;
+    if (way.remote == datagram.route.remote && is_probed) since = way.narrow_since;
+  }
   const auto packet = since ? wire::Packet::Parse(datagram.packet) : std::nullopt;
   if (!packet) return false;
   if (packet->chunks.Find(wire::ChunkType::kData)) return context_.watch.AwakeSince(*since) < kDeadToData;
@@ -51,15 +51,22 @@ bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagr
 void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
-  const bool has_established = prober_.Survey(store);
-  if (!std::exchange(has_established_, has_established) && has_established) context_.reachability.ProbeNow();
   FollowRecord();
-  CallWitnesses();
-  const bool diverted = IsDiverted();
-  if (std::exchange(was_diverted_, diverted) && !diverted) context_.reachability.ProbeNow();
-  if (tests_peers()) TestPeers(store);
-  if (!tests_peers() || diverted) context_.reachability.Suspend();
-  if (paired_as_) routes_.Step(store, CanProbe(), /*is_excused=*/!tests_peers() || diverted);
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  const Instant called_at = context_.membership.witnesses().called_at();
+  if (std::exchange(witnesses_called_at_, called_at) != called_at) {
+    probes_.AskNow();
+    server_.AskAll(context_.watch.now());
+  }
+  // With adoption, the primary must find out which of the two has lost the segment.
+  if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
+  const PeerProbes::State state = StateOfProbes();
+  probes_.Step(store, state);
+  if (probed().borrows) borrowed_at_ = context_.watch.awake();
+  const bool mate_can_probe = context_.MateIsCurrent() && mate.speaks && mate.holds_own_address;
+  port_.Step(store, prober_,
+             state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address &&
+                 !context_.steering.Holds(Other(self())));
   TestApplications();
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
@@ -67,14 +74,12 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
     return context_.verdict.of(side)[Check::kPeers].is_flaw() || context_.verdict.Fails(side, Check::kLoss);
   };
   confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || std::ranges::any_of(kSides, is_missed_by_all));
-  Publish();
-}
 
-void SelfTest::CallWitnesses() {
-  const Instant called_at = context_.membership.witnesses().called_at();
-  if (std::exchange(witnesses_called_at_, called_at) == called_at) return;
-  context_.reachability.ProbeNow();
-  server_.AskAll(context_.watch.now());
+  fitness_.digests = context_.config.digests;
+  fitness_.lacks_disk = disk_.fails();
+  fitness_.unknown_addresses = needs_.unknown_addresses();
+  fitness_.awaits_confirmations = confirmations_.are_awaited();
+  fitness_.diverts = host_.diverts;
 }
 
 bool SelfTest::IsPaired() const {
@@ -88,13 +93,9 @@ void SelfTest::FollowRecord() {
   const auto role = IsPaired() ? std::optional(context_.membership.role()) : std::nullopt;
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
-  paired_at_ = context_.watch.now();
   if (role == pair::Role::kStandby) giving_way_.OnGaveWay();
-  context_.reachability.Retest();
+  probes_.AskNow();
   if (former || !role) return;
-  routes_.OnPaired();
-  context_.peer_checks.OnPaired();
-  if (role == pair::Role::kStandby) context_.reachability.Forget();
   audiences_[Index(role == pair::Role::kStandby ? self() : Other(self()))].Distrust();
 }
 
@@ -102,43 +103,14 @@ bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
 }
 
-// The answers to our probes go to the mate, so their absence means nothing. If BFD is down, the fault is ours after
-// all.
-bool SelfTest::IsDiverted() const {
-  return context_.mate.alive() && context_.mate.node_status().fitness.diverts && !host_.bfd;
-}
-
-void SelfTest::TestPeers(const sctp::Store& store) {
-  pair::ReachabilityProbe& reachability = context_.reachability;
-  const pair::NodeStatus& mate = context_.mate.node_status();
-  const bool can_probe = CanProbe();
-  // A primary whose lease has lapsed is waiting for its standby, which says nothing about the peers.
-  // Nor does the time for which a former primary keeps quiet.
-  const bool keeps_quiet = context_.membership.keeps_quiet() && has_established_;
-  if (!can_probe && (paired_as_ == pair::Role::kPrimary || keeps_quiet)) return reachability.Suspend();
-
-  const uint64_t packets_sent = context_.counters.sctp.packets_sent;
-  reachability.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
-  if (!std::exchange(could_probe_, can_probe) && can_probe) reachability.ProbeNow();
-  // With adoption, the primary must find out which of the two has lost the segment.
-  if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) reachability.ProbeNow();
-  if (context_.steering.shadows()) reachability.CompareShadows(mate.fitness);
-
-  const bool is_explained = context_.verdict.Fails(self(), Check::kLoss) || MayBeShutOut(self());
-  const bool is_cut_off = context_.verdict.Fails(self(), Check::kPeers) ||
-                          (is_explained && context_.peer_checks.of(self()).reach == pair::Reach::kCutOff);
-  const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout(), is_cut_off);
-  if (peers == 0) return;
-  // A filter may pass only stateless probes. The two machines can be compared only if they send the same kind.
-  if (reachability.long_overdue() && mate.probes.is_stateless) prober_.ForgetAnswers();
-  const bool insist = context_.membership.witnesses().in_doubt() || reachability.long_overdue();
-  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
-  if (probes.empty()) return reachability.OnNobodyToAsk();
-  if (!can_probe) return;  // They count as unanswered.
-  // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
-  const size_t packets = std::max(peers, probes.size());
-  for (size_t sent = 0; sent < packets; ++sent) context_.environment.SendPacket(probes[sent % probes.size()]);
-  context_.counters.probes_sent += packets;
+PeerProbes::State SelfTest::StateOfProbes() const {
+  using enum PeerProbes::State;
+  if (!paired_as_) return kUnpaired;
+  // While the mate tries its route, the answers to our probes go there. If BFD is down, the fault is ours after all.
+  const bool is_excused = !tests_peers() || (mate_fitness().diverts && !host_.bfd);
+  if (CanProbe()) return is_excused ? kExcused : kProbing;
+  // A primary whose lease has lapsed is waiting for its standby, and a former primary keeps quiet for a moment.
+  return is_excused || paired_as_ == pair::Role::kPrimary || context_.membership.keeps_quiet() ? kWaiting : kBarred;
 }
 
 // While input lies unread, an application's silence means nothing.
@@ -152,67 +124,60 @@ void SelfTest::TestApplications() {
 }
 
 pair::Testimony SelfTest::testimony() const {
-  const pair::ReachabilityProbe& reachability = context_.reachability;
-  const bool holds_address = context_.steering.Holds(context_.config.pair.side);
-  const bool asks_peers = tests_peers() && holds_address && prober_.knows_a_peer();
-  return {.peers_answer_in = asks_peers ? reachability.round_trip() : Duration::max(),
-          .peers_proven_at = reachability.proven_at(),
-          .knows_no_peer = !prober_.knows_a_peer() && context_.mate.node_status().fitness.answers > 0,
+  const bool holds_address = context_.steering.Holds(self()), knows_a_peer = !context_.peers.peers.empty();
+  return {.peers_answer_in = tests_peers() && holds_address && knows_a_peer ? probes_.round_trip() : Duration::max(),
+          .peers_proven_at = context_.peers.proven_at,
+          .knows_no_peer = !knows_a_peer && context_.mate.node_status().fitness.answers > 0,
           .holds_address = holds_address,
           .can_probe = CanProbe(),
           .reads_applications = tests_applications(),
           .application_proven_at = server_.proven_at()};
 }
 
-void SelfTest::Publish() {
-  fitness_.digests = context_.config.digests;
-  fitness_.lacks_disk = disk_.fails();
-  fitness_.unknown_addresses = needs_.unknown_addresses();
-  fitness_.awaits_confirmations = confirmations_.are_awaited();
-  fitness_.diverts = host_.diverts;
-  context_.reachability.FillIn(fitness_, counts_);
-  if (!paired_as_) return counts_.rounds.clear();
-  context_.peer_checks.Read(self(), fitness_, counts_);
-  // Any change costs a heartbeat, so the counts change only as often as the checks step.
-  if (!context_.peer_checks.Step(routes_.counts(), routes_.knows_all_peers())) return;
-  counts_.rounds = context_.peer_checks.latest_rounds();
-  counts_.loss = routes_.counts();
-}
-
 void SelfTest::FillIn(pair::NodeStatus& status) const {
   status.fitness = fitness_;
-  status.probes = counts_;
-}
-
-// By peers that take only the other machine's address: see RouteMonitor::IsComparable. A primary that was not handed
-// its role gives way for that all the same, since it may be broken and the other machine is known to be answered.
-bool SelfTest::MayBeShutOut(Side side) const {
-  const bool is_primary = (side == self()) == (paired_as_ == pair::Role::kPrimary);
-  const pair::Reason reason = context_.membership.term().reason;
-  return context_.peer_checks.cannot_compare() &&
-         (!is_primary || reason == pair::Reason::kSwitchover || reason == pair::Reason::kGaveWay);
+  probes_.FillIn(status);
 }
 
 pair::PeerReach SelfTest::ReachOf(Side side) const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   // The mate may not have heard of its admission.
   if (!paired_as_ || (side != self() && mate.role < pair::Role::kStandby)) return {};
-  if (side != self() && !context_.MateIsCurrent()) return pair::ReachOfEarlierMate(mate);
-  pair::PeerReach found = context_.peer_checks.of(side);
-  if (found.reach == pair::Reach::kCutOff && MayBeShutOut(side)) found.reach = pair::Reach::kUntested;
+  if (side != self() && !context_.MateIsCurrent()) return ReachOfEarlierMate(mate);
+  // Silence is no proof against a machine whose address we have just borrowed, or that every peer may have a wall
+  // against. A primary that was not handed its role has only a moment to show that, since the other is answered.
+  const pair::Reason reason = context_.membership.term().reason;
+  const bool may_be_shut_out = (side == self()) != (paired_as_ == pair::Role::kPrimary) ||
+                               reason == pair::Reason::kSwitchover || reason == pair::Reason::kGaveWay ||
+                               context_.peers.found().suspects_wall ||
+                               context_.peers.anybody.failures(side) < PeerTable::kRoundsOfInquiry;
+  const bool is_excused = (may_be_shut_out && context_.peers.MayBeWalledOff(side)) ||
+                          (side != self() && context_.watch.AwakeSince(borrowed_at_) <
+                                                 context_.config.pair.address_move + pair::kAddressMove);
+  pair::PeerReach found = context_.peers.of(side);
+  // Behind such walls the standby has no answers to compare ours with. But it no longer finds us on the segment.
+  if (side == self() && paired_as_ == pair::Role::kPrimary && context_.peers.MayBeWalledOff(Other(side)) &&
+      !mate.hears_segment && context_.steering.adopting() &&
+      probes_.unanswered_for() >= 100ms + 2 * probes_.round_trip())
+    found.reach = pair::Reach::kCutOff;
+  if (found.reach == pair::Reach::kCutOff && is_excused) found.reach = pair::Reach::kUntested;
   return found;
 }
 
 pair::Steering::Probed SelfTest::probed() const {
-  const pair::Verdict& verdict = context_.verdict;
+  const PeerTable& table = context_.peers;
   const pair::PeerReach ours = ReachOf(self());
-  // A primary that does not probe has no reason to doubt itself. Loss can be compared only once the mate has its
-  // address.
-  return {.hears_peers = !tests_peers() || context_.reachability.just_answered(),
-          .unanswered = context_.reachability.unanswered_for(),
-          .has_flaw = ours.misses_peers || ours.half_works || ours.loses_some ||
-                      verdict.Fails(self(), Check::kApplication) || context_.peer_checks.loss().LosesMuch(self()),
-          .does_better = context_.peer_checks.does_better() || !context_.MateIsCurrent(),
+  // Loss can be compared only once the mate has its address.
+  const bool has_flaw = ours.misses_peers || ours.half_works || ours.loses_some ||
+                        context_.verdict.Fails(self(), Check::kApplication) || table.loss.LosesMuch(self());
+  // A primary that does not probe has no reason to doubt itself. Nor has one whose answers must all come through a mate
+  // that gets none.
+  const bool is_sure = !tests_peers() || (table.MayBeWalledOff(self()) && table.anybody.failures(Other(self())) > 4);
+  return {.hears_peers = is_sure || context_.watch.AwakeSince(table.answered_at[Index(self())]) < 30ms,
+          .unanswered = is_sure ? 0s : probes_.unanswered_for(),
+          .has_flaw = has_flaw,
+          .does_better = table.found().does_better || !context_.MateIsCurrent(),
+          .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate = ReachOf(Other(self()))};
 }
 
@@ -224,6 +189,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   constexpr Duration kBetweenLooksAtRules = 1s;
   findings.Note(Check::kFence, !host_.fence, 0s, kBetweenLooksAtRules);
   findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
+  findings.Set(Check::kPort, port_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
   if (host_.between_route_trials == 0s) return;
@@ -251,8 +217,16 @@ bool SelfTest::WantsRouteTrial() const {
 }
 
 void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
+  // If neither has ever reached the other's port, they may not be meant to. The peers are the better test.
+  const bool are_apart = std::ranges::all_of(findings, [](const pair::Findings& machine) {
+    return machine[Check::kPort].result() <= pair::Result::kNothingToTest;
+  });
   for (const Side side : kSides) {
-    context_.peer_checks.NoteFindings(side, ReachOf(side), findings[Index(side)]);
+    const pair::PeerReach reach = ReachOf(side);
+    const bool is_known = context_.peers.found().machines[Index(side)].is_answered || reach.misses_peers ||
+                          reach.half_works || reach.reach == pair::Reach::kCutOff;
+    if (are_apart || is_known) findings[Index(side)].Set(Check::kPort, {});
+    context_.peers.NoteFindings(side, reach, findings[Index(side)]);
     findings[Index(side)].Note(Check::kApplication, !audiences_[Index(side)].misses_application(), 0s,
                                context_.config.pair.application_silence() + pair::Audience::kTimeToConnect);
   }
@@ -274,19 +248,18 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
 void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   if (!IsPaired()) return;
   constexpr int kRoundsToFail = 4;
-  const pair::PeerChecks& checks = context_.peer_checks;
   for (const Side side : kSides) {
     // One whose address is held down for the sake of some peers is cut off from the others only for that.
     const pair::PeerReach reach = ReachOf(side);
     const bool misses_all = reach.reach == pair::Reach::kCutOff && !reach.misses_peers;
     const bool is_ours_to_test = side == self() || !context_.steering.Holds(side) || context_.steering.shadows();
     for (sctp::AssociationStatus& association : associations) {
-      if (misses_all ||
-          checks.Find(pair::Subject::OfPeer(association.peer.origin)).Blames(side, context_.watch.awake()))
-        association.reaches[Index(side)] = false;
+      const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
+      if (misses_all || peer.any.rows[0].Blames(side, context_.watch.awake())) association.reaches[Index(side)] = false;
       for (sctp::PathStatus& path : association.paths) {
-        const pair::Comparison& way = checks.Find(pair::Subject::OfAddress(path.address));
-        const bool is_silent = way.latest(side) == pair::Outcome::kSilent && way.failures(side) >= kRoundsToFail;
+        const auto way = std::ranges::find(peer.ways, path.address, &PeerTable::Way::remote);
+        const bool is_silent = way != peer.ways.end() && way->rows[0].latest(side) == pair::Outcome::kSilent &&
+                               way->rows[0].failures(side) >= kRoundsToFail;
         if (is_silent && is_ours_to_test && path.side == side && path.state == sctp::PathState::kActive)
           path.state = sctp::PathState::kPotentiallyFailed;
       }

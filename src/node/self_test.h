@@ -5,7 +5,8 @@
 #include "node/confirmations.h"
 #include "node/context.h"
 #include "node/disk_trial.h"
-#include "node/route_monitor.h"
+#include "node/peer_probes.h"
+#include "node/port_check.h"
 #include "pair/audience.h"
 #include "pair/giving_way.h"
 #include "sctp/engine.h"
@@ -28,17 +29,16 @@ struct HostFaults {
 // mate measures. Probes take the way that traffic would: the same sockets, address and fence.
 class SelfTest {
  public:
-  SelfTest(Context& context, mailbox::Server& server)
-      : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
+  SelfTest(Context& context, mailbox::Server& server) : context_(context), server_(server) {}
 
-  void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
-  void OnHeartbeat();
-  // Whether to ignore the packet, so that its peer turns to the mate's address.
-  bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
+  // With every packet from the peers' network. Returns whether nobody else is to see it.
+  bool Takes(const sctp::Store& store, const sctp::Datagram& datagram);
+  void OnHeartbeat() { probes_.OnMatesSamples(); }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 
   void OnHostFaults(HostFaults faults) { host_ = faults; }
+  void AskPeers() { probes_.AskNow(); }
   void TryRoute(Instant now) { route_doubted_at_ = now; }
   bool WantsRouteTrial() const;
   const AssociationNeeds& needs() const { return needs_; }
@@ -57,46 +57,42 @@ class SelfTest {
   pair::Steering::Probed probed() const;
 
  private:
+  bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   void FollowRecord();
-  void CallWitnesses();
-  void TestPeers(const sctp::Store& store);
+  PeerProbes::State StateOfProbes() const;
   void TestApplications();
-  void Publish();
   bool CanProbe() const;
-  bool IsDiverted() const;
   bool MayTryRoute() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
   bool tests_applications() const {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }
   pair::Fitness mate_fitness() const;
-  bool MayBeShutOut(Side side) const;
   pair::PeerReach ReachOf(Side side) const;
   Side self() const { return context_.config.pair.side; }
 
   Context& context_;
   mailbox::Server& server_;
-  sctp::Prober prober_;
-  RouteMonitor routes_{context_, prober_};
+  sctp::Prober prober_{context_.config.sctp, context_.environment, [this](const sctp::Datagram& probe) {
+                         context_.environment.SendPacket(probe);
+                         ++context_.counters.probes_sent;
+                       }};
+  PeerProbes probes_{context_, prober_};
+  PortCheck port_{context_};
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};
   HostFaults host_;
   std::array<pair::Audience, 2> audiences_{pair::Audience(context_.watch), pair::Audience(context_.watch)};  // by Side
   pair::Fitness fitness_;
-  pair::ProbeCounts counts_;
 
   std::optional<pair::Role> paired_as_;
   Instant route_doubted_at_ = kLongAgo;
-  Instant paired_at_ = kLongAgo;
   bool reads_packets_ = true;
   bool reads_requests_ = true;
-  bool could_probe_ = false;
-  bool was_diverted_ = false;
-  bool has_established_ = false;
+  AwakeTime borrowed_at_ = kLongAgoAwake;  // the mate's address
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
-  uint64_t packets_sent_ = 0;
   bool gave_way_ = false;
   pair::GivingWay giving_way_{context_.watch};
 };

@@ -61,7 +61,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
     return;
   if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {
-    context_.reachability.OnPacket();
+    context_.peers.OnPacket();
     Keep(datagram);
     return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kReplayed);
   }
@@ -78,7 +78,7 @@ bool Standby::IsToUs(const sctp::Datagram& datagram) const {
 bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
   return !context_.steering.shadows() ||
          overhearing_.Relays(datagram, IsToUs(datagram),
-                             context_.peer_checks.IsSilent(Other(context_.config.pair.side), datagram.route.remote));
+                             context_.peers.IsSilent(Other(context_.config.pair.side), datagram.route.remote));
 }
 
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does

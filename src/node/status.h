@@ -31,6 +31,7 @@ struct Status {
   std::string why_unprotected;
   pair::Verdict verdict;                                   // of which those two are a summary
   std::array<std::optional<std::string>, 2> why_not_stop;  // by Side; from a primary
+  std::array<double, 2> probe_loss{};  // by Side: the share of its probes of the peers that are lost here and there
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the extra timeout for a network that stalls

@@ -30,6 +30,7 @@ enum class Check : uint8_t {
   kUnsavedSpool,
   kArbiter,
   kLinkRate,
+  kPort,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -79,6 +80,8 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      "the arbiter has not lately answered the {0}"},
     {"link-rate", false, Lack::kNothing,
      "messages have been waiting for seconds, because the link or the {1} is too slow for the load", nullptr},
+    {"port", true, Lack::kSafeguard, "the {1}'s probes, or the large ones, do not reach the {0}'s service port",
+     nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

@@ -6,15 +6,17 @@
 
 #include "base/names.h"
 #include "base/time.h"
-#include "pair/probe_counts.h"
+#include "pair/samples.h"
 
 namespace hitless::pair {
 
 // A peer that has fallen silent to both machines, or whose last association has ended, may be back at once behind the
-// same broken port. So what counts against a machine stands for so long after it could last be tested.
+// same broken port. So what counts against a machine is kept for so long after it could last be tested.
 inline constexpr Duration kEvidenceLasts = 10s;
+// A peer that has answered neither machine for so long has not merely lost a probe or two.
+inline constexpr Duration kPeerIsDeadAfter = 1500ms;
 
-// Compares how one subject answers the two machines, over a sliding window of sixteen pairs of rounds.
+// Compares how one peer, or one address, answers the two machines, over a sliding window of sixteen pairs of rounds.
 //
 // A pair takes a new outcome from each machine, and counts against one only if that did worse. So what fails on both
 // counts against neither, and nothing counts while either machine is too late to probe. One answer clears a machine.
@@ -23,39 +25,44 @@ class Comparison {
   void Note(Side side, Outcome outcome, AwakeTime now) {
     Record &noted = records_[Index(side)], &mate = records_[Index(Other(side))];
     const std::array did_worse = {DoesWorse(Side::kA), DoesWorse(Side::kB)};
-    if (outcome == Outcome::kAnswered) Clear(side);
-    noted.failures += outcome != Outcome::kAnswered;
+    if (outcome == Outcome::kAnswered) noted = {.proven_at = now};
+    noted.failures += outcome != Outcome::kAnswered ? 1 : 0;
     noted.latest = outcome;
-    noted.is_new = true;
     for (const Side each : kSides) {
       Record& record = records_[Index(each)];
-      if (now >= record.worse_at + kEvidenceLasts) record.window = record.is_blamed = false;
-      if (mate.is_new) record.window = static_cast<uint16_t>(record.window << 1 | DoesWorse(each));
+      if (!Stands(each, now)) record.window = 0, record.is_blamed = false;
+      if (mate.is_new) record.window = static_cast<uint16_t>(2 * record.window + (DoesWorse(each) ? 1 : 0));
       if (did_worse[Index(each)] || DoesWorse(each)) record.worse_at = now;
+      if (latest(Other(each)) > Outcome::kAnswered && !Doubts(each, now)) record.proven_at = now;
     }
-    noted.is_new = !mate.is_new;
-    mate.is_new = false;
-  }
-  void Clear(Side side) { records_[Index(side)] = {}; }
-  // What was last heard of that machine may be old. What counts against it stands.
-  void ForgetLatest(Side side) {
-    if (records_[Index(side)].is_blamed) return;
-    records_[Index(side)].latest.reset();
-    records_[Index(side)].is_new = false;
+    noted.is_new = !std::exchange(mate.is_new, false);
   }
   // Until it is answered, or the evidence has grown old.
-  void Blame(Side side, AwakeTime now) {
-    if (Blames(side, now) || latest(side) == Outcome::kAnswered) return;
+  void BlameAfter(int rounds, Side side, AwakeTime now) {
+    if (Blames(side, now) || RoundsAgainst(side, now) < rounds || latest(side) == Outcome::kAnswered) return;
     records_[Index(side)].is_blamed = true;
     records_[Index(side)].worse_at = now;
+  }
+  void Clear(Side side) { records_[Index(side)] = {.proven_at = proven_at(side)}; }
+  // For a first proof, to each machine that is not in doubt.
+  void GiveTime(AwakeTime now) {
+    for (const Side side : kSides) records_[Index(side)].proven_at = Doubts(side, now) ? proven_at(side) : now;
+  }
+  // What was last heard may be old. What counts against a machine stands.
+  void ForgetProofs() {
+    for (Record& record : records_) {
+      if (!record.is_blamed) record.latest.reset(), record.is_new = false;
+      record.proven_at = kLongAgoAwake;
+    }
   }
 
   std::optional<Outcome> latest(Side side) const { return records_[Index(side)].latest; }
   int failures(Side side) const { return records_[Index(side)].failures; }  // in a row
+  // When it last answered that machine, or was seen to fail the other.
+  AwakeTime proven_at(Side side) const { return records_[Index(side)].proven_at; }
+  bool IsSilentToBoth() const { return std::min(latest(Side::kA), latest(Side::kB)) == Outcome::kSilent; }
   bool DoesWorse(Side side) const { return latest(Other(side)) && latest(side) > latest(Other(side)); }
-  int RoundsAgainst(Side side, AwakeTime now) const {
-    return Stands(side, now) ? std::popcount(records_[Index(side)].window) : 0;
-  }
+  bool Doubts(Side side, AwakeTime now) const { return RoundsAgainst(side, now) >= 3; }
   bool Blames(Side side, AwakeTime now) const { return records_[Index(side)].is_blamed && Stands(side, now); }
 
  private:
@@ -66,9 +73,13 @@ class Comparison {
     uint16_t window = 0;  // a bit for each pair in which this machine did worse
     int failures = 0;
     AwakeTime worse_at = kLongAgoAwake;
+    AwakeTime proven_at = kLongAgoAwake;
   };
 
   bool Stands(Side side, AwakeTime now) const { return now < records_[Index(side)].worse_at + kEvidenceLasts; }
+  int RoundsAgainst(Side side, AwakeTime now) const {
+    return Stands(side, now) ? std::popcount(records_[Index(side)].window) : 0;
+  }
 
   std::array<Record, 2> records_;
 };

@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "pair/fitness.h"
+
 namespace hitless::pair {
 
 // The part of a heartbeat in which d15bcc54 tells what it has concluded about itself. Only earlier_mate.h uses it.
@@ -24,6 +26,8 @@ struct EarlierFlags {
     static void Fields(auto& self, auto&& visit) { visit(self.range, self.entries); }
   };
 
+  Reach reach = Reach::kUntested;
+  uint32_t spells = 0;
   bool misses_application = false, misses_peers = false, half_works = false, loses_some = false;
   bool testing = false, on_trial = false;
   std::array<uint8_t, 32> failing{};  // a Bloom filter of the subjects that do not answer it

@@ -11,7 +11,18 @@ enum class Reach : uint8_t {
   kUntested,
   kAnswered,
   kNobodyAnswers,  // or there is no peer to ask
-  kCutOff,         // The peers answer the mate, and not this machine. That is a conclusion: see PeerChecks.
+  kCutOff,         // The peers answer the mate, and not this machine. That is a conclusion: see node::PeerTable.
+};
+
+// What the probes show against one machine.
+struct PeerReach {
+  Reach reach = Reach::kUntested;
+  bool misses_peers = false;  // The mate reaches a peer, or an address of one, that this machine does not.
+  bool half_works = false;    // It loses many packets, or the large ones to most peers, and the mate does not.
+  bool loses_some = false;    // It loses fewer, but more than the mate.
+  uint32_t lost = 0;          // probes of peers that live, ever
+  Duration unproven_for{};    // at most, of the peers that it must reach
+  bool is_in_doubt = false;   // It has done worse with some peer, and there are no more rounds to settle that.
 };
 
 // Bits that stand for applications, as mailbox::Server::HeardSince makes them.
@@ -30,10 +41,8 @@ struct Digests {
 
 // NodeStatus::Fields says where each of these travels.
 struct Fitness {
-  Reach reach = Reach::kUntested;
   bool inquiring = false;           // Its probes are overdue, so the mate should send some too.
   uint32_t answers = 0;             // counts its rounds of probes that were answered
-  uint32_t spells = 0;              // counts the spells of time in which peers' packets have reached it
   ApplicationSet applications = 0;  // those that it hears
   Digests digests;
   bool lacks_disk = false;

@@ -7,9 +7,9 @@
 #include "pair/config.h"
 #include "pair/earlier_flags.h"
 #include "pair/fitness.h"
-#include "pair/probe_counts.h"
 #include "pair/processor.h"
 #include "pair/revealed.h"
+#include "pair/samples.h"
 #include "pair/settings.h"
 #include "pair/verdict.h"
 
@@ -86,7 +86,7 @@ struct NodeStatus {
   Findings findings;               // from a follower, of the checks that a machine makes alone
   std::optional<Verdict> verdict;  // from a primary
   std::optional<Vote> vote;        // from a joining node; it holds for `reading`
-  ProbeCounts probes;
+  Samples samples;
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -94,8 +94,8 @@ struct NodeStatus {
     auto& earlier = self.earlier;
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
-          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, fitness.reach,
-          fitness.inquiring, fitness.answers, fitness.spells, fitness.applications, earlier.misses_application,
+          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, earlier.reach,
+          fitness.inquiring, fitness.answers, earlier.spells, fitness.applications, earlier.misses_application,
           fitness.digests.listeners, fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids,
           self.in_maintenance);
     // A version that lacks these is refused, but is understood well enough to say so.
@@ -109,7 +109,7 @@ struct NodeStatus {
            earlier.wal_keeps_failing);
     // What d15bcc54 lacks.
     visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
-          Appended(self.vote), Appended(self.probes), Appended(self.processor), Appended(self.overdrawn));
+          Appended(self.vote), Appended(self.samples), Appended(self.processor), Appended(self.overdrawn));
   }
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pair/config.h"
-#include "pair/peer_checks.h"
+#include "pair/fitness.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
@@ -10,8 +10,8 @@ namespace hitless::pair {
 // the primary reaches. Those peers would take that address for dead, and with RFC 9260's timers they would still do so
 // long after the cut, when the other address fails.
 //
-// Only from its own address can the standby find that the cut is over. So it is lent the address for a trial now and
-// then, and each trial that fails doubles the wait.
+// Only from its own address can the standby find that the cut is over. So it is lent the address for a trial every few
+// seconds, and more seldom where an address is slow to move.
 class HoldDown {
  public:
   HoldDown(const Config& config, const Watch& watch) : config_(config), watch_(watch) {}
@@ -29,7 +29,6 @@ class HoldDown {
  private:
   enum class State { kOnTrial, kLent, kWithheld };
 
-  bool HasSettled() const;
   bool IsTrialOver(const PeerReach& standby) const;
   void Enter(State state);
 
@@ -41,7 +40,8 @@ class HoldDown {
   AwakeTime unanswered_at_ = kLongAgoAwake;
   AwakeTime on_segment_at_ = kLongAgoAwake;
   AwakeTime did_better_at_ = kLongAgoAwake;
-  bool missed_live_peers_ = false;  // at the last step
+  AwakeTime lent_at_ = kLongAgoAwake;  // after it was last withheld
+  bool missed_live_peers_ = false;     // at the last step
   bool is_asked_ = false;
   Duration wait_{};
   std::optional<uint32_t> lost_before_trial_;  // of its probes, once the address had arrived

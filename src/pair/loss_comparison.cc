@@ -7,20 +7,16 @@
 namespace hitless::pair {
 namespace {
 
-constexpr Duration kBetweenSamples = 100ms;
-// Windows, in samples. Each is twice as long as the one before.
-constexpr size_t kShortestWindow = 4;
-constexpr size_t kRecentWindow = 32;
-constexpr size_t kLongestWindow = 2048;
+constexpr Duration kShortestWindow = 400ms;
+constexpr size_t kLastSecond = 1, kLastSeconds = 3, kLastMinutes = 9;  // among the windows
 
 constexpr double kHeavyRate = 0.25;
-constexpr double kLightRate = 0.02;
+constexpr double kSharedRate = 0.04;
+constexpr double kLightRate = 0.001;
 // Twelve losses to none, for loss that has just begun. Where both lose, chance has many tries, so it takes thirty.
 constexpr double kDeviationsAtOnset = 3.4;
 constexpr double kDeviations = 5.4;
-constexpr Duration kWaryAfterBothLost = 30s;
-constexpr uint32_t kLeastSpells = 4;  // An outage loses many probes, but all at once.
-constexpr uint32_t kLossesThatCount = 4;
+constexpr double kSeveral = 3;  // losses, or spells of them. An outage loses many probes, but all at once.
 // A machine is cleared when so many losses, at the rate for which it was blamed, have failed to come.
 constexpr double kMissingLossesToClear = 12;
 constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby that is held down has no time for more
@@ -28,32 +24,69 @@ constexpr uint32_t kAnswersInTrial = 32;  // at most, for heavy loss: a standby 
 constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
 constexpr int kGentleBurst = 5;
-constexpr Duration kQuickPause = 4ms;
 constexpr Duration kPauseOnceLossy = 24ms;
+constexpr Duration kQuickPause = 4ms;
 
 }  // namespace
 
-void LossComparison::Step(const std::array<LossCounts, 2>& counts) {
-  const bool is_first = samples_.empty();
-  if (is_first) samples_.resize(2);
-  if (watch_.AwakeSince(sampled_at_) >= kBetweenSamples) {
-    sampled_at_ = watch_.awake();
-    samples_.push_back(samples_.back());
-    if (samples_.size() > kLongestWindow + 1) samples_.pop_front();
+void LossComparison::Note(Side side, const LossCounts& counts) {
+  Machine& machine = machines_[Index(side)];
+  const LossCounts before = std::exchange(machine.counts, counts).value_or(counts);
+  if (counts == before) return;
+  const uint32_t answered = counts.answered - before.answered, lost = counts.scattered - before.scattered;
+  if (answered > 0) answered_at_ = watch_.awake();
+  if (lost > 0 || counts.retransmissions != before.retransmissions) hinted_at_ = watch_.awake();
+  machine.answers = lost > 0 ? 0 : machine.answers + answered;
+  const bool begins_spell = lost > 0 && watch_.AwakeSince(machine.spell_began_at) >= 100ms;
+  if (begins_spell) machine.spell_began_at = watch_.awake();
+  for (Window& window : machine.windows) {
+    window = {window.probes + answered + lost, window.lost + lost,
+              window.widespread + (counts.widespread - before.widespread), window.spells + (begins_spell ? 1 : 0)};
   }
-  for (const Side side : kSides) {
-    const LossCounts& now = counts[Index(side)];
-    Totals& totals = samples_.back()[Index(side)];
-    if (std::exchange(retransmissions_[Index(side)], now.retransmissions) != now.retransmissions)
-      retransmitted_at_ = watch_.awake();
-    if (now.answered != totals.answered) answered_at_ = watch_.awake();
-    if (now.scattered != totals.lost) blames_[Index(side)].answered_at_last_loss = now.answered;
-    const Totals& before = samples_[samples_.size() - 2][Index(side)];
-    totals = {now.answered, now.scattered, now.widespread, before.spells + (now.scattered != before.lost)};
+}
+
+void LossComparison::Step(bool is_cut) {
+  const Duration passed = std::min(watch_.AwakeSince(std::exchange(stepped_at_, watch_.awake())), kShortestWindow);
+  for (Machine& machine : machines_) {
+    if (is_cut) std::ranges::fill(std::span(machine.windows).subspan(kLastSeconds + 1), Window{});
+    double fading = Milliseconds(passed) / Milliseconds(kShortestWindow);
+    for (Window& window : machine.windows) {
+      for (double* sum : {&window.probes, &window.lost, &window.widespread, &window.spells}) *sum *= 1 - fading;
+      fading /= 2;
+    }
   }
-  if (is_first) samples_.assign(2, std::array(samples_.back()));
   if (both_lose()) both_lost_at_ = watch_.awake();
-  for (const Side side : kSides) Judge(side);
+  for (const Side side : kSides) Judge(machines_[Index(side)], machines_[Index(Other(side))]);
+}
+
+void LossComparison::Judge(Machine& machine, const Machine& mate) {
+  const Window lately = machine.windows[kLastSeconds];
+  const bool is_shared = both_lose() && 2 * mate.windows[kLastSeconds].rate() > lately.rate();
+  const bool is_over = machine.answers * machine.blamed_for >= kMissingLossesToClear ||
+                       (machine.loss == Loss::kHeavy && machine.answers >= kAnswersInTrial);
+  if (machine.loss != Loss::kNone && (is_over || is_shared || watch_.AwakeSince(answered_at_) >= kEvidenceLasts)) {
+    machine.loss = Loss::kNone;
+    for (Machine& each : machines_) each.windows = {};
+  }
+  if (machine.loss == Loss::kHeavy && lately.probes > 64 && lately.rate() < kHeavyRate / 2) {
+    machine.loss = Loss::kLight;
+    machine.blamed_for = lately.rate();
+  }
+
+  double highest_rate = 0;  // A long window may hold a short fault, which must not take that long to clear.
+  for (size_t length = 0; length < machine.windows.size() && machine.loss != Loss::kHeavy; ++length) {
+    const Window &own = machine.windows[length], &mates = mate.windows[length];
+    if (own.lost >= 2 * kSeveral) highest_rate = std::max(highest_rate, own.rate());
+    if (machine.answers * highest_rate >= kMissingLossesToClear) return;
+    if (own.spells < kSeveral || mates.probes < 1 || own.rate() < std::max(kLightRate, 2 * mates.rate())) continue;
+    const bool is_heavy = length <= kLastSeconds && own.rate() >= kHeavyRate && 4 * own.widespread >= own.lost;
+    const double ours = is_heavy ? own.lost : own.spells, all = ours + (is_heavy ? mates.lost : mates.spells);
+    const double share = own.probes / (own.probes + mates.probes);
+    const double deviations = (ours - share * all) / std::sqrt(all * share * (1 - share));
+    if (deviations < (is_heavy && !is_wary() ? kDeviationsAtOnset : kDeviations)) continue;
+    if (is_heavy || machine.loss == Loss::kNone) machine.blamed_for = highest_rate;
+    machine.loss = is_heavy ? Loss::kHeavy : Loss::kLight;
+  }
 }
 
 // A limit allows a short burst after a quiet time. So the first sign of loss is followed by a few probes at once.
@@ -70,83 +103,36 @@ bool LossComparison::PollProbe() {
 // Quick probes could exceed a rate limit, and so cause the loss that they find. So they begin only when one machine has
 // lost several gentle ones within a second, which neither a limit nor a chance loss brings about.
 Duration LossComparison::PauseBetweenProbes() const {
-  const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
-  Duration pause = watch_.AwakeSince(retransmitted_at_) < 1s ? kGentlePause : kRoutinePause;
-  for (const Side side : kSides) {
-    if (of(side) == Loss::kHeavy) return kPauseOnceLossy;
-    if (of(side) == Loss::kLight) pause = std::min(pause, kPauseOnceLossy);
-    const Totals lately = InLast(1s / kBetweenSamples, side);
-    const bool loses =
-        lately.lost >= kLossesThatCount && lately.rate() >= kHeavyRate / (of(side) == Loss::kNone ? 4 : 1);
-    if (lately.lost > 0) pause = std::min(pause, loses && !is_wary ? kQuickPause : kGentlePause);
+  Duration pause = watch_.AwakeSince(hinted_at_) < 1s ? kGentlePause : kRoutinePause;
+  for (const Machine& machine : machines_) {
+    if (machine.loss == Loss::kHeavy) return kPauseOnceLossy;
+    if (machine.loss == Loss::kLight) pause = std::min(pause, kPauseOnceLossy);
+    const Window& lately = machine.windows[kLastSecond];
+    const double suspect_rate = machine.loss == Loss::kNone ? kHeavyRate / 4 : kHeavyRate;
+    if (lately.lost >= kSeveral && lately.rate() >= suspect_rate && !is_wary()) pause = kQuickPause;
   }
   return pause;
 }
 
-void LossComparison::Judge(Side side) {
-  Blame& blame = blames_[Index(side)];
-  const uint32_t answers = samples_.back()[Index(side)].answered - blame.answered_at_last_loss;
-  const bool is_shared =
-      both_lose() && 2 * InLast(kRecentWindow, Other(side)).rate() > InLast(kRecentWindow, side).rate();
-  if (blame.loss != Loss::kNone &&
-      (answers >= blame.answers_to_clear || is_shared || watch_.AwakeSince(answered_at_) >= kEvidenceLasts)) {
-    blame.loss = Loss::kNone;
-    return void(samples_.erase(samples_.begin(), samples_.end() - 2));
-  }
-  const Totals lately = InLast(2 * kRecentWindow, side);
-  if (blame.loss == Loss::kHeavy && lately.probes() > 128 && lately.rate() < kHeavyRate / 2)
-    Set(side, Loss::kLight, lately.rate());
-
-  const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
-  double highest_rate = 0;  // A long window may hold a short fault, which must not take that long to clear.
-  for (size_t window = kShortestWindow; window <= kLongestWindow && blame.loss != Loss::kHeavy; window *= 2) {
-    const Totals own = InLast(window, side), mates = InLast(window, Other(side));
-    if (own.lost >= 2 * kLossesThatCount) highest_rate = std::max(highest_rate, own.rate());
-    if (answers * highest_rate >= kMissingLossesToClear) return;
-    if (own.spells < kLeastSpells || mates.probes() == 0 || own.rate() < std::max(kLightRate, 2 * mates.rate()))
-      continue;
-    const double losses = own.lost + mates.lost, share = own.probes() / (own.probes() + mates.probes());
-    const double deviations = (own.lost - share * losses) / std::sqrt(losses * share * (1 - share));
-    const bool is_heavy = window <= kRecentWindow && own.rate() >= kHeavyRate && 4 * own.widespread >= own.lost;
-    if (deviations < (is_heavy && !is_wary ? kDeviationsAtOnset : kDeviations)) continue;
-    if (is_heavy || blame.loss == Loss::kNone) Set(side, is_heavy ? Loss::kHeavy : Loss::kLight, highest_rate);
-  }
-}
-
-void LossComparison::Set(Side side, Loss loss, double rate) {
-  blames_[Index(side)].loss = loss;
-  const auto answers = static_cast<uint32_t>(kMissingLossesToClear / std::max(rate, kLightRate));
-  blames_[Index(side)].answers_to_clear = loss == Loss::kHeavy ? std::min(answers, kAnswersInTrial) : answers;
-}
-
-void LossComparison::Forget() {
-  samples_.clear();
-  blames_ = {};
-}
-
 void LossComparison::Inherit(Side side) {
-  const Totals lately = InLast(kRecentWindow, side);
-  if (lately.spells >= kLeastSpells - 1 && of(side) != Loss::kHeavy) Set(side, Loss::kHeavy, kHeavyRate);
-}
-
-LossComparison::Totals LossComparison::InLast(size_t samples, Side side) const {
-  if (samples_.empty()) return {};
-  const Totals& now = samples_.back()[Index(side)];
-  const Totals& then = samples_[samples_.size() - 1 - std::min(samples, samples_.size() - 1)][Index(side)];
-  return {now.answered - then.answered, now.lost - then.lost, now.widespread - then.widespread,
-          now.spells - then.spells};
+  machines_[Index(side)].loss = Loss::kHeavy;
+  machines_[Index(side)].blamed_for = kHeavyRate;
 }
 
 bool LossComparison::both_lose() const {
-  return std::ranges::all_of(kSides, [&](Side side) {
-    const Totals lately = InLast(kRecentWindow, side);
-    return lately.lost >= kLossesThatCount && lately.rate() >= 2 * kLightRate;
+  return std::ranges::all_of(machines_, [](const Machine& machine) {
+    return machine.windows[kLastSeconds].lost >= kSeveral && machine.windows[kLastSeconds].rate() >= kSharedRate;
   });
 }
 
+double LossComparison::RateOf(Side side) const {
+  const Machine& machine = machines_[Index(side)];
+  return machine.loss == Loss::kNone ? machine.windows[kLastMinutes].rate() : machine.blamed_for;
+}
+
 bool LossComparison::LosesMuch(Side side) const {
-  const Totals lately = InLast(kRecentWindow / 2, side);
-  return lately.spells >= kLeastSpells && lately.rate() >= kHeavyRate;
+  const Window& lately = machines_[Index(side)].windows[kLastSecond];
+  return lately.spells >= kSeveral && lately.rate() >= kHeavyRate;
 }
 
 }  // namespace hitless::pair

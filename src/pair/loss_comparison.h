@@ -1,21 +1,21 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <optional>
 
 #include "base/names.h"
-#include "pair/probe_counts.h"
+#include "pair/samples.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
 
 enum class Loss : uint8_t {
   kNone,
-  kLight,  // clearly more than the mate's, and over 2%
+  kLight,  // twice the mate's, and over one in a thousand
   kHeavy,  // and over a quarter, with more than one peer if there are several
 };
 
-// Compares the two machines' scattered losses, over sliding windows of half a second to three minutes.
+// Compares the two machines' scattered losses, in moving averages over 0.4 s to several hours.
 //
 // If the machines lost alike, each loss would fall to one of them in proportion to its probes. A machine is blamed when
 // its share is too many standard deviations above that. Heavy loss shows in a short window, and light in a long one.
@@ -23,52 +23,50 @@ class LossComparison {
  public:
   explicit LossComparison(const Watch& watch) : watch_(watch) {}
 
-  // `counts` are by Side.
-  void Step(const std::array<LossCounts, 2>& counts);
-  // The next counts may be those of another process.
-  void Forget();
+  void Note(Side side, const LossCounts& counts);
+  // The last probes that a cut takes pass for scattered, so the long windows begin anew with each.
+  void Step(bool is_cut);
+  void Forget() { machines_ = {}; }  // The next counts may be those of another process.
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
-
   // Whether this machine is to send another of the probes that measure loss.
   bool PollProbe();
 
-  Loss of(Side side) const { return blames_[Index(side)].loss; }
-  // Whatever the mate does, which may be unable to probe.
-  bool LosesMuch(Side side) const;
+  Loss of(Side side) const { return machines_[Index(side)].loss; }
+  uint32_t scattered(Side side) const { return machines_[Index(side)].counts.value_or(LossCounts{}).scattered; }
+  // For which it is blamed, or else of the last minutes.
+  double RateOf(Side side) const;
+  bool LosesMuch(Side side) const;  // whatever the mate does, which may be unable to probe
 
  private:
-  struct Totals {
-    double probes() const { return answered + lost; }
-    double rate() const { return lost > 0 ? lost / probes() : 0; }
+  struct Window {
+    double rate() const { return probes > 0 ? lost / probes : 0; }
 
-    uint32_t answered = 0;
-    uint32_t lost = 0;
-    uint32_t widespread = 0;
-    uint32_t spells = 0;  // samples in which it has lost any
+    double probes = 0, lost = 0, widespread = 0;
+    double spells = 0;  // tenths of a second in which it has lost any
   };
-  struct Blame {
+  struct Machine {
+    std::array<Window, 16> windows;  // Each is twice as long as the one before.
+    std::optional<LossCounts> counts;
+    AwakeTime spell_began_at = kLongAgoAwake;
+    uint32_t answers = 0;  // since its last loss
     Loss loss = Loss::kNone;
-    uint32_t answers_to_clear = 0;  // in a row
-    uint32_t answered_at_last_loss = 0;
+    double blamed_for = 0;  // the rate
   };
 
-  Totals InLast(size_t samples, Side side) const;
   Duration PauseBetweenProbes() const;
-  void Judge(Side side);
-  void Set(Side side, Loss loss, double rate);
+  void Judge(Machine& machine, const Machine& mate);
   bool both_lose() const;
+  bool is_wary() const { return watch_.AwakeSince(both_lost_at_) < 30s; }
 
   const Watch& watch_;
-  std::deque<std::array<Totals, 2>> samples_;  // ten a second; the last is of the present
+  std::array<Machine, 2> machines_;
+  AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime probed_at_ = kLongAgoAwake;
-  AwakeTime gentle_at_ = kLongAgoAwake;  // when the next probe would keep to the gentle rate
-  AwakeTime sampled_at_ = kLongAgoAwake;
+  AwakeTime gentle_at_ = kLongAgoAwake;    // when the next probe would keep to the gentle rate
   AwakeTime answered_at_ = kLongAgoAwake;  // to either machine
+  AwakeTime hinted_at_ = kLongAgoAwake;    // when either last lost a probe, or had a retransmission
   AwakeTime both_lost_at_ = kLongAgoAwake;
-  std::array<uint8_t, 2> retransmissions_{};
-  AwakeTime retransmitted_at_ = kLongAgoAwake;
-  std::array<Blame, 2> blames_;
 };
 
 }  // namespace hitless::pair

@@ -4,15 +4,17 @@
 #include <optional>
 #include <vector>
 
-#include "pair/probe_counts.h"
+#include "pair/samples.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
 
-// Follows this machine's rounds of probes of one subject, until each has an outcome.
+// Follows this machine's rounds of probes of one peer or address, until each has an outcome.
 class ProbeTally {
  public:
   void OnSent(const Watch& watch, Duration extra_timeout) {
+    was_excused_ = false;
+    if (!pending_.empty() && pending_.back().sent_at == watch.now()) return;  // another probe of the same round
     pending_.push_back({watch.now(), watch.awake() + timeout() + extra_timeout});
   }
 
@@ -40,8 +42,8 @@ class ProbeTally {
     while (!pending_.empty() && watch.awake() >= pending_.front().overdue_at) {
       const Pending round = pending_.front();
       pending_.erase(pending_.begin());
-      if (round.sent_at <= excused_until) continue;
-      ++counts.unanswered;
+      was_excused_ = round.sent_at <= excused_until;
+      if (was_excused_) continue;
       if (round.sent_at < proven_at_) {
         counts.scattered += round.sent_at > ended_at_ ? 1 : 0;
         continue;
@@ -56,10 +58,9 @@ class ProbeTally {
   // The peer may have ignored the last probes for that.
   void OnAssociationEnded(const Watch& watch) { ended_at_ = watch.now() - 1ns; }
 
-  bool awaits_answer() const { return !pending_.empty(); }
+  bool was_excused() const { return was_excused_; }  // the last round
   bool has_answered() const { return proven_at_ != kLongAgo; }
   uint32_t failures() const { return failures_; }
-  bool HasOutcomeFrom(Instant sent_at) const { return std::max(proven_at_, failed_at_) >= sent_at; }
 
  private:
   static constexpr Duration kShortestCut = 300ms;
@@ -78,6 +79,7 @@ class ProbeTally {
   Instant failed_at_ = kLongAgo;      // and the latest that has failed
   Instant failing_since_ = kLongAgo;  // and the first of those in a row
   uint32_t failures_ = 0;             // in a row
+  bool was_excused_ = false;
   Instant ended_at_ = kLongAgo;
   Duration round_trip_{};
 };

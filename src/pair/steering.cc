@@ -40,28 +40,28 @@ void Steering::Step(bool linked, const Probed& probed) {
     const NodeStatus& mate = mate_.node_status();
     hold_down_.Step(mate.hears_segment && mate.role == Role::kStandby, probed.mate,
                     probed.unanswered >= kPeersTimeout || probed.has_flaw, probed.does_better);
-    StepPrimary(linked, probed.hears_peers, probed.unanswered);
+    StepPrimary(linked, probed);
   } else {
     StepFollower();
   }
 }
 
-void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
+void Steering::StepPrimary(bool linked, const Probed& probed) {
   const NodeStatus& mate = mate_.node_status();
   const bool settling = mate.role == Role::kPrimary && mate_.alive();  // Its word is from before the switchover.
   // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
-  const bool in_doubt = unanswered >= kPeersTimeout && unanswered < kPeersTimeout + kTrial;
+  const bool in_doubt = probed.unanswered >= kPeersTimeout && probed.unanswered < kPeersTimeout + kTrial;
   const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
   const bool lent = lends_;
   if (linked && mate_.LogNetwork()) linked_at_ = watch_.awake();
   if (!linked || !mate_.LogNetwork()) {
     // A mate that lives needs its address for a moment more, to find out whether the peers answer it: see Witnesses.
     if (!mate_.alive() || watch_.AwakeSince(linked_at_) >= config_.suspect_after) lends_ = false;
-  } else if (hold_down_.withholds()) {
+  } else if (hold_down_.withholds() || probed.borrows) {
     lends_ = false;
   } else if (mate.hears_segment || in_doubt) {
     lends_ = true;
-  } else if ((hears_peers && !settling) || was_on_trial) {
+  } else if ((probed.hears_peers && !settling) || was_on_trial) {
     lends_ = false;  // The segment is there, so it is the mate that has lost it.
   }
   if (!lends_) needed_mate_address_at_ = watch_.awake();

@@ -26,6 +26,7 @@ class Steering {
     Duration unanswered{};     // for how long it has been probing them in vain
     bool has_flaw = false;     // It misses some of them, or an application.
     bool does_better = false;  // It reaches a peer that the mate misses.
+    bool borrows = false;      // It needs the mate's address for a moment, to probe from that.
     PeerReach mate;
   };
   // `linked`: relayed packets would reach the primary.
@@ -46,7 +47,7 @@ class Steering {
   void FillIn(NodeStatus& node_status) const;
 
  private:
-  void StepPrimary(bool linked, bool hears_peers, Duration unanswered);
+  void StepPrimary(bool linked, const Probed& probed);
   void StepFollower();
   void Hold(Side side, bool hold);
   bool following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }

@@ -196,6 +196,20 @@ TEST_F(Probes, LossOfOneProbeInThirtyIsReported) {
   EXPECT_TRUE(site_->Ever(Fails(Side::kB, Check::kLightLoss), 2min));
 }
 
+TEST_F(Probes, LossOfOneProbeInTwoHundredIsMeasuredAndReported) {
+  Form(1);
+  site_->is_answered = [count = 0](const Probe& probe) mutable {
+    return probe.from == Side::kA || !probe.is_full_size || ++count % 200 != 0;
+  };
+  for (int minutes = 0; minutes < 10 && is_protected_(); ++minutes) site_->Run(1min);
+  EXPECT_TRUE(site_->verdict().Fails(Side::kB, Check::kLightLoss));
+  for (const Side node : kSides) {
+    const Status status = site_->pair.node(node).status();
+    EXPECT_EQ(status.probe_loss[0], 0);
+    EXPECT_NEAR(status.probe_loss[1], 0.005, 0.001);
+  }
+}
+
 TEST_F(Probes, RandomLossThatBothShareIsBlamedOnNeither) {
   Form(1);
   for (const unsigned percent : {4U, 15U, 30U}) {
@@ -219,6 +233,17 @@ TEST_F(Probes, LossOfThePrimaryIsFoundThoughTheStandbyIsHeldDown) {
   site_->Run(14s);
   site_->is_answered = [&](const Probe& probe) { return probe.from == Side::kA ? dice_() % 2 == 0 : probe.peer != 0; };
   EXPECT_TRUE(site_->Ever([&] { return site_->primary() == Side::kB; }, 5s));
+}
+
+// Its probes of that peer are lost too, and must not end its trial.
+TEST_F(Probes, HeldDownStandbyWhosePortIsMendedIsClearedThoughAPeerIsDead) {
+  Form(4, /*adoption=*/true);
+  site_->is_answered = [&](const Probe& probe) {
+    return probe.peer > 1 && (probe.from == Side::kA || dice_() % 2 == 0);
+  };
+  ASSERT_TRUE(site_->Ever(Fails(Side::kB, Check::kLoss), 5s));
+  site_->is_answered = [](const Probe& probe) { return probe.peer > 1; };
+  EXPECT_TRUE(site_->Ever(is_protected_, 5s));
 }
 
 // Each machine may send 70 packets a second, in bursts of 10. Only the primary has traffic, which takes 30 of them.
@@ -293,8 +318,8 @@ TEST_F(Probes, StandbySaysWhatItsPrimarySays) {
   EXPECT_EQ(standbys.why_unprotected, site_->verdict().WhyUnprotected());
 }
 
-// A firewall on the standby, or one before the peers that admits only the address that they have dialled.
-TEST_F(Probes, StandbyThatNoPeerHasEverAnsweredIsUntestedAndIsNotHandedTheRole) {
+// A firewall on the standby. The peers answer its address as soon as the primary has that, so they have no wall.
+TEST_F(Probes, StandbyThatNoPeerHasEverAnsweredIsBlamedAndDoesNotKeepTheRole) {
   for (const int peers : {1, 3}) {
     site_ = std::make_unique<ProbedPair>(peers, /*adoption=*/true, /*never_answered=*/Side::kB);
     site_->Run(1s);
@@ -302,8 +327,10 @@ TEST_F(Probes, StandbyThatNoPeerHasEverAnsweredIsUntestedAndIsNotHandedTheRole) 
     EXPECT_FALSE(site_->verdict().AllowsSwitchover());
     ASSERT_EQ(site_->pair.Switchover(Side::kA), std::nullopt);
     site_->Run(100ms);
-    EXPECT_FALSE(site_->Ever([&] { return is_protected_() || site_->primary() != Side::kB; }, 5s));
+    EXPECT_FALSE(site_->Ever(is_protected_, 5s));
+    EXPECT_EQ(site_->primary(), Side::kA);
     Lose(0, 0);
+    site_->pair.Recheck(Side::kA);
     EXPECT_TRUE(site_->Ever(is_protected_, 2s));
   }
 }
@@ -320,7 +347,7 @@ TEST_F(Probes, StandbyOfTheEarlierVersionIsToldOfAnyFlaw) {
     said.protocol = 0;
     said.findings = {};
     said.verdict.reset();
-    said.probes = {};
+    said.samples = {};
     bytes.clear();
     AppendRecord(bytes, heartbeat);
   };

@@ -18,6 +18,7 @@ class ProbedPair {
     Side from;
     int peer = 0;
     bool is_full_size = false;
+    Side address = from;  // whose it is sent from
   };
 
   explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt) {
@@ -27,29 +28,43 @@ class ProbedPair {
     pair.on_packet = [this](Side from, const sim::Packet& packet) { OnPacket(from, packet); };
     pair.Form();
     for (int number = 0; number < peers; ++number) {
-      pair.peer = *IpAddress::Parse(fmt::format("10.0.1.{}", number + 1));
-      const uint32_t tag = pair.Open(Side::kA).value();
-      peers_[pair.peer] = {number, tag};
-      pair.FromPeer(Side::kB, tag, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
+      AddPeer(Side::kA);
+      pair.FromPeer(Side::kB, peers_[pair.peer].tag, kHeartbeat);
     }
     Run(2s);
   }
 
+  void AddPeer(Side dialled) {
+    const int number = static_cast<int>(peers_.size());
+    pair.peer = *IpAddress::Parse(fmt::format("10.0.1.{}", number + 1));
+    peers_[pair.peer].number = number;
+    peers_[pair.peer].tag = pair.Open(dialled).value();
+  }
   void Run(Duration duration) {
-    for (; duration > 0s; duration -= kTick) {
+    for (; duration > 0s; duration -= pair.tick) {
       for (Question& question : std::exchange(questions_, {})) {
-        if (pair.paused == question.from || now < question.answered_at) {
+        if (pair.paused == question.to || now < question.answered_at) {
           questions_.push_back(std::move(question));
           continue;
         }
-        pair.peer = question.peer;
-        pair.FromPeer(question.from, peers_[question.peer].tag,
-                      {sim::ChunkType::kHeartbeatAck, 0, question.information}, question.local);
+        last_answers_[Index(question.to)] = question;
+        RepeatLastAnswer(question.to);
       }
       on_tick();
-      pair.RunFor(kTick);
-      now += kTick;
+      pair.RunFor(pair.tick);
+      now += pair.tick;
     }
+  }
+  void RepeatLastAnswer(Side to) {
+    const Question& question = last_answers_[Index(to)];
+    pair.peer = question.peer;
+    pair.FromPeer(to, peers_[question.peer].tag, {sim::ChunkType::kHeartbeatAck, 0, question.information},
+                  question.local);
+  }
+  // The first peer gives the primary something to answer.
+  void SendHeartbeat() {
+    pair.peer = peers_.begin()->first;
+    pair.FromPeer(primary(), peers_.begin()->second.tag, kHeartbeat);
   }
   // The first peer sends the same DATA twice, as after a lost SACK.
   void Retransmit() {
@@ -76,29 +91,34 @@ class ProbedPair {
   Duration now{};
 
  private:
+  const sim::Chunk kHeartbeat{sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes};
+
   struct Peer {
     int number = 0;
     uint32_t tag = 0;
   };
   struct Question {
-    Side from;
+    Side to = Side::kA;  // The answer goes there.
     IpAddress local;
     IpAddress peer;
     Bytes information;
-    Duration answered_at;
+    Duration answered_at{};
   };
 
   void OnPacket(Side from, const sim::Packet& packet) {
     const sim::Chunk& chunk = packet.chunks.front();
     if (chunk.type != sim::ChunkType::kHeartbeat) return;
-    const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600};
+    const Side address = pair.last_source.octets.back() == 1 ? Side::kA : Side::kB;
+    const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600, address};
     full_size_probes[Index(from)] += probe.is_full_size ? 1 : 0;
     if (!is_answered(probe)) return;
-    questions_.push_back({from, pair.last_source, pair.last_destination, chunk.value, now + round_trip[Index(from)]});
+    questions_.push_back({address == from ? from : pair.announced_by[Index(address)], pair.last_source,
+                          pair.last_destination, chunk.value, now + round_trip[Index(from)]});
   }
 
   std::map<IpAddress, Peer> peers_;
   std::vector<Question> questions_;
+  std::array<Question, 2> last_answers_;
 };
 
 }  // namespace hitless::node

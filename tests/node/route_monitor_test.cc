@@ -540,17 +540,23 @@ TEST_F(HeldDownStandby, IsClearedSoonAfterThePeerHasDied) {
   EXPECT_TRUE(IsProtectedWithin(4s));
 }
 
-TEST_F(HeldDownStandby, IsClearedAsSoonThoughItsTrialsHaveGrownRare) {
+TEST_F(HeldDownStandby, IsClearedAsSoonAfterManyTrials) {
   for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
   answers_ = {};
   EXPECT_TRUE(IsProtectedWithin(14s));
 }
 
-TEST_F(HeldDownStandby, ThatIsMendedIsClearedAtOnceForAnOperatorThoughItsTrialsHaveGrownRare) {
+TEST_F(HeldDownStandby, ThatIsMendedIsClearedWithinFiveSecondsHoweverLongItWasBroken) {
   for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
   answers_ = {true, true};
-  ASSERT_FALSE(IsProtectedWithin(5s));
-  pair_.TryStandby(Side::kA);
+  EXPECT_TRUE(IsProtectedWithin(4s)) << "after a trial that began a second ago";
+}
+
+TEST_F(HeldDownStandby, ThatIsMendedIsClearedAtOnceForAnOperator) {
+  for (int trials = 0; trials < 5; ++trials) RunUntilATrialHasFailed();
+  answers_ = {true, true};
+  ASSERT_FALSE(IsProtectedWithin(1s));
+  pair_.Recheck(Side::kA);
   EXPECT_TRUE(IsProtectedWithin(500ms));
 }
 
@@ -559,7 +565,18 @@ TEST_F(HeldDownStandby, IsClearedSoonAfterThePeerHasLeftForGood) {
   pair_.peer = kMissed;
   pair_.FromPeer(Side::kA, tags_[kMissed], {sim::ChunkType::kAbort, 0, {}});
   answers_ = {};
-  EXPECT_TRUE(IsProtectedWithin(14s));
+  EXPECT_TRUE(IsProtectedWithin(2s));
+}
+
+TEST_F(HeldDownStandby, IsReportedAgainWithTheHandshakeOfAPeerThatHadLeft) {
+  pair_.peer = kMissed;
+  pair_.FromPeer(Side::kA, tags_[kMissed], {sim::ChunkType::kAbort, 0, {}});
+  ASSERT_TRUE(IsProtectedWithin(2s));
+  Run(3s);
+  pair_.peer = kMissed;
+  tags_[kMissed] = pair_.Open(Side::kA).value();
+  Run(80ms);
+  EXPECT_FALSE(IsProtectedWithin(10s));
 }
 
 TEST_F(HeldDownStandby, NeverPassesForSoundWhileThePeerComesAndGoes) {

@@ -4,6 +4,7 @@ from contextlib import closing
 
 import pytest
 from far_peer import FarPeer, add_router, cut_power, load_rules
+from rig import eventually
 
 
 def chain(hook, priority, rules, kind="filter"):
@@ -37,13 +38,24 @@ def start_site(make_site, router="", gateways="", **options):
     return site
 
 
+def has_proved_both_machines(site):
+    """A new peer is given time for its first answers, so "protected" alone might come too early."""
+    status = site.a.status()
+    proofs = [check for check in status["checks"] if check["check"] == "some-peers"]
+    return status["protected"] and all(proof["result"] == "passed" and proof["age_ms"] < 300 for proof in proofs)
+
+
 def expect_to_survive(site, fault, stack, *options, **more):
     site.start()
-    with closing(FarPeer(site, site.router, stack, *options, **more)) as peer:
+    with closing(FarPeer(site, site.router, stack, *options, seconds=5, **more)) as peer:
         peer.await_echoes(20)
+        eventually(lambda: has_proved_both_machines(site), seconds=3.5)  # It has been up for 1.5 s.
         if fault == "crash":
             cut_power(site, "a")
         else:
-            site.a.ask("switchover", "--force")
+            site.a.ask("switchover")
             assert site.a.status()["epoch"] == 2
         peer.expect_every_echo()
+        if fault == "switchover":
+            eventually(lambda: has_proved_both_machines(site), seconds=1)
+            assert site.a.status()["epoch"] == 2

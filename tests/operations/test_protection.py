@@ -53,7 +53,7 @@ def test_a_filter_on_the_standbys_service_port_is_reported_though_the_associatio
     site.start_peer([2905])
     site.await_associations(1, probed=False)
     time.sleep(4)  # by when a new association counts as confirmed
-    _await_flaws(site, "standby-some-peers")
+    _await_flaws(site, "standby-peers")
     _mend(site)
     assert site.a.status()["epoch"] == 1
 

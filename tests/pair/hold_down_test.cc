@@ -38,11 +38,11 @@ class StandbysAddress : public testing::Test {
   bool does_better_ = true;
 };
 
-TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer) {
+TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForATrialEveryFewSeconds) {
   MissSomePeers();
-  for (const Duration wait : {3500ms, 7000ms, 14000ms}) {
+  for (int trial = 0; trial < 8; ++trial) {
     ASSERT_TRUE(hold_down_.withholds());
-    EXPECT_EQ(Stays(), wait);
+    EXPECT_EQ(Stays(), 3500ms);
     EXPECT_EQ(Stays(), 400ms);
   }
   Stays();
@@ -76,14 +76,14 @@ TEST_F(StandbysAddress, StaysForAWholeTrialThoughAnOldVerdictFollowsAGoodOne) {
   Stays();
   standby_.misses_peers = false;
   MissSomePeers();
-  EXPECT_EQ(Stays(), 399ms);
+  EXPECT_EQ(Stays() + 2ms, 400ms);
 }
 
 TEST_F(StandbysAddress, IsGivenTheTimeThatItTakesToMove) {
   config_.address_move = 5s;
   standby_.reach = Reach::kCutOff;
   EXPECT_EQ(Stays(), 5400ms);
-  EXPECT_EQ(Stays(), 3500ms);
+  EXPECT_EQ(Stays(), 25s);
   EXPECT_EQ(Stays(), 5400ms);
 }
 
@@ -115,7 +115,7 @@ TEST_F(StandbysAddress, DoesNotWaitLongerEachTimeThatThePeersWhichItMissesComeAn
     Stays();
   }
   ASSERT_TRUE(hold_down_.withholds());
-  EXPECT_EQ(Stays(), 7s);
+  EXPECT_EQ(Stays(), 3500ms);
 }
 
 TEST_F(StandbysAddress, DoesNotGoBackToAPortThatLosesPacketsBecauseAPeerHasDied) {

@@ -1,5 +1,6 @@
 #include "sctp/prober.h"
 
+#include "sctp/multihoming/routes.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -9,21 +10,20 @@ class Probes : public EngineTest, Random {
  protected:
   uint64_t Next() override { return generator_(); }
 
-  // Sends them from the standby, and returns how many the peers got.
-  size_t Ask(size_t peers, bool insist = false) {
+  // From the standby. Returns how many the peer got.
+  size_t Ask(bool full_size = false) {
     standby_config = gateway.config;
     standby_config.side = Other(gateway.config.side);
     peer.Take();
-    prober.Survey(gateway.standby_store());
-    stateless.clear();
-    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now(), insist)) {
-      if (wire::Packet::Parse(probe.packet)->chunks.Find(kShutdownAck)) {
-        stateless.push_back(wire::CommonHeader::Read(probe.packet));
-        continue;
-      }
-      gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
-    }
+    const Tcb& tcb = *gateway.standby_store().table().Find(id);
+    target = Prober::Target::Of(tcb);
+    route = RoutesToProbe(standby_config, standby_config.side, tcb).at(0);
+    if (TakesHeartbeats(tcb)) prober.Ask(gateway.standby_store(), tcb, route, gateway.now(), full_size);
     return peer.Take(kHeartbeat).size();
+  }
+  void AskStatelessly() {
+    stateless.clear();
+    prober.Ask(target, route, gateway.now(), /*full_size=*/false);
   }
   Bytes Answer() const {
     const ByteView info = peer.Last(kHeartbeat).value();
@@ -44,45 +44,26 @@ class Probes : public EngineTest, Random {
 
   std::vector<wire::CommonHeader> stateless;
   Config standby_config;
-  Prober prober{standby_config, *this};
+  Prober::Target target;
+  Route route;
+  size_t last_size = 0;
+  Prober prober{standby_config, *this, [this](const Datagram& probe) {
+                  last_size = probe.packet.size();
+                  if (wire::Packet::Parse(probe.packet)->chunks.Find(kShutdownAck))
+                    return stateless.push_back(wire::CommonHeader::Read(probe.packet));
+                  gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
+                }};
 
  private:
   std::mt19937_64 generator_;
 };
 INSTANTIATE_TEST_SUITE_P(, Probes, ::testing::Bool(), NameOfRun);
 
-TEST_P(Probes, GoToDifferentPeersFromOurOwnAddress) {
-  for (int i = 0; i < 8; ++i) {
-    peer.route.remote = Ip("10.0.0." + std::to_string(1 + i / 2));
-    ++peer.port;
-    Connect();
-  }
-  MaybeHandOver();
-  ASSERT_EQ(Ask(3), 3u);
-  std::set<IpAddress> peers;
-  for (const SentPacket& probe : peer.taken) {
-    peers.insert(probe.route.remote);
-    EXPECT_EQ(probe.route.local, standby_config.side == Side::kA ? kSideA : kSideB);
-  }
-  EXPECT_EQ(peers.size(), 3u);
-}
-
-TEST_P(Probes, AreStatelessOnlyUntilAPeerIsKnownToHaveItsAssociation) {
-  Connect();
-  Ask(1);
-  EXPECT_TRUE(stateless.empty());
-  Ask(1, /*insist=*/true);
-  EXPECT_EQ(stateless.size(), 1u);
-  Judge(Answer());
-  Ask(1, /*insist=*/true);
-  EXPECT_TRUE(stateless.empty());
-}
-
 TEST_P(Probes, StatelessOneGoesToAPeerWhoseAssociationHasEndedAndCountsOnlyWithItsTag) {
   Connect();
-  Ask(1);
+  Ask();
   peer.Send(peer.Plain(kAbort));
-  EXPECT_EQ(Ask(1, /*insist=*/true), 0u);
+  AskStatelessly();
   ASSERT_EQ(stateless.size(), 1u);
   EXPECT_EQ(stateless[0].destination_port, peer.port);
   EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), gateway.now());
@@ -92,15 +73,15 @@ TEST_P(Probes, StatelessOneGoesToAPeerWhoseAssociationHasEndedAndCountsOnlyWithI
 
 TEST_P(Probes, StatelessOneComesFromTheServicePortTooIfAFirewallStopsItsOwn) {
   Connect();
-  Ask(1);
+  Ask();
   const uint16_t service_port = gateway.standby_store().table().Find(id)->identity.local_port;
   peer.Send(peer.Plain(kAbort));
-  for (int unanswered = 0; unanswered < 5; ++unanswered) Ask(1, /*insist=*/true);
+  for (int unanswered = 0; unanswered < 5; ++unanswered) AskStatelessly();
   ASSERT_EQ(stateless.size(), 2u);
   EXPECT_EQ(stateless[1].source_port, service_port);
   EXPECT_EQ(Judge(ShutdownComplete(stateless[1])), gateway.now());
   Judge(ShutdownComplete(stateless[0]));
-  Ask(1, /*insist=*/true);
+  AskStatelessly();
   ASSERT_EQ(stateless.size(), 1u);
   EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
 }
@@ -111,7 +92,7 @@ TEST_P(Probes, StatelessOneNeverHasThePortsOfAnAssociation) {
   const uint16_t service_port = gateway.standby_store().table().Find(id)->identity.local_port;
   for (int unanswered = 0; unanswered < 12; ++unanswered) {
     if (unanswered == 8) peer.Send(peer.Shutdown(0));
-    Ask(1, /*insist=*/true);
+    AskStatelessly();
     ASSERT_FALSE(stateless.empty());
     for (const wire::CommonHeader& header : stateless)
       EXPECT_FALSE(header.source_port == service_port && header.destination_port == peer.port);
@@ -120,14 +101,11 @@ TEST_P(Probes, StatelessOneNeverHasThePortsOfAnAssociation) {
 
 TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {
   Connect();
-  Ask(1);
-  const Tcb& tcb = *gateway.standby_store().table().Find(id);
-  const Datagram probe = prober.AskAt(gateway.standby_store(), tcb, peer.taken.at(0).route, gateway.now(), true);
-  EXPECT_EQ(probe.packet.size(), tcb.max_packet_size());
+  Ask();
   EXPECT_FALSE(prober.Answered(gateway.standby_store(), {peer.route, Answer()}).value().full_size);
-  const ByteView info = wire::Packet::Parse(probe.packet)->chunks.Find(kHeartbeat)->value();
-  const Bytes answer = peer.Build(peer.gateway_tag, peer.Plain(kHeartbeatAck, {info.begin(), info.end()}));
-  EXPECT_TRUE(prober.Answered(gateway.standby_store(), {peer.route, answer}).value().full_size);
+  Ask(/*full_size=*/true);
+  EXPECT_EQ(last_size, gateway.standby_store().table().Find(id)->max_packet_size());
+  EXPECT_TRUE(prober.Answered(gateway.standby_store(), {peer.route, Answer()}).value().full_size);
 }
 
 TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
@@ -136,15 +114,15 @@ TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
   gateway.engine().Shutdown(id);
   gateway.Flush();
   MaybeHandOver();
-  EXPECT_EQ(Ask(1), 1u);
+  EXPECT_EQ(Ask(), 1u);
   peer.Send(peer.Sack(1));
-  EXPECT_EQ(Ask(1), 0u);
+  EXPECT_EQ(Ask(), 0u);
 }
 
 TEST_P(Probes, AnswerCountsOnlyUnalteredAndForTheMachineThatAsked) {
   Connect();
   MaybeHandOver();
-  Ask(1);
+  Ask();
   const Bytes answer = Answer();
   EXPECT_EQ(Judge(answer), gateway.now());
   for (size_t at = 0; at < answer.size(); ++at) {

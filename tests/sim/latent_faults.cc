@@ -36,13 +36,18 @@ void Faults::CrashBehindLatentFault() {
   run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
 
   const Instant ends = run_.now() + kLatentFaultLasts;
-  const auto fault = dice_.OneOf<Fault>({nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk,
-                                         &Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
+  auto fault = dice_.OneOf<Fault>({nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk,
+                                   &Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
+  Machine* machine = site_.machines[dice_.Below(2)];
+  // A peer that takes one address has one way. No fault is latent there, so these strike the other machine.
+  for (const Peer& peer : site_.peers) {
+    if (peer.profile().wall != Wall::kOnlyDialled || (fault != &Faults::CutPaths && fault != &Faults::ImpairPort))
+      continue;
+    peer.profile().barred ? void(machine = site_.machines[Index(*peer.profile().barred)]) : void(fault = &Faults::Cut);
+  }
   least_length_ = kLatentFaultLasts;
-  if (fault != nullptr) (this->*fault)(*site_.machines[dice_.Below(2)]);
+  if (fault != nullptr) (this->*fault)(*machine);
   least_length_ = 0s;
-  // A whole network is the peers' to fail over from, in their own time. Promise 3 covers only a machine.
-  if (run_.times("fault: network cut") > 0) site_.circumstances.timed = false;
 
   for (Instant unprotected_at = run_.now(); run_.now() < ends; run_.Until(run_.now() + kBetweenLooksAtVerdict)) {
     if (!WhyUnprotected(site_).empty()) {
@@ -61,11 +66,8 @@ void Faults::CrashBehindLatentFault() {
   if (fault != &Faults::HamperDisk) ExpectProtectionSoon();
 }
 
-// A standby whose address is held down is tried only now and then, unless the operator asks, as `drain` does.
 void Faults::ExpectProtectionSoon() {
-  AwaitAssociations(site_);  // What counts against a machine stands for a while if the peer is not there to be asked.
   const Instant sound_at = run_.now();
-  if (Machine* const primary = site_.primary()) primary->gateway()->AskToTryStandby();
   while (!site_.IsProtected()) {
     run_.Require(run_.now() < sound_at + kSoundPairIsProtectedWithin, "5 s after the pair was mended, {}",
                  WhyUnprotected(site_));

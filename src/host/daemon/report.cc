@@ -66,6 +66,13 @@ Json ChecksOf(const Report& report) {
   return checks;
 }
 
+Json ProbeLoss(const Report& report) {
+  Json shares = Json::object();
+  for (size_t side = 0; side < report.machines.size(); ++side)
+    shares[report.machines[side].name] = std::round(report.status.probe_loss[side] * 1e6) / 1e6;
+  return shares;
+}
+
 Json WhyNotStop(const Report& report) {
   if (report.status.role != node::Role::kPrimary) return nullptr;
   const auto& reasons = report.status.why_not_stop;
@@ -139,6 +146,7 @@ std::string Report::ToJson() const {
       {"flaws", status.verdict.in_sync() ? status.verdict.FlawNames() : std::vector<std::string>()},
       {"all_flaws", status.verdict.FlawNames()},
       {"checks", ChecksOf(*this)},
+      {"probe_loss", ProbeLoss(*this)},
       {"why_not_stop", WhyNotStop(*this)},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
       {"mate_refused", mate_refused},

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "host/config/settings.h"
 #include "host/daemon/associations.h"
@@ -30,7 +31,18 @@ class Routes {
  public:
   explicit Routes(Daemon& daemon) : daemon_(daemon), associations_(daemon) {}
 
-  AdminReply GetStatus(const Report& report, const AdminRequest&) { return {.body = report.ToJson()}; }
+  // With `fresh`, it says "protected" only once the arbiter has answered a read that was made for this request.
+  AdminReply GetStatus(const Report& report, const AdminRequest& request) {
+    if (!request.parameters.contains("fresh") || !report.status.is_protected) return {.body = report.ToJson()};
+    const auto has_heard = [&daemon = daemon_, since = Now()] {
+      return daemon.gateway().node().HasHeardArbiterSince(since);
+    };
+    for (const Instant give_up = Now() + pair::kLongestArbiterRequest;
+         daemon_.OnLoop(has_heard) == false && Now() < give_up;)
+      std::this_thread::sleep_for(2ms);
+    const std::optional<Report> later = daemon_.OnLoop([&daemon = daemon_] { return Report::Of(daemon); });
+    return later ? AdminReply{.body = later->ToJson()} : Unresponsive();
+  }
   AdminReply GetHealth(const Report& report, const AdminRequest&) { return RoleIs(report, report.status.role); }
   AdminReply GetPrimary(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kPrimary); }
   AdminReply GetStandby(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kStandby); }
@@ -95,7 +107,7 @@ class Routes {
 
   // Each only begins a check. The status shows how it ends.
   AdminReply PostTryStandby(const AdminRequest&) {
-    return Begin([](node::Node& node) { node.TryStandby(); });
+    return Begin([](node::Node& node) { node.Recheck(); });
   }
   AdminReply PostTryRoute(const AdminRequest&) {
     return Begin([](node::Node& node) { node.TryRoute(Now()); });

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <bitset>
+
 #include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
@@ -57,12 +59,34 @@ absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const 
 }
 
 absl::InlinedVector<Route, 2> RoutesThatShouldWork(const Config& config, Side side, const Control& control) {
+  const auto paths = PathsOf(config, control);
+  const auto is_known = [&](const PathEnds& path) {
+    return control.addresses.list[path.destination].confirmed && (path.on_link || HasWorked(control, path));
+  };
   absl::InlinedVector<Route, 2> routes;
-  for (const PathEnds& path : PathsOf(config, control)) {
-    if (path.side != side || !control.addresses.list[path.destination].confirmed) continue;
-    if (path.on_link || HasWorked(control, path)) routes.push_back(RouteOf(control, path));
+  std::bitset<UINT8_MAX + 1> ours, mates;  // by destination
+  for (const PathEnds& path : paths) {
+    if (!path.side || !is_known(path)) continue;
+    if (path.side == side && !ours[path.destination]) routes.push_back(RouteOf(control, path));
+    (path.side == side ? ours : mates).set(path.destination);
+  }
+  if (ours.none() || (ours & ~mates).any() || config.addresses[0].size() != config.addresses[1].size()) return routes;
+  for (const PathEnds& path : paths) {
+    if (path.side == side && mates[path.destination] && !ours[path.destination])
+      routes.push_back(RouteOf(control, path));
   }
   return routes;
+}
+
+std::array<bool, 2> SidesThatHaveWorked(const Config& config, const Control& control) {
+  uint8_t locals = 0;
+  for (const PeerAddress& address : control.addresses.list) locals |= address.reached_from;
+  std::array<bool, 2> sides{};
+  for (size_t local = 0; local < control.local_addresses.size(); ++local) {
+    const std::optional<Side> side = SideOf(config, control.local_addresses[local]);
+    if (side && (locals >> local & 1) != 0) sides[Index(*side)] = true;
+  }
+  return sides;
 }
 
 absl::InlinedVector<Route, 2> RoutesToProbe(const Config& config, Side side, const Control& control) {

@@ -25,11 +25,14 @@ std::optional<Route> RouteLike(const Control& control, const Route& route);
 
 // Whether the peer has ever answered on that path.
 bool HasWorked(const Control& control, const PathEnds& path);
+std::array<bool, 2> SidesThatHaveWorked(const Config& config, const Control& control);  // on some path from each
 
 // The ways from one machine to the peer's confirmed addresses: those that have ever worked, or else all.
 absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const Control& control);
 
-// Those to confirmed addresses that have ever worked, or that stay within one subnet. There may be none.
+// One to each confirmed address that has ever answered that machine, or is in its subnet. There may be none.
+// An address behind a router may be meant for the other machine alone, if each has a network of its own. It is not if
+// that one has as many addresses, and reaches all that this one does. Then every way to it is added.
 absl::InlinedVector<Route, 2> RoutesThatShouldWork(const Config& config, Side side, const Control& control);
 
 // As RoutesFrom, for finding out whether that machine reaches the peer at all. If none has ever worked, the one address

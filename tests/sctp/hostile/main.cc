@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "hostile_peer.h"
+#include "sctp/multihoming/routes.h"
 #include "sctp/prober.h"
 #include "sctp/standby.h"
 #include "sctp/state/snapshot.h"
@@ -148,7 +149,7 @@ class Game {
     HasNewData(copy, datagram);
     IsStale(copy, datagram);
     if (Bytes answer; AnswerHeartbeat(copy, datagram, answer) && dice_.Percent(50)) arrival = kAnsweredByStandby;
-    Prober(gateway_.config, random_).Answered(copy, datagram);
+    Prober(gateway_.config, random_, nullptr).Answered(copy, datagram);
     gateway_.engine().Expect(std::span(&datagram, 1));
     gateway_.Receive(route, packet, arrival);
     if (wire::CommonHeader::Read(packet).tag != VerificationTag{}) return;
@@ -220,9 +221,15 @@ class Game {
     }
     if (dice_.Percent(2)) engine.Give(gateway_.now(), Directive::kReset, {.address = kHostileAddresses[0]});
     engine.Describe({}, 10);
-    Prober prober(gateway_.config, random_);
-    prober.Survey(gateway_.store());
-    prober.Ask(gateway_.store(), 3, gateway_.now(), /*insist=*/true);
+    Prober prober(gateway_.config, random_, [](const Datagram&) {});
+    for (size_t place = 0; place < gateway_.store().table().size(); ++place) {
+      const Tcb& tcb = gateway_.store().table().At(place);
+      RoutesThatShouldWork(gateway_.config, gateway_.config.side, tcb);
+      for (const Route& route : RoutesToProbe(gateway_.config, gateway_.config.side, tcb)) {
+        if (TakesHeartbeats(tcb)) prober.Ask(gateway_.store(), tcb, route, gateway_.now(), /*full_size=*/true);
+        prober.Ask(Prober::Target::Of(tcb), route, gateway_.now(), /*full_size=*/true);
+      }
+    }
   }
 
   void Follow(const Tcb* tcb) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/names.h"
 #include "base/time.h"
 
 namespace hitless::sim {
@@ -12,6 +13,7 @@ enum class Wall : uint8_t {
   kNone,
   kDropsUnasked,    // what comes from an address that the peer has not written to
   kRejectsUnasked,  // the same, with an ABORT, as a NAT does that has an SCTP stack
+  kOnlyDialled,     // Nothing passes, either way, but for the address of the peer's last INIT.
 };
 
 // How one peer is set up. Its timeouts do not adapt: they start at `rto_min` and double.
@@ -31,6 +33,7 @@ struct PeerProfile {
   Duration give_up_after = 8s;  // of silence
   bool quick_failover = true;   // RFC 7829
   Wall wall = Wall::kNone;
+  std::optional<Side> barred;  // Its wall does not even let it dial that machine's address.
 };
 
 // One of the gateway's addresses.

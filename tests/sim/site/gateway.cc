@@ -206,10 +206,6 @@ void Gateway::AskForSwitchover() {
   });
 }
 
-void Gateway::AskToTryStandby() {
-  Post(Source::kOperator, [this] { node_->TryStandby(); });
-}
-
 void Gateway::AskToStop() {
   asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
   Post(Source::kOperator, [this] { node_->Stop(machine_.now()); });

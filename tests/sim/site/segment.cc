@@ -1,5 +1,7 @@
 #include "site/segment.h"
 
+#include "sctp/standby.h"
+#include "sctp/types/addresses.h"
 #include "site/gateway.h"
 
 namespace hitless::sim {
@@ -26,8 +28,9 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
 
 void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   if (first_loss_ > 0 && LosesFirst(packet)) return;
-  walls_[peer.port].OnSent(to);
-  Deliver(peer, to, packet);
+  peer.barred != SideOf(to) && walls_[peer.port].LetsOut(peer.wall, to, packet)
+      ? Deliver(peer, to, packet)
+      : run_.Count("wall: stopped a packet from a peer");
 }
 
 void Segment::ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes) {
@@ -67,7 +70,10 @@ void Segment::Deliver(const PeerProfile& peer, const IpAddress& to, const Packet
 void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   if (!machine.FenceIsOpen()) return run_.Count("fence: stopped a packet");
   const sctp::Route& route = datagram.route;
-  if (!machine.holds_addresses[Index(SideOf(route.local))]) return run_.Count("kernel: source address not held");
+  if (sctp::SideOf(machine.config.sctp, route.remote)) return ToMate(machine, datagram);
+  // The sockets can send from any service address, but only a probe is meant to.
+  if (!machine.holds_addresses[Index(SideOf(route.local))] && !sctp::IsLoneHeartbeat(datagram))
+    return run_.Count("kernel: source address not held");
   const auto found = std::find_if(peers_.begin(), peers_.end(), [&](const Peer* peer) {
     const auto& addresses = peer->profile().addresses;
     return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end();
@@ -86,6 +92,24 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
                 [this, peer = *found, from = route.local,
                  bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] { ToPeer(*peer, from, bytes); });
+}
+
+void Segment::ToMate(Machine& from, const sctp::Datagram& datagram) {
+  const sctp::Route route{datagram.route.remote, datagram.route.local, datagram.route.remote_udp_port,
+                          datagram.route.transport};
+  const Side addresses = SideOf(route.local);
+  const size_t network = NetworkOf(route.local);
+  const Bytes bytes(datagram.packet.begin(), datagram.packet.end());
+  const PeerProfile stranger{};
+  Machine* const mate = Resolve(addresses, network);
+  if (mate == nullptr || from.holds_addresses[Index(addresses)] ||
+      !Passes(from, network, &stranger, /*inbound=*/false, bytes.size()) ||
+      !Passes(*mate, network, &stranger, /*inbound=*/true, bytes.size()) ||
+      !fabric_.Connects({Wire::kPeers, from.place, Place::kElsewhere}))
+    return;
+  fabric_.Carry({Wire::kPeers, Place::kElsewhere, mate->place}, [=] {
+    if (mate->gateway() && mate->holds_addresses[Index(addresses)]) mate->gateway()->OnPacket(route, bytes);
+  });
 }
 
 bool Segment::LosesFirst(const Packet& packet) {

@@ -51,6 +51,7 @@ class Segment {
   bool Answers(const Machine& machine, Side addresses, size_t network) const;
   void Deliver(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
   void ToPeer(Peer& peer, const IpAddress& from, const Bytes& bytes);
+  void ToMate(Machine& from, const sctp::Datagram& datagram);
   Machine* Resolve(Side addresses, size_t network);
   bool LosesFirst(const Packet& packet);
 

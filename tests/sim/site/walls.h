@@ -11,7 +11,11 @@ namespace hitless::sim {
 // What a peer's Wall knows: which of the gateway's addresses the peer has written to.
 class PeersWall {
  public:
-  void OnSent(const IpAddress& to) { written_to_.insert(to); }
+  bool LetsOut(Wall wall, const IpAddress& to, const Packet& packet) {
+    if (wall == Wall::kOnlyDialled && packet.Has(ChunkType::kInit)) written_to_ = {to};
+    if (wall != Wall::kOnlyDialled) written_to_.insert(to);
+    return written_to_.contains(to);
+  }
   bool LetsIn(Wall wall, const IpAddress& from) const { return wall == Wall::kNone || written_to_.contains(from); }
 
  private:

@@ -1,0 +1,236 @@
+#include "node/peer_table.h"
+
+namespace hitless::node {
+namespace {
+
+using pair::Outcome;
+
+constexpr int kRoundsIfCutOff = 5;  // in which no peer at all answers one machine, and some answers the other
+// The machines notice one peer's failure, and its return, at different times. So blame for that takes many rounds.
+constexpr int kRoundsToBlame = 10;
+// After an outage, each machine looks up the next hop again, and Linux asks only once a second.
+constexpr int kRoundsOfOutage = 5;
+constexpr Duration kTimeToFindNeighbour = 1200ms;
+constexpr int kQuickRetries = 3;
+constexpr Duration kPauseInDispute = 50ms;
+constexpr Duration kLongestDispute = 2s;  // without a new pair of rounds
+constexpr Duration kPauseOnceBlamed = 250ms;
+// A peer's heartbeats to a dead address back off, up to RTO.Max. So it may trust only this machine for as long again as
+// the mate missed it, and its first repeat comes after RTO.Min, 1 s. Our own loss of it must be known by then.
+constexpr Duration kPauseIfReliedOn = 150ms;
+constexpr Duration kLongestReliance = 60s;
+
+// Each peer has a round a second, and a dispute is over in 0.6 s. A proof outlasts one round that is lost on its way.
+constexpr Duration kDoubtCountsAfter = 1500ms;
+constexpr Duration kProofLasts = 2500ms;
+
+bool MayBlame(const PeerTable::Peer& peer, Side side) { return peer.unheard != side || peer.wall == Wall::kAbsent; }
+
+}  // namespace
+
+PeerTable::Way* PeerTable::Peer::WayTo(const IpAddress& remote) {
+  const auto found = std::ranges::find(ways, remote, &Way::remote);
+  return found == ways.end() ? nullptr : &*found;
+}
+
+void PeerTable::Note(Side side, const pair::Sample& sample) {
+  const AwakeTime now = watch_.awake();
+  const Outcome outcome = std::min(sample.outcome, Outcome::kSilent);
+  if (outcome == Outcome::kAnswered) answered_at[Index(side)] = now;
+  if (outcome == Outcome::kAnswered || sample.peer == 0) anybody.Note(side, outcome, now);
+  for (const Side each : kSides) anybody.BlameAfter(kRoundsIfCutOff, each, now);
+  NoteOfPeer(side, sample);
+}
+
+void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
+  const AwakeTime now = watch_.awake();
+  const Outcome outcome = std::min(sample.outcome, Outcome::kSilent);
+  const auto found = peers.find(sample.peer);
+  if (found == peers.end()) return;
+  Peer& peer = found->second;
+  if (sample.is_walled && peer.unheard && std::exchange(peer.wall, Wall::kPresent) != Wall::kPresent) {
+    peer.any.rows = {};
+    peer.ways.clear();
+    peer.probed_at = kLongAgoAwake;
+  }
+  const auto way = std::ranges::find(peer.ways, sample.way, [](const Way& each) { return KeyOf(each); });
+  if (sample.way != 0 && way == peer.ways.end()) return;
+  auto& rows = sample.way == 0 ? peer.any.rows : way->rows;
+  Row &row = rows[sample.stateless ? 1 : 0], &twin = rows[sample.stateless ? 0 : 1];
+  if (row.latest(side) != outcome || side != self_) peer.disputed_until = now + kLongestDispute;
+  if (outcome == Outcome::kAnswered) peer.answered_at = now;
+  // An answer on an association shows all that a stateless one could. A stateless one is small, and may pass a filter.
+  // So it shows only that a fault is over which stateless probes had found too.
+  if (outcome == Outcome::kAnswered && (!sample.stateless || row.Doubts(side, now))) twin.Clear(side);
+  const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
+  if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
+  row.Note(side, outcome, now);
+  if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) ++rounds_missed_[Index(side)];
+  for (const Side each : kSides) {
+    if (MayBlame(peer, each) && now >= row.returned_at + kTimeToFindNeighbour)
+      row.BlameAfter(kRoundsToBlame, each, now);
+  }
+  if (side == self_ && row.Blames(Other(self_), now) && row.DoesWorse(Other(self_))) {
+    const Duration earned = 3 * kPauseIfReliedOn / 2;  // Mostly two rows of a peer earn that.
+    peer.relied_on_until = std::min(std::max(peer.relied_on_until, now + 2s) + earned, now + kLongestReliance);
+  }
+}
+
+void PeerTable::OnPaired() {
+  paired_at_ = watch_.awake();
+  anybody.ForgetProofs();
+  for (auto& [key, peer] : peers) {
+    std::ranges::for_each(peer.any.rows, &Row::ForgetProofs);
+    for (Way& way : peer.ways) std::ranges::for_each(way.rows, &Row::ForgetProofs);
+    peer.probed_at = kLongAgoAwake;
+  }
+  loss.Forget();
+  survey_ = {};
+  found_.is_whole = false;
+}
+
+void PeerTable::Inherit(const pair::Findings& of_mate) {
+  anybody.Clear(self_);  // It gives the role back only on new evidence.
+  const auto has_failed = [&](pair::Check check) { return of_mate[check].result() == pair::Result::kFailed; };
+  if (has_failed(pair::Check::kPeers)) anybody.BlameAfter(0, Other(self_), watch_.awake());
+  if (has_failed(pair::Check::kLoss) && loss.LosesMuch(Other(self_))) loss.Inherit(Other(self_));
+}
+
+void PeerTable::Step(bool knows_all_peers) {
+  const auto is_cut = [&](Side side) {
+    return anybody.Blames(side, watch_.awake()) || found_.machines[Index(side)].misses_peers;
+  };
+  loss.Step(std::ranges::any_of(kSides, is_cut));
+  if (survey_.last == 0) survey_.is_whole = knows_all_peers;
+  auto next = peers.upper_bound(survey_.last);
+  for (size_t judged = 0; judged < kPeersPerStep && next != peers.end(); ++judged, ++next) {
+    survey_.last = next->first;
+    Judge(next->second);
+  }
+  if (next != peers.end()) return;
+  found_ = std::exchange(survey_, {});
+  // It takes most of the peers to show that the port is at fault, so that no one of them can move the role.
+  for (Survey::OfMachine& machine : found_.machines) {
+    const auto votes = std::ranges::count_if(machine.takes_only_small, [](const auto& vote) { return vote.second; });
+    machine.half_works = machine.fails_by_size && 2 * static_cast<size_t>(votes) > machine.takes_only_small.size();
+  }
+}
+
+// No call depends on a peer that has no association and answers nobody. What it has shown counts again if it returns.
+void PeerTable::Judge(Peer& peer) {
+  peer.pause.reset();
+  if (!peer.is_required && watch_.AwakeSince(peer.answered_at) >= pair::kPeerIsDeadAfter * slowdown()) return;
+  Judge(peer, peer.any.rows[0], peer.is_required);
+  Judge(peer, peer.any.rows[1], /*is_required=*/false);
+  for (Way& way : peer.ways) {
+    for (const Row& row : way.rows) Judge(peer, row, /*is_required=*/false);
+    FollowBlame(peer, way);
+  }
+  if (!SuspectsWall(peer)) return;
+  // If the primary's own address is in doubt, it first shows that its probes get out at all.
+  const bool may_borrow = peer.unheard != self_ || (peer.from_mates_address.has_answered() &&
+                                                    peer.from_mates_address.failures() <= kQuickRetries);
+  survey_.suspects_wall |= may_borrow;
+  if (may_borrow || peer.any.rows[0].failures(self_) < kRoundsOfInquiry) peer.pause = kPauseInDispute;
+}
+
+void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
+  const AwakeTime now = watch_.awake();
+  const auto hurry = [&](Duration pause) { peer.pause = std::min(pause, peer.pause.value_or(pause)); };
+  const bool is_settled = row.Blames(Side::kA, now) || row.Blames(Side::kB, now);
+  for (const Side side : kSides) {
+    Survey::OfMachine& machine = survey_.machines[Index(side)];
+    const std::optional<Outcome> latest = row.latest(side);
+    const bool is_blamed = row.Blames(side, now);
+    const bool stands = row.latest(Other(side)) == Outcome::kAnswered || !MayBlame(peer, side);
+    const bool is_doubted = is_blamed || (row.Doubts(side, now) && stands);
+    const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
+    machine.misses_peers |= is_blamed;
+    machine.fails_by_size |= is_blamed && takes_only_small;
+    machine.is_answered |= is_required && latest == Outcome::kAnswered && !peer.Shuns(side);
+    machine.may_be_walled_off = machine.may_be_walled_off.value_or(true) && !MayBlame(peer, side);
+    // A machine that is coming back is not sound until every doubt is settled, or its verdict would go back and forth.
+    const pair::PeerReach& before = found_.machines[Index(side)];
+    const bool had_flaw = before.is_in_doubt || before.misses_peers || anybody.Blames(side, now);
+    machine.is_in_doubt |= is_doubted && (had_flaw || now >= row.proven_at(side) + kDoubtCountsAfter * slowdown());
+    if (is_required) machine.proven_at = std::min(machine.proven_at, row.proven_at(side));
+    const bool votes = takes_only_small || (is_required && latest != Outcome::kSilent);
+    if (votes && found_.machines[Index(side)].misses_peers) machine.takes_only_small[peer.voter] |= takes_only_small;
+    survey_.does_better |= side != self_ && is_blamed && row.DoesWorse(side);
+    // The machine that does better keeps pace, because only pairs of rounds count.
+    const bool retries = side == self_ && row.failures(side) > 0 && row.failures(side) <= kQuickRetries;
+    if (now < peer.disputed_until && (retries || (row.DoesWorse(side) && !is_settled && MayBlame(peer, side))))
+      hurry(kPauseInDispute);
+  }
+  if (now < peer.relied_on_until) hurry(kPauseIfReliedOn);
+  if (is_settled) hurry(kPauseOnceBlamed);
+  if (is_settled) peer.blamed_at = now;
+}
+
+void PeerTable::FollowBlame(const Peer& peer, Way& way) {
+  const AwakeTime now = watch_.awake();
+  const Row& row = (way.should_work ? way : peer.any).rows[0];
+  for (const Side side : kSides) {
+    if (way.rows[0].latest(side) == Outcome::kSilent || peer.any.rows[0].latest(side) == Outcome::kSilent)
+      survey_.machines[Index(side)].silent.insert(way.remote);
+  }
+  if (!row.Blames(self_, now) && !peer.any.rows[0].Blames(self_, now)) {
+    way.narrow_since.reset();
+  } else if (row.latest(self_) == Outcome::kOnlySmall) {
+    way.narrow_since = way.narrow_since.value_or(now);
+  } else if (row.latest(self_) == Outcome::kSilent) {
+    for (const sctp::Route& route : way.routes) survey_.broken_ways.emplace(route.local, route.remote);
+  }
+}
+
+bool PeerTable::SuspectsWall(const Peer& peer) const {
+  const Row& row = peer.any.rows[0];
+  return peer.is_required && peer.unheard && peer.wall == Wall::kUnknown && row.failures(*peer.unheard) > 1 &&
+         row.latest(Other(*peer.unheard)) == Outcome::kAnswered;
+}
+
+pair::PeerReach PeerTable::of(Side side) const {
+  const Survey::OfMachine& machine = found_.machines[Index(side)];
+  pair::PeerReach found = static_cast<const pair::PeerReach&>(machine);
+  const bool has_peers = !found_.is_whole || machine.proven_at != kNeverAwake;
+  const bool some_live = has_peers || watch_.AwakeSince(std::ranges::max(answered_at)) < pair::kPeerIsDeadAfter;
+  if (anybody.failures(side) >= kRoundsOfInquiry || (found_.is_whole && machine.proven_at >= paired_at_))
+    found.reach = pair::Reach::kNobodyAnswers;
+  if (anybody.failures(side) < kRoundsOfInquiry && answered_at[Index(side)] > paired_at_)
+    found.reach = pair::Reach::kAnswered;
+  if (some_live && anybody.Blames(side, watch_.awake())) found.reach = pair::Reach::kCutOff;
+  found.half_works |= some_live && loss.of(side) == pair::Loss::kHeavy;
+  found.loses_some = some_live && loss.of(side) == pair::Loss::kLight;
+  found.lost = loss.scattered(side) + rounds_missed_[Index(side)];
+  found.unproven_for = watch_.AwakeSince(found_.is_whole ? std::min(machine.proven_at, watch_.awake()) : kLongAgoAwake);
+  return found;
+}
+
+// Heavy loss now and then looks like a cut, and a cut of all peers is one of some. So only the first failure is noted.
+void PeerTable::NoteFindings(Side side, const pair::PeerReach& reach, pair::Findings& findings) const {
+  using enum pair::Check;
+  using enum pair::Result;
+  const Duration lasts = kProofLasts * slowdown(), silence = watch_.AwakeSince(answered_at[Index(side)]);
+  const auto fails = [&](pair::Check check, bool has_failed, Duration age) {
+    const pair::Result otherwise = age > lasts ? kNothingToTest : kPassed;
+    findings.Set(check, {has_failed ? kFailed : otherwise, age, lasts});
+    return has_failed;
+  };
+  if (fails(kLoss, reach.half_works, silence) || fails(kPeers, reach.reach == pair::Reach::kCutOff, silence)) return;
+  if (reach.reach == pair::Reach::kUntested) return findings.Set(kPeers, {kUntested, silence, lasts});
+  if (fails(kSomePeers, reach.misses_peers, std::max(reach.unproven_for, silence))) return;
+  if (fails(kLightLoss, reach.loses_some, silence)) return;
+  if (reach.is_in_doubt || reach.unproven_for > lasts) {
+    findings.Set(kSomePeers, {kUntested, reach.unproven_for, lasts});
+  } else if (found_.machines[Index(side)].proven_at == kNeverAwake) {
+    findings.Set(kSomePeers, {kNothingToTest, silence, lasts});
+  }
+}
+
+const PeerTable::Peer& PeerTable::Find(const IpAddress& name) const {
+  static const Peer kNone;
+  const auto found = peers.find(KeyOf(name));
+  return found == peers.end() ? kNone : found->second;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,106 @@
+// Peers that take only the address that they have dialled, and ports that no peer is there to test.
+
+#include <gtest/gtest.h>
+
+#include "probed_pair.h"
+
+namespace hitless::node {
+namespace {
+
+// The parameter is the machine whose address the first peer ignores.
+class BehindAWall : public testing::TestWithParam<Side> {
+ protected:
+  using Filter = std::function<bool(const ProbedPair::Probe&)>;
+
+  // The second peer has no wall.
+  void Form(
+      int peers, const Filter& passes = [](const ProbedPair::Probe&) { return true; }) {
+    site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
+    site_->pair.reaches_mate = [](Side, size_t) { return true; };
+    SetFilter(passes);
+    for (int peer = 0; peer < peers; ++peer) site_->AddPeer(Other(GetParam()));
+  }
+  void SetFilter(const Filter& passes) {
+    site_->is_answered = [passes](const ProbedPair::Probe& probe) {
+      return (probe.peer != 0 || probe.address != GetParam()) && passes(probe);
+    };
+  }
+  bool IsEver(bool is_protected, Duration length) {
+    return site_->Ever([&] { return site_->verdict().is_protected() == is_protected; }, length);
+  }
+  void ExpectSteadily(bool is_protected) {
+    site_->Run(3s);
+    EXPECT_FALSE(IsEver(!is_protected, 12s)) << site_->verdict().WhyUnprotected();
+  }
+
+  std::unique_ptr<ProbedPair> site_;
+};
+INSTANTIATE_TEST_SUITE_P(, BehindAWall, testing::ValuesIn(kSides));
+
+TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
+  for (const int peers : {1, 2}) {
+    Form(peers);
+    ExpectSteadily(true);
+    const Side standby = Other(site_->primary());
+    ASSERT_EQ(site_->pair.Switchover(site_->primary()), std::nullopt);
+    ExpectSteadily(true);
+    EXPECT_EQ(site_->primary(), standby);
+  }
+}
+
+TEST_P(BehindAWall, MachineThatCannotSendToThePeerIsReported) {
+  Form(2);
+  ExpectSteadily(true);
+  SetFilter([](const ProbedPair::Probe& probe) { return probe.peer != 0 || probe.from != GetParam(); });
+  ExpectSteadily(false);
+}
+
+TEST_P(BehindAWall, MachineWhosePortTakesNoLargePacketsIsReported) {
+  Form(1);
+  ExpectSteadily(true);
+  site_->pair.reaches_mate = [](Side from, size_t size) { return from == GetParam() || size < 600; };
+  ExpectSteadily(false);
+}
+
+// Its probes from the primary's address would all be answered, and passed on.
+TEST(Wall, IsNotMistakenForAFilterOnTheStandbyThatDropsWhatOnePeerSends) {
+  ProbedPair site(1, /*adoption=*/true);
+  site.pair.reaches_mate = [](Side, size_t) { return true; };
+  site.is_answered = [&](const ProbedPair::Probe& probe) {
+    return probe.peer == 0 || site.pair.announced_by[Index(probe.address)] == Side::kA;
+  };
+  site.AddPeer(Side::kA);
+  site.Run(2s);
+  EXPECT_FALSE(site.Ever([&] { return site.verdict().ReachesAllPeers(Side::kB); }, 15s));
+}
+
+class PairWithoutAssociations : public testing::Test {
+ protected:
+  bool IsProtectedWhere(const std::function<bool(Side, size_t)>& reaches_mate) {
+    site_.pair.reaches_mate = reaches_mate;
+    site_.Run(2s);
+    return site_.verdict().is_protected();
+  }
+
+  ProbedPair site_{0};
+};
+
+TEST_F(PairWithoutAssociations, ReportsAPortThatDropsLargeInboundPackets) {
+  EXPECT_FALSE(IsProtectedWhere([](Side from, size_t size) { return from == Side::kB || size < 600; }));
+  EXPECT_EQ(site_.verdict().FlawNames(), std::vector<std::string>{"standby-port"});
+  EXPECT_TRUE(IsProtectedWhere([](Side, size_t) { return true; }));
+}
+
+TEST_F(PairWithoutAssociations, ReportsAPortThatWasFilteredFromTheStart) {
+  EXPECT_FALSE(IsProtectedWhere([](Side from, size_t) { return from == Side::kB; }));
+  EXPECT_EQ(site_.verdict().FlawNames(), std::vector<std::string>{"standby-port"});
+}
+
+TEST_F(PairWithoutAssociations, ReportsACutBetweenMachinesOnlyIfTheyHaveReachedEachOther) {
+  EXPECT_TRUE(IsProtectedWhere([](Side, size_t) { return false; }));
+  EXPECT_TRUE(IsProtectedWhere([](Side, size_t) { return true; }));
+  EXPECT_FALSE(IsProtectedWhere([](Side, size_t) { return false; }));
+}
+
+}  // namespace
+}  // namespace hitless::node

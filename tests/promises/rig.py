@@ -112,8 +112,7 @@ class Site:
 
     def rebuild_host(self, node):
         """As after a power cut: no sockets, addresses, rules or eBPF programs are left, and nothing in `run_dir`."""
-        if self.s.run_dir_in_memory:
-            shutil.rmtree(self.run_dir(node), ignore_errors=True)
+        shutil.rmtree(self.run_dir(node), ignore_errors=True)
         sh("".join(f"ip link del {node}-{net}\n" for net in self.networks) + f"ip netns del prm-{node}")
         self.make_host(node)
         self.boots[node] += 1
@@ -177,7 +176,7 @@ class Site:
     # The disks. Each gateway has an ext4 of its own, so that a power cut can take what was not synced.
 
     def make_disks(self):
-        for name, in_memory in ("images", self.s.disks_in_memory), ("run", self.s.run_dir_in_memory):
+        for name, in_memory in ("images", self.s.disks_in_memory), ("run", True):
             sh(f"mkdir {self.dir}/{name}" + f"; mount -t tmpfs tmpfs {self.dir}/{name}" * in_memory)
         for node in self.boots:
             sh(

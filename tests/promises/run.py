@@ -157,17 +157,23 @@ def write_exact_spools(site):
 
 def write_reigns(folder, scenario):
     """A reign lasts from when a node was first seen as primary of a new epoch until shortly before either may have moved on."""
-    reigns, asked, top = [], {}, 0
+    reigns, asked, followed, top = [], {}, {}, 0
     for began, ended, node, role, epoch, _ in sorted(
         json.load(open(f"{folder}/watched.json"))["polls"], key=lambda p: p[1]
     ):
         if role == "primary" and epoch > top:
             if reigns:
+                # It may have taken over and stopped between two polls.
+                promotion = f"Now primary, was standby. Epoch {top + 1} "
+                if epoch > top + 1 and node in followed and promotion in open(f"{folder}/{node}.log").read():
+                    asked[node] = followed[node]
                 reigns[-1][1] = min(reigns[-1][1], asked.get(node, began)) - 0.05
             reigns.append([ended, ended, node])
             top = epoch
         elif role == "primary" and epoch == top:
             reigns[-1][1] = began
+        elif role == "standby" and epoch == top:
+            followed[node] = began
         asked[node] = began
     with open(f"{folder}/reigns.txt", "w") as f:
         f.writelines(

@@ -28,7 +28,6 @@ SCENARIOS = {
 ALSO_IN_MEMORY = """adoption twins spool spool-twins resume last-copy admitted chaos both-stop site-stop long-stop
     stop-and-fail just-protected slips rated""".split()
 SCENARIOS |= {f"{name}-memory": replace(SCENARIOS[name], wal=MEMORY) for name in ALSO_IN_MEMORY}
-SCENARIOS["at-once-run-dir-on-disk"] = replace(SCENARIOS["at-once"], run_dir_in_memory=False)
 # A set's scenarios, each with what it changes.
 SETS = {
     "all": {name: [] for name in SCENARIOS},

@@ -43,7 +43,6 @@ class Scenario:
     config: str = ""  # and for its end
     disk_mb: int = 2000
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
-    run_dir_in_memory: bool = True  # as in an installation. False puts it under OUT, where it outlasts a power cut.
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
     standing_flaws: tuple = ()  # A pair that has no others is waited for, and judged, as if it were protected.
     slow_arbiter: tuple = ()  # likewise

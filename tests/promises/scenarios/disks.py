@@ -46,11 +46,15 @@ SCENARIOS = {
     ),
     "lone-power": Scenario(
         [
-            f"may_stall; {held}off standby; until wal primary; "
-            + f"wait 0.05-1; mark; {f} primary{rest}; logs primary resuming; wait 0.0005-0.2; {g} primary{more}; " * 2
+            f"{'double' if 'power' in (f, g) else 'may_stall'}; {held}off standby; "
+            + (
+                f"until wal primary; wait 0.05-1; mark; {f} primary{rest}; logs primary {news}; wait 0.0005-0.2; "
+                f"{g} primary{more}; "
+            )
+            * 2
             + "until wal primary; on standby; read"
             for held in ("", "backlog 10 2000; ")
-            for f, rest in (("power", " 0.01"), ("kill", " keep 0.01"))
+            for f, rest, news in (("power", " 0.01", "lineage_ended"), ("kill", " keep 0.01", "Now primary"))
             for g, more in (("power", " 0.01"), ("kill", " keep 0.01"))
         ],
         seconds=90,

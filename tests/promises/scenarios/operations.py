@@ -83,7 +83,11 @@ SCENARIOS = {
                 ("standby", "power standby; until protected; power primary"),
                 (
                     "primary",
-                    "may_stall; off standby; until wal primary; power primary 0.2; until leads primary; on standby",
+                    "may_stall; off standby; until wal primary; kill primary keep 0.2; until leads primary; on standby",
+                ),
+                (
+                    "primary",
+                    "double; off standby; until wal primary; power primary 0.2; until leads primary; on standby",
                 ),
             )
         ],

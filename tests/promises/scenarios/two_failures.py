@@ -55,13 +55,30 @@ SCENARIOS = {
     ),
     "resume": Scenario(
         [
-            f"may_stall; {held}{first}; until wal primary; wait 0.01-1; {second} primary{length}; {back}; read"
+            f"{excuse}; {held}{first}; until wal primary; wait 0.01-1; {second} primary{length}; {back}; read"
             for held in ("", "backlog 30; ")
             for first, back in (("off standby", "on standby"), ("stop standby", "cont standby"))
-            for second, length in (("power", " 0.2-1"), ("kill", " keep 0.05-1"))
+            for excuse, second, length in (("double", "power", " 0.2-1"), ("may_stall", "kill", " keep 0.05-1"))
         ]
         + ["may_stall; term primary standby; wait 0.2; start primary standby"],
         seconds=90,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
+    # Peers that wait keep their associations when both machines die and return.
+    "resume-both": Scenario(
+        [
+            f"may_stall; backlog 10 2000; {f}; read"
+            for f in (
+                "crash primary standby; start standby primary",
+                "off primary standby; on primary; on standby",
+                "stop primary; logs standby takeover; wait 0.001-0.01; crash primary standby; start primary standby",
+                "disk primary full; wait 3; crash primary standby; disk primary emptied; start primary standby",
+                "off primary standby; on standby; wait 1; on primary",
+            )
+        ],
+        seconds=0,
         profiles=PATIENT,
         churners=0,
         quiet=10,

@@ -139,6 +139,7 @@ A check passes at one moment, and the verdict is read a little later.
 The gateways have the same input, and must say "protected" in the first. The same holds the other way round for a fault that is mended, as when a held-down standby has yet to have its next trial.
 An arbiter or a router that pushes its changes only shortens the time, since it can vanish without a word.
 So what a design can choose is the age, which every answer states. A command that asks has the arbiter read after its question, and `drain` has the route tried too.
+`status` and `doctor` do so unless the last trial is under 3 s old, because a trial diverts traffic, and a script may ask without a pause. The fleet's commands have no key with which to order one.
 
 ## Light loss shows only after many probes
 
@@ -168,6 +169,9 @@ A peer's firewall passes only the primary's address.
 The standby's probes from the primary's address reach the peer in both, and the primary's packets reach the standby in both. No packet of that peer's is ever addressed to the standby, so nothing meets the filter.
 Only moving the live address would show it. That is a takeover's own step, and in the second history it causes the very loss of traffic that the check is to warn of.
 A packet with the peer's address forged on it would not take the peer's way. If the filter is on the machine that has the address, the peer looks dead, for the same reason.
+
+The network may also drop what the standby sends from the primary's address, or admit nobody to its port but such peers. A sound standby then gets just what one without a route, or with a closed port, would.
+There we say "untested", which is true of both.
 
 ## A filter hides while there is no association
 

@@ -26,6 +26,7 @@ constexpr std::array kVerdictNames = {"ok", "warning", "failed"};
 class Examination {
  public:
   explicit Examination(const host::Config& config) : config_(config), pair_(Pair::Around(config)) {
+    pair_.RetryOldRoutes();
     CheckAddresses();
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     if (config.bgp) CheckRouting();
@@ -274,7 +275,7 @@ class Examination {
   }
 
   const host::Config& config_;
-  const Pair pair_;
+  Pair pair_;
   const host::kernel::Inspection kernel_ = host::kernel::Inspection::Of(host::KernelPart(config_));
   Json findings_ = Json::array();
   Verdict worst_ = Verdict::kOk;

@@ -14,6 +14,7 @@ constexpr Duration kSwitchoverTimeout = pair::kSwitchoverTimeout + kPromisedStal
 constexpr Duration kSwitchoverPoll = 5ms;
 constexpr Duration kSelfTestTimeout = 1s + kPromisedStall;  // The peers have that long to confirm an address.
 constexpr Duration kSelfTestPoll = 25ms;
+constexpr Duration kFreshRoute = 3s;  // as old as the other checks may be
 constexpr Duration kSpoolTimeout = 30s;
 constexpr Duration kSpoolPoll = 50ms;
 
@@ -104,6 +105,20 @@ void Pair::RepeatSlowChecks(const Node& leaving) {
   }
   std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
   Refresh(/*fresh=*/true);
+}
+
+// One after the other, because a trial diverts the mate's traffic.
+void Pair::RetryOldRoutes() {
+  for (const Node& node : nodes) {
+    const auto is_old = [&](const Json& check) {
+      return check.at("check") == "route" && check.at("node") == node.name && check.at("age_ms") > kFreshRoute / 1ms;
+    };
+    if (!node.protected_pair() || std::ranges::none_of(node.status->value("checks", Json::array()), is_old)) continue;
+    if (!node.client.Command("/try-route").ok()) continue;
+    std::this_thread::sleep_for(kSelfTestPoll);  // for the verdict to hear of it
+    Refresh();
+    AwaitSelfTests(/*needs_standby=*/false);
+  }
 }
 
 void Pair::AwaitSelfTests(bool needs_standby) {

@@ -50,6 +50,8 @@ struct Pair {
   void AwaitSelfTests(bool needs_standby);
   // Has the machine that is to stay try its route again, since a router may have changed since it last did.
   void RepeatSlowChecks(const Node& leaving);
+  // Has each machine of a protected pair try its route, unless it just has, and waits for the result.
+  void RetryOldRoutes();
   // The node's CheckSpoolsAreSaved, after a wait for a spool that is merely being written.
   absl::Status AwaitSavedSpools(const Node& node);
 };

@@ -200,7 +200,8 @@ bool MessagesWaitForNobody(const Pair& pair) {
 
 Outcome Status(const host::Config& config, bool watch, Format format) {
   if (watch) Watch(config, format);
-  const Pair pair = Pair::Around(config);
+  Pair pair = Pair::Around(config);
+  pair.RetryOldRoutes();
   const absl::StatusOr<Json> self = Combine(pair);
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);

@@ -17,8 +17,8 @@ constexpr size_t kDiskPerByteHeld = 3;
 // Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
 constexpr int kLaggingFraction = 10;
 constexpr int kSyncsPerWrite = 2;  // It waits for the one that is under way, and then for its own.
-// So a disk that freezes every few seconds does not pass in between.
-constexpr Duration kLatenessCountsFor = 6s;
+// So a disk that freezes every few seconds does not pass in between, and a mended one does within 5 s.
+constexpr Duration kLatenessCountsFor = 4850ms;
 
 // Peers are taken to have timers like those that we use towards them, unless the operator has declared shorter ones.
 // Half of their patience is left for the takeover, and for the timeout that follows it.
@@ -55,9 +55,9 @@ void DiskTrial::Watch(const Wal* wal) {
       lag_.Note(context_.watch.awake(), wal && wal->delay() > kSyncsPerWrite * limit / kLaggingFraction, limit);
   writes_wal_ = wal != nullptr;
   wal_must_fill_ = wal && wal->must_fill_first();
-  const bool is_bad = wal && (wal->is_stopped() || wal->delay() > longest_wait_);
-  if (wal && wal->has_failed()) late_at_ = context_.watch.awake();  // That has an alarm of its own.
-  if (lags || is_bad) OnLate(wal->delay());
+  const bool is_bad = wal && wal->delay() > longest_wait_;
+  const bool was_stopped = std::exchange(wal_is_stopped_, wal && wal->is_stopped());
+  if (wal_is_stopped_ ? !was_stopped && !wal->has_failed() : lags || is_bad) OnLate(wal->delay());
   const Duration trial = trying_ ? context_.watch.AwakeSince(tried_at_) : 0s;
   if (!wal && trial > longest_wait_) OnLate(trial);
 }
@@ -94,7 +94,7 @@ void DiskTrial::OnTried(std::optional<std::string_view> failure) {
 pair::Finding DiskTrial::finding() const {
   if (context_.config.pair.wal_optional) return {};
   const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  const bool failed = fails() || was_late() || wal_must_fill_;
+  const bool failed = fails() || was_late() || wal_is_stopped_ || wal_must_fill_;
   return {failed ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
 }
 

@@ -38,6 +38,7 @@ class DiskTrial {
   Duration longest_wait_ = context_.config.pair.slow_wal;
   bool writes_wal_ = false;
   bool wal_must_fill_ = false;
+  bool wal_is_stopped_ = false;
   bool trying_ = false;
   bool passed_ = false;
   int slow_trials_ = 0;     // in a row

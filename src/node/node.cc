@@ -114,6 +114,8 @@ void Node::OnLinkOpened(Instant now, ConnectionId id) {
 void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
   context_.watch.Advance(now);
   const bool sound = context_.link.OnBytes(id, bytes, [&](const link::Message& message) {
+    if (const auto* relay = std::get_if<link::Relay>(&message))
+      self_test_.OnRelayed(replica_->associations, relay->datagram);
     return primary() ? primary()->OnLinkMessage(id, message) : standby() && standby()->OnLinkMessage(id, message);
   });
   if (sound) return;

@@ -55,6 +55,11 @@ void Node::UpdateVerdict() {
   LogVerdict();
 }
 
+void Node::RelayToStandby(const sctp::Datagram& datagram) {
+  const std::optional<Session> session = primary() ? primary()->session() : std::nullopt;
+  if (session) context_.link.Offer(session->connection, link::Relay{datagram});
+}
+
 void Node::Recheck() {
   context_.steering.TryStandby();
   self_test_.AskPeers();

@@ -69,7 +69,7 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
 
   if (watch.AwakeSince(stepped_at_) >= kBetweenSteps) {
     stepped_at_ = watch.awake();
-    Discover(store.table());
+    Discover(store);
     WalkOn(store);
     const sctp::Counters& engine = context_.counters.sctp;
     counts_.retransmissions =
@@ -107,11 +107,12 @@ void PeerProbes::OnMatesSamples() {
   table_.loss.Note(Other(self()), mate.samples.loss);
 }
 
-void PeerProbes::Discover(const sctp::TcbTable& associations) {
+void PeerProbes::Discover(const sctp::Store& store) {
+  const sctp::TcbTable& associations = store.table();
   uint64_t coins = context_.environment.Next();
   const size_t at_once = pass_ > first_pass_ ? kAssociationsPerStep : kAssociationsPerStepAtFirst;
   for (const size_t end = std::min(associations.size(), next_place_ + at_once); next_place_ < end; coins >>= 1)
-    Meet(associations.At(next_place_++), (coins & 1) != 0);
+    Meet(store, associations.At(next_place_++), (coins & 1) != 0);
   if (next_place_ < associations.size()) return;
   next_place_ = 0;
   ++pass_;
@@ -119,7 +120,7 @@ void PeerProbes::Discover(const sctp::TcbTable& associations) {
 
 // A peer's probes go to one association after another, because one of them may be dead at the peer. Behind a wall only
 // those will do that were dialled to this machine.
-void PeerProbes::Meet(const sctp::Tcb& tcb, bool coin) {
+void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin) {
   has_had_association_ |= tcb.is_up();
   const uint32_t key = PeerTable::KeyOf(sctp::NameOfPeer(tcb));
   auto found = table_.peers.find(key);
@@ -132,8 +133,9 @@ void PeerProbes::Meet(const sctp::Tcb& tcb, bool coin) {
   if (!sctp::TakesHeartbeats(tcb)) return;
   for (const sctp::PeerAddress& address : tcb.addresses.list) {  // It may have come back under another name.
     const auto former = peer.seen_in_pass == 0 ? table_.peers.find(PeerTable::KeyOf(address.ip)) : found;
-    if (former == found || former == table_.peers.end() || former->second.seen_in_pass == pass_) continue;
-    peer = std::exchange(former->second, {});
+    if (former == found || former == table_.peers.end()) continue;
+    if (FindEstablished(store, former->second.association, address.ip) == nullptr)
+      peer = std::exchange(former->second, {});
   }
   const std::array heard = sctp::SidesThatHaveWorked(context_.config.sctp, tcb);
   const bool is_first = heard[Index(self())] ? peer.heard_in_pass[Index(self())] != pass_ : peer.seen_in_pass != pass_;

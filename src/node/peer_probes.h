@@ -42,8 +42,8 @@ class PeerProbes {
   using Peer = PeerTable::Peer;
   using Way = PeerTable::Way;
 
-  void Discover(const sctp::TcbTable& associations);
-  void Meet(const sctp::Tcb& tcb, bool coin);
+  void Discover(const sctp::Store& store);
+  void Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   void WalkOn(const sctp::Store& store);
   bool IsDue(const sctp::Store& store, uint32_t key, const Peer& peer) const;

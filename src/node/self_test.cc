@@ -20,9 +20,19 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   if (answer && answer->kind == kOurs) probes_.OnAnswer(*answer);
   if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
   if (answer && answer->came_from_mate) return true;
-  if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self())))
+  if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self()))) {
     prober_.PassToMate(datagram, context_.config.digests.udp_port);
+    relay_(datagram);
+  }
   return DrivesAway(store, datagram);
+}
+
+// An answer that comes over the link has not passed our port. So it counts only while other peers test that.
+void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram) {
+  const auto answer = prober_.Answered(store, datagram);
+  if (answer && answer->kind == sctp::Prober::Answer::Kind::kOurs && answer->from_mates_address &&
+      context_.peers.found().machines[Index(self())].is_answered)
+    probes_.OnAnswer(*answer);
 }
 
 // A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a

@@ -29,10 +29,13 @@ struct HostFaults {
 // mate measures. Probes take the way that traffic would: the same sockets, address and fence.
 class SelfTest {
  public:
-  SelfTest(Context& context, mailbox::Server& server) : context_(context), server_(server) {}
+  // `relay` has a primary send a peer's packet over the link. A standby does that with all of them.
+  SelfTest(Context& context, mailbox::Server& server, std::function<void(const sctp::Datagram&)> relay)
+      : context_(context), server_(server), relay_(std::move(relay)) {}
 
   // With every packet from the peers' network. Returns whether nobody else is to see it.
   bool Takes(const sctp::Store& store, const sctp::Datagram& datagram);
+  void OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram);
   void OnHeartbeat() { probes_.OnMatesSamples(); }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
@@ -73,6 +76,7 @@ class SelfTest {
 
   Context& context_;
   mailbox::Server& server_;
+  std::function<void(const sctp::Datagram&)> relay_;
   sctp::Prober prober_{context_.config.sctp, context_.environment, [this](const sctp::Datagram& probe) {
                          context_.environment.SendPacket(probe);
                          ++context_.counters.probes_sent;

@@ -13,11 +13,10 @@ class BehindAWall : public testing::TestWithParam<Side> {
   using Filter = std::function<bool(const ProbedPair::Probe&)>;
 
   // The second peer has no wall.
-  void Form(
-      int peers, const Filter& passes = [](const ProbedPair::Probe&) { return true; }) {
+  void Form(int peers) {
     site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
     site_->pair.reaches_mate = [](Side, size_t) { return true; };
-    SetFilter(passes);
+    SetFilter([](const ProbedPair::Probe&) { return true; });
     for (int peer = 0; peer < peers; ++peer) site_->AddPeer(Other(GetParam()));
   }
   void SetFilter(const Filter& passes) {
@@ -45,6 +44,14 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
     ASSERT_EQ(site_->pair.Switchover(site_->primary()), std::nullopt);
     ExpectSteadily(true);
     EXPECT_EQ(site_->primary(), standby);
+  }
+}
+
+TEST_P(BehindAWall, MachinesNeedNotReachEachOtherIfAnotherPeerTestsTheirPorts) {
+  for (const int peers : {1, 2}) {
+    Form(peers);
+    site_->pair.reaches_mate = [](Side, size_t) { return false; };
+    ExpectSteadily(peers == 2);
   }
 }
 

@@ -120,6 +120,17 @@ def test_drain_tries_the_route_again_and_the_status_gives_the_age_of_its_proof(m
     assert not site.a.status()["protected"]
 
 
+def test_status_tries_a_route_whose_proof_is_some_seconds_old(make_site):
+    site = start_with_router(make_site, ROUTER)
+    await_protection(site.a, site.b)
+    time.sleep(3.2)
+    assert site.b.status()["protected"]
+    (site.folder / "bird.conf").write_text(ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1))
+    site.office.shell("birdc -s bird.ctl configure")
+    time.sleep(3.2)
+    assert site.b.status()["flaws"] == ["primary-route"]
+
+
 # Copies bird's routes from table 100 to the main one, 1.2 s late.
 SLOW_FORWARDING = """
 ip -4 monitor route | while read -r address via hop rest; do

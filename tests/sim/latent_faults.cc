@@ -62,8 +62,8 @@ void Faults::CrashBehindLatentFault() {
     }
   }
   while (!all_mended()) run_.Until(run_.now() + kBetweenLooksAtVerdict);
-  // A disk that has kept failing is tried only after a rest.
-  if (fault != &Faults::HamperDisk) ExpectProtectionSoon();
+  run_.Until(std::max(run_.now(), machine->disk.sync_ends_at()));  // A disk is slow until its last slow sync is over.
+  ExpectProtectionSoon();
 }
 
 void Faults::ExpectProtectionSoon() {

@@ -45,8 +45,13 @@ class Disk {
 
   void SetLatency(Duration latency) { latency_ = latency; }
   void SetFull(bool full) { full_ = spools.full = full; }
+  Instant sync_ends_at() const { return sync_ends_at_; }  // the last of those that have begun
   bool full() const { return full_; }
-  Duration DrawLatency() { return run_.dice.Between(latency_ / 2, latency_); }
+  Duration DrawLatency() {
+    const Duration latency = run_.dice.Between(latency_ / 2, latency_);
+    sync_ends_at_ = std::max(sync_ends_at_, run_.now() + latency);
+    return latency;
+  }
   void Replace(Files files) { files_ = std::move(files); }
 
   SpoolFolder spools;
@@ -73,6 +78,7 @@ class Disk {
   std::deque<Operation> queue_;
   uint64_t processes_died_ = 0;
   Duration latency_ = 1ms;
+  Instant sync_ends_at_;
   bool full_ = false;
 };
 

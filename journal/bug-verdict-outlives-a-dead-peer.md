@@ -21,3 +21,5 @@ A peer that returns may find the standby's address dead for up to a second, unti
 that took 2.4 s from its return, and 0.5 s from its new association. Under a primary of c223497 the verdict still ends only in a trial.
 
 Attacked: after four to ten outages of the missed peer, of 1.8 to 4 s each, the pair was protected 4 to 7 s after the repair, in seven runs.
+
+**How it ended.** The flaw now ends 1.5 s after the last answer of a peer that has no association ([one table](one-table-of-samples.md)).

@@ -182,3 +182,30 @@ Neither machine has ever had a packet from the other on the peers' network, and 
 
 Nobody sends a packet that the two would treat differently. A sound pair must say "protected", and with no association that is true of the second too: no failure could hit a call.
 The status lists the way to the peers as untested.
+
+## A program holds a message and shows no sign of it
+
+An unchanged program under `hitless exec` reads a message of a protocol that does not pair answers with requests. Then it ends, and its successor must start afresh: it is another version, or the fault lies in the old memory.
+
+1. The program had finished the message. It needed no answer, or the next write was its answer.
+2. The program still held it, for a timer. The next write, if there was one, was a heartbeat or a first part.
+
+Both make the same calls with the same bytes, and wait with the same deadlines, since their loops tick anyway. Their memories differ, but only the program knows how. So an image of the process, which [refuted the former proof](limits-challenged.md), cannot be given to this successor, or be read for it.
+To give the message again repeats it in the first history. To set it aside in both is safe, but the second program may hold it for any time and behind any number of later messages. That design must keep every message for ever, and list them all at each restart.
+So a design with finite room forgets some message that some program holds.
+
+We forget one only when each sign says that it is finished: the program has rested or has gone on for 100 ms to 1 s, its writes have made up for the read, and no thread has left its idle wait. While it owes other answers, one that has ever answered late must also have had the message for 30 s or 16,384 reads (`reads_presumed_answered`).
+The same holds without the writes once the program has been taken for one that only listens, which is logged. If it is still writing when a restart ends, the association is named, and counted in `answers_maybe_cut`.
+A death can name nothing more, since every message that the program ever read is an equal suspect.
+
+**What a design could improve.** It could keep every message for some seconds longer, and list all those at each death, an STP's too. And an image of the process would serve where a machine dies and the same program may go on. We have built neither.
+
+## A stream without end looks like a long answer
+
+A program under `hitless exec` has read a message, and still writes to that peer without pause when a planned restart runs out of time. The protocol is unknown to us.
+
+1. The writes are traffic of its own, which its successor will take up.
+2. They are one answer, whose rest no successor can write.
+
+The calls are the same for as long as we care to wait. To keep the association gives the peer an answer with a hole in the second history, and to shut it down drops a call in the first.
+We shut it down, and say so. A signaling protocol's peer can tell a missing message by itself, so that association is kept.

@@ -98,6 +98,12 @@ TEST_F(BlackHole, MessageThatCannotPassIsReportedAndFailsItsAssociationOnAPair) 
   EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
+TEST_F(BlackHole, IsInTheReplicatedStateBeforeAnyLargeMessageIsSent) {
+  mtu = 1400;
+  Open();
+  EXPECT_EQ(gateway.store().table().Find(id)->path_mtu(), 1400);
+}
+
 TEST_F(BlackHole, FragmentsStayAsTheyAreBesideAMateThatCouldNotReadTheChange) {
   gateway.engine().SetFollowersAreCurrent(false);
   mtu = 1400;

@@ -15,6 +15,7 @@ class PathMtus {
     uint8_t rounds = 0;             // zero once it is over
     uint16_t largest_answered = 0;  // in this search
     uint16_t limit = 0;             // what an earlier search has found; zero if `path_mtu` passes
+    bool has_found = false;         // whether any has
   };
 
   // Zero if no limit is known.
@@ -22,6 +23,10 @@ class PathMtus {
     if (!has_limits_) return 0;
     const Search* const search = searches_.Find({route.local, route.remote});
     return search ? search->limit : 0;
+  }
+  bool IsKnownToBeSound(const Route& route) const {
+    const Search* const search = searches_.Find({route.local, route.remote});
+    return search != nullptr && search->has_found && search->limit == 0;
   }
   bool has_limits() const { return has_limits_; }
 
@@ -32,6 +37,7 @@ class PathMtus {
   }
   void SetLimit(Search& search, uint16_t limit) {
     search.limit = limit;
+    search.has_found = true;
     has_limits_ |= limit != 0;
   }
 

@@ -24,6 +24,7 @@ constexpr size_t kPaddingPerStep = 4;
 uint16_t MtuProbes::MtuOf(size_t step) const { return std::min(kMtuSteps[step], tcb_.group.path_mtu); }
 
 void MtuProbes::KeepFresh(const Route& route) {
+  FitFragments(SIZE_MAX);  // A successor knows no limits, and may have to cut a message before it has searched.
   if (tcb_.id >= context_.first_own_id || context_.now >= context_.started + kAfterTakeover) {
     SearchIfOlderThan(kSearchAgainAfter, route);
   }
@@ -48,7 +49,7 @@ void MtuProbes::SearchIfOlderThan(Duration age, const Route& route) {
     return;
   PathMtus::Search& search = context_.path_mtus.SearchOf(route);
   if (search.began_at + age > context_.now) return;
-  search = {.began_at = context_.now, .limit = search.limit};
+  search = {.began_at = context_.now, .limit = search.limit, .has_found = search.has_found};
   SendRound(route, search);
 }
 

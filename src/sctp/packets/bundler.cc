@@ -9,7 +9,7 @@ PacketBuilder::PacketBuilder(const Control& control, Bytes& buffer, uint16_t pat
       buffer_(buffer),
       writer_(wire::BeginPacket(buffer,
                                 {control.identity.local_port, control.identity.peer_port, control.identity.peer_tag})),
-      max_size_(PacketSizeFor(path_mtu == 0 ? control.path_mtu() : std::min(path_mtu, control.path_mtu()))) {}
+      max_size_(PacketSizeFor(path_mtu == 0 ? control.path_mtu() : std::min(path_mtu, control.group.path_mtu))) {}
 
 bool PacketBuilder::NeedsAuthBefore(wire::ChunkType type) const {
   return auth_offset_ == 0 && PeerDemandsAuth(control_.authentication, type);
@@ -41,7 +41,9 @@ wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size
   may_wait_ = may_wait && (may_wait_ || !packet_);
   if (!packet_) {
     route_ = route;
-    packet_.emplace(control_, context_.packet, context_.path_mtus.LimitOf(route));
+    // Fragments stay small for good, but a path that is mended takes full packets of them.
+    const bool is_mended = control_.lowered_mtu != 0 && context_.path_mtus.IsKnownToBeSound(route);
+    packet_.emplace(control_, context_.packet, is_mended ? control_.group.path_mtu : context_.path_mtus.LimitOf(route));
   }
   return packet_->WriterFor(type);
 }

@@ -76,6 +76,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         via_standby=options.via_standby,
         through_exec=options.through_exec,
         rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
+        middlebox=options.middlebox,
         cards=options.cards,
         witnesses=options.lean,
     )

@@ -6,6 +6,7 @@ import tomllib
 from pathlib import Path
 
 from .players import rogues
+from .site import middleboxes
 from .site.sandbox import PRIVATE_MOUNT
 from .workload import schema
 
@@ -47,6 +48,7 @@ def _add_workload_and_reports(add):
     add("--status", type=_output, metavar="OUT", help="writes the primary's own status, as a line of JSON a second")
     add("--rogue", type=_misdeeds, metavar="WHAT,...", help=f"adds a host that misbehaves: {', '.join(_MISDEEDS)}")
     add("--rogue-mbit-s", type=_checked(float, schema.positive), default=100, metavar="N", help="towards each machine")
+    add("--middlebox", choices=middleboxes.KINDS, help="puts a NAT or a firewall between the peers and the gateways")
     add("--ipv6", action="store_true", help="puts the peers' network on IPv6")
 
 
@@ -90,6 +92,8 @@ def _check_combinations(options, refuse):
         refuse(f"this kind of run needs the pair, not --{options.subject}")
     if options.rogue and (options.subject == "baseline" or options.fleet or options.hold or options.plan):
         refuse("--rogue needs one pair or gateway, on this machine, under load")
+    if options.middlebox and (options.hold or options.plan):
+        refuse("--middlebox needs the drill's own peers, on this machine")
     if (options.address or options.gather) and not (options.plan and options.keep):
         refuse("--as and --gather need --plan and --keep")
     if options.keep and not options.plan and not _is_new_or_empty(options.keep):

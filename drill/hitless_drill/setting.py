@@ -31,6 +31,7 @@ class Setting:
     via_standby: bool = False
     through_exec: bool = False
     rogue: object = None  # A rogues.Plan, if a host is to misbehave.
+    middlebox: str | None = None
     cards: bool = False
     witnesses: int | None = None  # If only so many peers have a real stack, and the others are lean.
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.

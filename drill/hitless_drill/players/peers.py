@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ..errors import CannotRun
-from ..site import addresses
+from ..site import addresses, middleboxes
 from ..workload import profiles, schedule
 from .player import Player
 
@@ -95,21 +95,25 @@ def _install(setting, host, index, own):
     peers = setting.workload.peers
     profile, own_addresses = peers.profile_of(index), own[0].peer_addresses
     machines = addresses.MACHINES[: 1 if setting.subject == "single" else 2]
-    gateway = ",".join(setting.network.addresses_of(*(reversed(machines) if setting.via_standby else machines)))
+    gateway = ",".join(middleboxes.addresses_to_dial(setting, machines[::-1] if setting.via_standby else machines))
+    bound = (middleboxes.PRIVATE_ADDRESS,) if host.behind else own_addresses
     verb = "dial" if peers.initiator == "peer" else "listen"
     table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
     table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))
     stack = "lean" if index in _lean_peers(setting) else peers.stack
     command = [
         setting.tool("hitless-lean-peer" if stack == "lean" else "hitless-peer"),
-        *stack_options(setting, stack, own_addresses, setting.network.peer_udp_port(index)),
+        *stack_options(setting, stack, bound, setting.network.peer_udp_port(index)),
     ]
     command += [*profiles.options(profile), "--associations", table]
     command += ["--schedule", inbound_schedule(setting, index), "--record", setting.path(record)]
+    entering = ["nsenter", f"--net={host.behind.namespace_path}"] if host.behind else []
     if peers.stack == "linux":
-        player = GuestPeer(host.name, _in_guest(setting, host, index, own, command), setting.log(host.name))
+        player = GuestPeer(
+            host.name, entering + _in_guest(setting, host, index, bound, command), setting.log(host.name)
+        )
     else:
-        player = ReferencePeer(host.name, command, setting.log(host.name))
+        player = ReferencePeer(host.name, entering + command, setting.log(host.name))
     host.programs.append(player)
     description = {
         "name": host.name,
@@ -143,13 +147,15 @@ def _lean_peers(setting):
     return order[setting.witnesses :]
 
 
-def _in_guest(setting, host, index, own, command):
+def _in_guest(setting, host, index, bound, command):
     """A guest has one processor, and keeps up only if it stays on one core."""
     cores = sorted(os.sched_getaffinity(0))
     core = cores[(setting.sandbox.outer_pid + index) % len(cores)]  # Two drills at once choose differently.
-    own_addresses = ",".join(map(setting.network.with_prefix, own[0].peer_addresses))
+    own_addresses = ",".join(map(setting.network.with_prefix, bound))
     guest = [_GUEST, ",".join(port.interface for port in host.signaling_ports), own_addresses]
     routes = "".join(f"ip route add {route}\n" for each in setting.network.networks for route in each.routes_of_peers)
+    if host.behind:
+        routes = f"ip route add {middleboxes.DEFAULT_ROUTE}"
     launcher = ["env", "GUEST_MEMORY=1G", f"GUEST_WRITABLE={setting.folder}", f"GUEST_SETUP={routes}"]
     launcher += ["taskset", "-c", core]
     return [*launcher, *guest, *command, "--flush-ms", 20]

@@ -45,6 +45,7 @@ class Host:
     cores: list | None = None  # Those that its programs are kept on.
     bird: object = None  # Its routing daemon, on a routed site.
     after_boot: object = lambda: None
+    behind: "Host | None" = None  # Where its peer runs, if it is a NAT router.
     frozen: bool = False
     note: Path | None = None  # What its gateway keeps in memory for the next process.
     _switching: asyncio.Lock = field(default_factory=asyncio.Lock)

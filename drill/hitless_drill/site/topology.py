@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from . import addresses, cards, linux, routing, switch
+from . import addresses, cards, linux, middleboxes, routing, switch
 from .disk import make_disk
 from .host import Host, Port
 from .instruments import Wire
@@ -41,6 +41,8 @@ class Topology:
             list(pool.map(self._furnish, self.hosts))
         for router in self.routers:
             router.install()
+        if setting.middlebox:
+            middleboxes.install(setting, list(self.machines.values()), self.peers)
 
     @property
     def hosts(self):
@@ -93,7 +95,9 @@ class Topology:
 
     def _peer(self, index):
         peers = self._setting.workload.peers
-        in_guest = peers.stack == "linux"  # Then the addresses are the guest's.
+        in_guest = peers.stack == "linux" and not middleboxes.hides_peers(
+            self._setting
+        )  # Then the addresses are the guest's.
         return self._on_peers_network(
             f"peer{index}", () if in_guest else self._setting.network.peer(index, peers.addresses)
         )

@@ -32,6 +32,7 @@ class Here:
 
     name: str
     disk: FolderDisk | None = None
+    behind = None
     programs: list = field(default_factory=list)
 
     @staticmethod

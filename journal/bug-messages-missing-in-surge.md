@@ -21,7 +21,7 @@ For the last 12 s of the capture the gateway repeats its SACK, heartbeats are an
 In that state it can also [lose its timer or forget the chunk](bug-peer-never-resends.md) for good; the capture cannot tell which of the three this peer did. The drill gave up after 4.4 s without a delivery, and the judge called the rest lost.
 
 **Fix.** Both halves were mended later that day for other reasons. A COOKIE ACK restarts the peer's timer, and the drill [waits 64 s more](bug-drills-that-could-not-fail.md).
-With those, d15bcc54 lost nothing in three runs at scale 0.3, in which one lost chunk was resent after 48 s.
+With those, d15bcc54 lost nothing in three runs at scale 0.3, in which one lost chunk was resent after 48 s. Nor did b1e299d2 in one at 0.25, or its successor in four at 0.19, seed 3 among them.
 
 The judge now says of each missing message whether it was SACKed, only transmitted or never transmitted, so that a report alone answers the question.
 

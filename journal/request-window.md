@@ -26,6 +26,8 @@ The drill's application took 128 messages from each queue in turn. Before the wi
 
 No library can send what it is not given, nor reorder commits. So the application now takes fewer from each queue the more are waiting, and the guide tells others to. That alone, with a smoother window, took seed 5 from 3,433 ms to 1,093 and 949 in two runs whose generator was short of cores.
 
+It had two more faults of that kind. It read 1,024 events for up to 65,536 sends, so messages lay in its own library for a second after a takeover. And it queued its schedule no faster than it sent, so at a skew of 1.2 it offered nothing for a quiet association for 6 s; now the gap is 545 ms.
+
 An application that calls `Send` needs no queues of its own to be fair. The library refuses an association that holds more than four times what is free of the window, and keeps the last eighth for those that hold nothing. Before, one busy association made it refuse all the others.
 
 - **The window follows the mean of four intervals.** By the last one alone it collapsed between two spurts of reading. By the recent peak it let in two large commits at once.

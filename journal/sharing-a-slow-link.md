@@ -25,10 +25,16 @@ These are single runs on a shared host, with seed 710201 of the rig and seed 2 o
 | a quarter, with reads of 2 KiB and a window from 64 KiB | 13.6 s | standby kept; 7.0 s | |
 | an eighth | 2.5 s, with a frozen host | kept; 6.8 s | 1,179 ms |
 | a seventh, or two thirds while the application consumes nothing; the window begins sooner | 1.9 s | | 1,021 ms |
-| **from a seventh to two thirds, as the application's work waits from 200 to 500 ms** | RESULT |
+| **from a seventh to two thirds, as the application's work waits from 200 to 500 ms** | **1.5 and 2.0 s** | kept; 7.0 s | **767 ms** |
 
 A fixed small share would be wrong for an application that answers each request: the gateway would take six requests for each answer that it lets out.
 Such an application stops consuming when it cannot send, which now raises its share. One that goes on consuming, and queues its answers itself, stays near a seventh.
+
+## Large commits
+
+An application with a backlog makes commits of a megabyte, and a commit is one batch. On 20 Mbit/s that took over 550 ms, the standby was dropped, and the power cut that followed ended half of 100 Linux associations.
+That limit dated from before peers got [signs of life](signs-of-life.md). It is now 1 s, just short of when Linux gives up with carrier timers, and the wait of packets behind such a commit is not held against the link.
+The same run, and one with usrsctp, then kept the standby and every association. Such commits leave the peers only a tenth of that link, and gaps reached 2.4 s.
 
 ## Considered, and not built
 

@@ -24,7 +24,7 @@ class Lateness {
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;
 
-  Lateness(const Config& config, AwakeTime awake) : config_(config), lag_(awake) {}
+  Lateness(const Config& config, AwakeTime awake) : config_(config), lag_(awake), unstarved_at_(awake) {}
 
   bool IsTooMuch(AwakeTime awake, const FollowerProgress& follower) {
     const Duration timeout = std::max(config_.max_timeout, config_.slow_standby);
@@ -34,7 +34,8 @@ class Lateness {
     const bool lags = lag_.Note(awake, follower.lateness() > timeout, 2 * longest);
     const bool peers_would_give_up =
         follower.lateness() > longest || follower.delay > std::max(longest + config_.slow_standby, kLongestLargeCommit);
-    const bool starves_the_pair = follower.is_starved && follower.pressed_for > kLongestWaitForStarved;
+    if (!follower.is_starved) unstarved_at_ = awake;
+    const bool starves_the_pair = std::min(follower.pressed_for, awake - unstarved_at_) > kLongestWaitForStarved;
     return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair;
   }
 
@@ -42,6 +43,7 @@ class Lateness {
   const Config& config_;
   Standstill standstill_;
   Lag lag_;
+  AwakeTime unstarved_at_;
 };
 
 }  // namespace hitless::pair

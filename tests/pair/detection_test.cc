@@ -227,6 +227,16 @@ TEST_F(Pair, StarvedStandbyIsKeptOnlyForAsLongAsMessagesCanWait) {
   EXPECT_LT(b_->lag.pressed_for, 2500ms);
 }
 
+TEST_F(Pair, StandbyThatIsStarvedForAMomentIsNotBlamedForALongOverload) {
+  b_->lag = {.delay = 60ms, .pressed_for = 30s};
+  Run(3s);
+  b_->lag.is_starved = true;
+  Run(1500ms);
+  ASSERT_TRUE(AWaitsForB());
+  Run(600ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
 // journal/bug-slowed-link-chokes-peers.md
 TEST_F(Pair, SlowedLinkCostsTheStandbyBeforeACarriersPeerAborts) {
   b_->lag = {.delay = 60ms, .pressed_for = 500ms, .overfull = true, .packets_wait = 390ms};

@@ -8,6 +8,7 @@ The primary gave way because it "does not reach some peers", and its successor t
 **Cause.** Traced only this far: the loops of both machines were full, with turns of 10 to 28 ms. Sends took up to 4.4 s from the application to the wire. The application's own sends were also up to 3.4 s late, on cores that it shares with the 60 peers.
 So the rig may account for half of the stall, and its starved peers for the unanswered probes. The dropped standby is [known](bug-load-costs-the-standby.md).
 
-**Attempts.** None.
+**Since [windows follow the wait](taking-no-more.md),** the roles and the standby stay. Four bursts held up sends for 0.9, 1.0, 1.5 and 3.5 s.
+In the last, the rig's application was itself 1.7 s late, its capture dropped packets, and the busiest peer answered only every 200 to 400 ms, which kept our congestion window small.
 
 **Test.** `test_promises_are_kept[rated-holding-173105]`. It needs ten cores, so it is not run.

@@ -22,6 +22,7 @@ void Parse(Log& out, const uint8_t* frame, size_t size, uint64_t time) {
     return;
   if (end > frame + size || Get16(ip + 6) & 0x3fff) return void(++out.records[0].aux);  // cut short, or a fragment
   const bool from_gateway = ip[14] == 0;                                                // gateways are 10.N.0.x
+  if (from_gateway && ip[18] == 0) return;  // They probe each other, and a switch may flood that.
   const uint32_t peers_port = Get16(sctp + 2 * from_gateway), gateways_port = Get16(sctp + 2 * !from_gateway);
   if (gateways_port == 9 && sctp[12] == (from_gateway ? 8 : 14)) return;  // the stateless probe, and its answer
   const uint32_t conn = ip[from_gateway ? 19 : 15] << 16 | (peers_port == kSctpPort ? gateways_port : peers_port);

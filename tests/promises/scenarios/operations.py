@@ -123,7 +123,7 @@ SCENARIOS = {
     ),
     "moved-arbiter": Scenario(
         [
-            "inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; until leads primary 8; on standby"
+            "inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; on standby; until protected - 8"
         ],
         seconds=0,
         churners=0,
@@ -182,9 +182,12 @@ SCENARIOS = {
         churners=0,
         whole_within=10,
     ),
-    # Both lose power, and the later version resumes from its WAL beside the earlier one.
+    # Both lose power, and the versions cannot compare their logs. The spools are read after the upgrade.
     "upgrade-resume": Scenario(
-        ["double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; read"],
+        [
+            "double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; wait 4; "
+            f"{ROLL[0]}; read"
+        ],
         seconds=0,
         old=("a",),
         wal=ALWAYS,
@@ -192,7 +195,6 @@ SCENARIOS = {
         profiles=("quick", "stock"),
         churners=0,
         config=COLD,
-        whole_within=15,
         quiet=8,
     ),
 }

@@ -124,9 +124,9 @@ void PrintUntested(const Json& status) {
     }
   }
   const Json loss = status.value("probe_loss", Json::object());
-  for (const auto& [node, share] : loss.items()) {
+  for (const auto& [role, share] : loss.items()) {
     if (share >= 1e-4)
-      PrintRow("loss", fmt::format("{:.2f}% of {}'s probes of the peers", 100 * share.get<double>(), node));
+      PrintRow("loss", fmt::format("{:.2f}% of the {}'s probes of the peers", 100 * share.get<double>(), role));
   }
 }
 

@@ -67,10 +67,8 @@ Json ChecksOf(const Report& report) {
 }
 
 Json ProbeLoss(const Report& report) {
-  Json shares = Json::object();
-  for (size_t side = 0; side < report.machines.size(); ++side)
-    shares[report.machines[side].name] = std::round(report.status.probe_loss[side] * 1e6) / 1e6;
-  return shares;
+  const auto of = [&](Side side) { return std::round(report.status.probe_loss[Index(side)] * 1e6) / 1e6; };
+  return {{"primary", of(report.status.verdict.primary())}, {"standby", of(report.status.verdict.standby())}};
 }
 
 Json WhyNotStop(const Report& report) {

@@ -44,3 +44,5 @@ So every rule needs a bound on a packet's life, and within that bound it must ei
 Attacked: the rig found "protected" said in the quiet time, and scripted peers the two losses of one TSN at a time. They also found that a later switchover or takeover began the two minutes again, so that a duplicate showed the peer an ABORT (`*AfterAChangeOfRoles`). All are mended.
 
 **How it ended.** A `Shared` WAL is not resumed [without the mate's](two-disks.md), and after a crash of the process [the machine knows](revealed.md) whether it was put back. So the limit above needs a lone primary's WAL, a boot, and a packet that outlives that boot by 4 s. The quiet time and the two minutes apply only after a boot.
+
+**Later.** A lone primary's WAL is now [resumed only if it is proved](resumption.md), and the quiet time and the two minutes are gone. The limit needs a power cut of a whole pair whose disks forget.

@@ -26,3 +26,5 @@ Attacked on the real programs: after a firewall's Protocol Unreachable all 500 s
 After either, no single WAL that lacks the end can be resumed. A successor inherits the wait, and a resumption moves the mark to the end of its log (`*SendThatWasCalledNeverSent.*`).
 All output waits with the notice, because the fact cannot be taken back. So it is promised only while there are two witnesses to choose from: the standby's disk and the arbiter. A lone primary would stop with the arbiter, and still says *unknown*.
 An end in two steps, which decides the outcome after the swap, would serve that one too. It needs a new state of an association, and was not built. A single gateway has no witness but its disk, so there it is a limit.
+
+**Later.** A lone primary or a single gateway now [resumes no log that lacks what it has revealed](resumption.md). So every gateway says *never sent*, and no end in two steps was needed.

@@ -32,3 +32,5 @@ That is mended, by unit cases; the variant was not run again. 1,500 new seeds of
 Attacked again on the real programs, with a full, frozen or broken disk around a reset, with and without `wal.optional`, and then a power cut and the former store: no WAL was resumed that lacked a SACKed message.
 
 **How it ended.** [Both machines now write the log](two-disks.md), and a `Shared` WAL is not resumed without the mate's, whatever the store says (`WalOfAFormerPrimary.IsNotResumedByAStoreThatWasPutBack*`). Its disk may also hang through a restoration. The limit above remains only for a WAL that ends in `Sole` although a standby took over, which needs a standby whose own WAL was bad or still filling.
+
+**Later.** [The primary's note](resumption.md) now names any standby that could have taken over, so that case is mended too (`AfterARollback.OfTheArbiter*`).

@@ -19,16 +19,42 @@ The survivors are now in the same state as if the peer had sent another payload,
 
 The application is told by `Lost`, and by `inbound_may_be_missing`.
 
-## A lone primary that is cut off SACKs after its lineage has ended
+## A lone primary that is cut off together with its application
 
-1. The standby and the arbiter are dead. The primary is the only gateway.
-2. Both are alive, and cut off from the primary. They give its lineage up, and tell the application `Lost`.
+The primary, some peers and one instance of the application hear each other, and nothing else.
 
-The primary receives the same in both. If it goes on, then in the second history it takes messages of an ended lineage. They are spooled when it is heard again, and are lost only if its disk is lost first, as above.
-If it stops, then in the first history every call drops, though a sound gateway is there. If the others never gave a lineage up, the service would stay down whenever that primary is really dead.
+1. The standby and the arbiter are dead. The calls are being served.
+2. Both are alive. They give the lineage up, and tell a twin `Lost`. Later the primary is lost with its disk and its instance.
 
-So one of the three must happen, and this is a choice, not an impossibility. We go on. Stopping would not make the messages safe that it took before the deadline, and it costs all calls for certain, where going on costs messages only after one more failure.
-Nobody can give a second notice, since nobody else knows of those messages.
+The primary receives the same in both. The standby receives the same in the second as in a third, in which the primary is dead for good.
+The brief demands that the first stops nothing, and that the standby starts afresh in the third. So in the second, messages are SACKed after the only `Lost`, and nobody is left who could give another.
+A lease would stop every lone primary of a fleet 15 s after it has lost a site and etcd's quorum, until somebody mends that.
+
+**What a design could improve, and has.** Without its application the primary serves no call, so it then takes nothing ([the options](cut-off-primary.md)). A sole instance therefore gets its `Lost` after the last message was taken.
+
+## Two logs that have both forgotten
+
+Both machines of a pair lose power, and both return with a whole log that ends at the same stamp, beyond the record's mark.
+
+1. The power failed at that stamp.
+2. It failed a moment later. Both disks have lost their last syncs or were put back; or one was, and the other was late.
+
+The disks, the arbiter and the empty memories are the same. A site that loses power must keep its associations, so the log is resumed in both. In the second, a commit of that moment is undone,
+and a send that stays in the network until 4 s after the boot can take a new one's TSN. The application gets `WalResumed`, and each peer or application that knows better ends what it knows of.
+
+- This is a limit only given that demand. Never to resume after a boot is exact, and [was built](resumption.md).
+- To wait for both disks leaves two that forget together, as two of one model do. To write to the arbiter before each release stops the traffic whenever that is away.
+- A WAL of version 1 has the same two histories at its upgrade, since that version left nothing else.
+- A closing peer that answers only with SHUTDOWN does so alike if it has no gap, and if it holds a forgotten send and its SACKs are lost. So its waiting sends come back.
+
+## Every witness is put back
+
+A lone primary is paused, or its process is down. Its machine does not boot.
+
+1. Nothing else happens.
+2. Its mate ends the lineage and dies, and the arbiter is put back under its old identity. Or a single gateway's machine is restored with its memory.
+
+The primary finds the same in both, and must go on in the first. An application that was told of the end says so, and the lineage then ends again.
 
 ## A stale copy repeats its last commits
 

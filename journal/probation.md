@@ -1,5 +1,7 @@
 # A WAL that is a moment old
 
+[A later rule](resumption.md) has replaced much of this.
+
 **Decision.** A primary that restarts resumes from its WAL, though that may have lost its last second. Each association is then on
 probation until its peer has shown that it stands where the WAL says. If any peer shows otherwise, the lineage ends and the application
 is told. (It now takes [two peers](bug-one-peer-condemns-the-wal.md), where there are several.)

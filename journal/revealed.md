@@ -1,5 +1,7 @@
 # A machine remembers how much it has revealed
 
+[A later rule](resumption.md) has replaced much of this.
+
 Before output leaves, the primary stores the log's stamp in a page of the run folder, which outlasts the process but not a boot. After a crash of the process, that refuses a WAL that was put back, and proves an honest one.
 So the 4 s of quiet after a resumption are gone after a crash, and count from the boot otherwise.
 

@@ -71,6 +71,17 @@ TEST_F(Nat, RejectionOfAPathThatWasOutOfUseIsCheckedOnThePathInUse) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
 }
 
+TEST_F(Nat, RejectionThatAnAnswerHasOvertakenIsCheckedOnThePathInUse) {
+  Connect();
+  ProveStandbysPaths();
+  Route opened = peer.route;
+  opened.local = kSideB;
+  RejectByAbort(opened);
+  EXPECT_TRUE(inbox().downs.empty());
+  RejectByAbort(peer.route);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

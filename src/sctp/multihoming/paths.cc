@@ -178,8 +178,11 @@ void Paths::OnHeartbeatLost(Path& path) {
 bool Paths::OnRejected(Path& path) {
   const bool has_worked = HasWorked(tcb_, path);
   const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.mates_address_moved_at;
+  // A wall may have opened between two probes, and the answer to the second have overtaken the rejection of the first.
+  constexpr Duration kLongestOvertaking = 20ms;
+  const bool has_just_answered = context_.now < path.answered_at + kLongestOvertaking;
   const bool has_better = &path != &Best() && Best().errors == 0 && HasWorked(tcb_, Best());
-  if (has_worked && !(has_better && (has_moved || path.errors > 0))) return true;
+  if (has_worked && !(has_better && (has_moved || has_just_answered || path.errors > 0))) return true;
   CountAgainst(path);
   if (has_worked) Suspect(Best(), Path::Suspicion::kWorthAsking);
   return false;

@@ -74,16 +74,18 @@ TEST_P(FenceTest, NoPacketIsLostToABriefLapseWhicheverThreadSendsIt) {
   ASSERT_EQ(bind(from.get(), source.raw(), source.size()), 0);
   Send(at_a_, kA, kPeer, a->mark());
   ASSERT_EQ(Count(at_peer_, 1), 1) << "or the rest would wait out the lapse for the peer's MAC address";
+  // The length of the lapse is judged by a clock that stands still, so no stall of the host can prolong it.
+  static const Instant kLapsedAt = Now();
   for (const unsigned helpers : {0, 2}) {
-    PacketSender sender(helpers, log_, nullptr);
+    PacketSender sender(helpers, log_, nullptr, [] { return kLapsedAt + 10ms; });
     const auto set_fence = [&](Instant deadline) {
-      a->SetFence(deadline);
+      a->SetFenceAsOf(kLapsedAt + 10ms, deadline);
       sender.threads().set_fence(deadline);
       sender.Flush(Now());
     };
     for (int i = 0; i < kPackets; ++i)
       sender.Queue({{{source.address(), peer.address(), kPort}, AsBytes("packet")}, from.get(), a->mark()});
-    set_fence(Now());
+    set_fence(kLapsedAt);
     std::this_thread::sleep_for(10ms);
     set_fence(kNever);
     EXPECT_TRUE(Eventually([&] { return sender.Flush(Now()), sender.backlog() == 0; }));

@@ -19,7 +19,7 @@ class Untouched : public Kernel {
  public:
   explicit Untouched(std::function<void()> on_answered) : on_answered_(std::move(on_answered)) {}
 
-  void SetFence(Instant) override {}
+  void SetFenceAsOf(Instant, Instant) override {}
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {
     probing_ = true;
@@ -71,8 +71,8 @@ class Managed : public Kernel {
     return status;
   }
 
-  void SetFence(Instant deadline) override {
-    if (fence_.SetDeadline(deadline, Now())) Request(announce_);
+  void SetFenceAsOf(Instant now, Instant deadline) override {
+    if (fence_.SetDeadline(deadline, now)) Request(announce_);
   }
 
   void HoldAddresses(Side side, bool hold) override {

@@ -8,6 +8,7 @@
 #include "base/event_log.h"
 #include "base/time.h"
 #include "host/kernel/config.h"
+#include "host/system/clock.h"
 
 namespace hitless::host::kernel {
 
@@ -24,7 +25,8 @@ class Kernel {
   // Closes the fence and gives up the addresses. The fence and the rules stay.
   virtual ~Kernel() = default;
 
-  virtual void SetFence(Instant deadline) = 0;
+  void SetFence(Instant deadline) { SetFenceAsOf(Now(), deadline); }
+  virtual void SetFenceAsOf(Instant now, Instant deadline) = 0;
   virtual void HoldAddresses(Side side, bool hold) = 0;
   virtual void ProbeSegment() = 0;
   // See lacks_route.

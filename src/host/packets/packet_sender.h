@@ -11,8 +11,9 @@ namespace hitless::host {
 // that is in no hurry waits a moment for another to the same peer, if that peer is busy enough for one to be likely.
 class PacketSender {
  public:
-  PacketSender(unsigned threads, EventLog& log, PacketThreads::Receive receive)
-      : log_(log), threads_(threads, std::bind_front(&PacketSender::Note, this), std::move(receive)) {}
+  PacketSender(unsigned threads, EventLog& log, PacketThreads::Receive receive,
+               PacketThreads::FenceClock fence_clock = Now)
+      : log_(log), threads_(threads, std::bind_front(&PacketSender::Note, this), std::move(receive), fence_clock) {}
 
   // Each queue should have sockets of its own.
   unsigned QueueFor(const IpAddress& peer) const { return QueueOf(PeerQueueOf(peer)); }

@@ -26,9 +26,11 @@ constexpr uint64_t Bit(unsigned number) { return uint64_t{1} << number; }
 
 }  // namespace
 
-PacketThreads::PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive)
+PacketThreads::PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive,
+                             FenceClock fence_clock)
     : on_sent_(std::move(on_sent)),
       receive_(std::move(receive)),
+      fence_clock_(fence_clock),
       queues_(std::max(1u, kQueuesPerThread * threads)),
       served_at_last_look_(queues_.size()),
       threads_(threads) {
@@ -72,7 +74,7 @@ bool PacketThreads::Help() {
 
 // The count changes first, so that no packet of the last opening sees the new deadline.
 void PacketThreads::set_fence(Instant deadline) {
-  if (IsLeaseLost() && Now() - kernel::kBriefLapse < deadline) ++opening_;
+  if (IsLeaseLost() && fence_clock_() - kernel::kBriefLapse < deadline) ++opening_;
   fence_ = deadline;
 }
 
@@ -156,11 +158,11 @@ Duration PacketThreads::UnclaimedWork() const {
 // A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what is being sent. That is no
 // ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long afterwards.
 bool PacketThreads::IsLeaseInDoubt() const {
-  const Instant now = Now(), fence = fence_;
+  const Instant now = fence_clock_(), fence = fence_;
   return now + kernel::kLeaseMargin >= fence && now - kernel::kBriefLapse < fence;
 }
 
 // The kernel's fence would drop them, but a host need not have one.
-bool PacketThreads::IsLeaseLost() const { return Now() - kernel::kBriefLapse >= fence_.load(); }
+bool PacketThreads::IsLeaseLost() const { return fence_clock_() - kernel::kBriefLapse >= fence_.load(); }
 
 }  // namespace hitless::host

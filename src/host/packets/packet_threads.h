@@ -4,6 +4,7 @@
 
 #include "host/packets/peer_socket.h"
 #include "host/packets/send_queue.h"
+#include "host/system/clock.h"
 #include "host/system/semaphore.h"
 
 namespace hitless::host {
@@ -18,8 +19,11 @@ class PacketThreads {
   // Reads what has arrived, and returns whether more may be waiting.
   using Receive = std::function<bool(ReceiveSpace&)>;
 
-  // Both functions are called on whichever thread does the work.
-  PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive);
+  using FenceClock = Instant (*)();
+
+  // The functions are called on whichever thread does the work.
+  PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive,
+                FenceClock fence_clock = Now);
   ~PacketThreads();
 
   unsigned queue_count() const { return static_cast<unsigned>(queues_.size()); }
@@ -67,6 +71,7 @@ class PacketThreads {
 
   const std::function<void(const SendOutcome&)> on_sent_;
   const Receive receive_;
+  const FenceClock fence_clock_;
   std::deque<SendQueue> queues_;
   std::vector<std::optional<uint64_t>> served_at_last_look_;
   std::optional<uint64_t> steps_at_last_look_;

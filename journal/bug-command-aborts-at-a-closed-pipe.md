@@ -1,6 +1,6 @@
 # A command aborts when its reader has gone
 
-Review: new, found by [following the runbook](../docs/results/procedures.md). Status: mended.
+Review: new, found by [following the runbook](procedures-followed.md). Status: mended.
 
 **How it showed.** `hitless associations | head` ended with "terminate called after throwing an instance of 'std::system_error'" and SIGABRT. The gateway is not affected.
 

@@ -1,6 +1,6 @@
 # `drain` refused because of an association that had just opened
 
-Review: new, found by [following the runbook](../docs/results/procedures.md). Status: mended.
+Review: new, found by [following the runbook](procedures-followed.md). Status: mended.
 
 **How it showed.** With adoption and 16 new associations a second, `drain` twice said that one exposed association could stall for 63 s, and `doctor` once warned of one. A moment later there was none.
 

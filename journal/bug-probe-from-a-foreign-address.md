@@ -1,6 +1,6 @@
 # A probe from an address that its association lacks ends that association
 
-Review: new, found by [following the runbook](../docs/results/procedures.md). Status: mended.
+Review: new, found by [following the runbook](procedures-followed.md). Status: mended.
 
 **How it showed.** Both machines were given a second service address, one at a time, as the runbook says for renumbering. Five old associations then ended in 10 s: "the peer does not know it".
 No fault is needed. It is enough that one peer's associations differ in our addresses, as with two listeners that have different `local_addresses`. c223497 passes the test.

@@ -1,22 +1,22 @@
 # The documented procedures, followed under load
 
-Someone who wrote none of the code followed [operations.md](../operations.md) and [the runbook](../runbook.md) at 36d93bf, on a site of [the rig](../../tests/promises/README.md).
+Someone who wrote none of the code followed [operations.md](../docs/operations.md) and [the runbook](../docs/runbook.md) at 36d93bf, on a site of [the rig](../tests/promises/README.md).
 It carried 400 associations and 8,000 messages a second each way, and every message was checked. The commands were the documents', with this site's addresses.
 SIGTERM and a new process stood in for `systemctl`. A ✓ means that no call dropped, no message waited for 3 s, and the commands said what the documents do. "And a cut" means that the primary then lost power.
 
-**One procedure dropped calls: adding a service address.** That is mended. The runs are listed in [the verdict](promises/36d93bf.md).
+**One procedure dropped calls: adding a service address.** That is mended.
 
-Fourteen of the procedures, that one among them, were then run twice more. No call dropped in either run. In the first, `drain` twice [refused without cause](../../journal/bug-drain-refuses-for-a-new-association.md).
+Fourteen of the procedures, that one among them, were then run twice more. No call dropped in either run. In the first, `drain` twice [refused without cause](bug-drain-refuses-for-a-new-association.md).
 The second, at c9d0259 with the fixes from 33e336e to 5635130, passed.
 
-`make package` and the stages `library`, `documents` and `stp` of `tests/fresh` passed at a8ce2a8, after they had found that [the fence did not load on Linux 7](../../journal/bug-fence-refused-by-newer-kernels.md).
+`make package` and the stages `library`, `documents` and `stp` of `tests/fresh` passed at a8ce2a8, after they had found that [the fence did not load on Linux 7](bug-fence-refused-by-newer-kernels.md).
 
 | procedure | how it was run | result |
 | --- | --- | --- |
 | **operations.md** | | |
 | `init`; restarting the arbiter | twice into one folder | ✓ |
 | With etcd | three members, TLS, authentication, `add-user.sh` | ✓ |
-| `doctor`, `status`, `associations`, `peers`, `history`, `capture` | on both machines, with `--json`, `--watch` and each filter; `capture` into tshark | ✓, but piped into `head`, `associations` [aborted](../../journal/bug-command-aborts-at-a-closed-pipe.md) (mended). Its example lacked a column (mended). |
+| `doctor`, `status`, `associations`, `peers`, `history`, `capture` | on both machines, with `--json`, `--watch` and each filter; `capture` into tshark | ✓, but piped into `head`, `associations` [aborted](bug-command-aborts-at-a-closed-pipe.md) (mended). Its example lacked a column (mended). |
 | `reset`, `block`, `unblock` | by name, on the standby; the block through a cut | ✓; only that peer's calls ended |
 | `switchover`, `--to`; `drain && poweroff` | each role, and while unprotected | ✓ |
 | `maintenance on`, `off` | through a reboot and a takeover | ✓. Once, 0.2 s after its return, the pair was unprotected again for 70 ms. |
@@ -31,7 +31,7 @@ The second, at c9d0259 with the fixes from 33e336e to 5635130, passed.
 | NoPrimary | both stopped; no arbiter; the mate with the only state away | No call dropped. Messages waited 3 to 7.5 s, the outage included. |
 | NoPrimary, `begin-alone` | both disks and the arbiter emptied | As written; the calls had ended before. |
 | Unfit | `limits`, `listeners`, `keys`, `standby-peers`, `standby-disk` | ✓. `status` has words, and not those names (mended). |
-| Unfit, renumbering | a second service address, by drain and restart | **[Five calls dropped](../../journal/bug-probe-from-a-foreign-address.md)** (mended), and one close was aborted. ✓ in both later runs. The old address was not removed. |
+| Unfit, renumbering | a second service address, by drain and restart | **[Five calls dropped](bug-probe-from-a-foreign-address.md)** (mended), and one close was aborted. ✓ in both later runs. The old address was not removed. |
 | NodeDown | a machine with an empty disk; and a cut | ✓ |
 | SideVacant, NoSpareLeft | a spare, `reclaim`; `reclaim --force` with both holders dead | ✓; the latter began a new lineage, as written |
 | ArbiterUnreachable | `doctor`, `etcdctl` | Without `--user`, a sound etcd looked unhealthy (mended). |

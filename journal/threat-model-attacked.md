@@ -1,6 +1,6 @@
 # An attack on the threat model
 
-Somebody who wrote none of the fixes went through [the threat model](../threat-model.md) at 82d8948, in about a quarter of an hour on a busy host.
+Somebody who wrote none of the fixes went through [the threat model](../docs/threat-model.md) at 82d8948, in about a quarter of an hour on a busy host.
 **Not every line holds, and many had no new attack.** Every test case that it names was run again, and passed. The fuzzers were not run.
 The line about the status, and etcd's password, were attacked again at 60c4de4. The three broken lines are still broken.
 
@@ -36,20 +36,20 @@ The *flood* was 54,000 packets in 6 s at both machines. Half were INITs from 40 
 
 | it cannot | verdict |
 | --- | --- |
-| crash the gateway | held: 4,000 new seeds of the hostile peers, and faults planted in a dial and in a restart, all in the engine alone. [A memory error would still take both machines](../../journal/bug-one-packet-crashes-both.md) |
+| crash the gateway | held: 4,000 new seeds of the hostile peers, and faults planted in a dial and in a restart, all in the engine alone. [A memory error would still take both machines](bug-one-packet-crashes-both.md) |
 | end another's association by feigning an old WAL | tests only |
 | exceed an association's bounds | tests only |
 | buy unbounded work | tests only |
-| take more than its share | **broken** for the application's queue: [the others wait behind it](../../journal/bug-one-peer-takes-more-than-its-share.md). Held for the loop: that rogue drill |
+| take more than its share | **broken** for the application's queue: [the others wait behind it](bug-one-peer-takes-more-than-its-share.md). Held for the loop: that rogue drill |
 | try that unnoticed | tests only |
 | take all the associations | tests only |
 | take all of `receive_memory` | tests only |
-| take all of `send_memory` | **broken** [where the application's library does not keep the limit](../../journal/bug-one-application-locks-out-another.md), for that application's part |
+| take all of `send_memory` | **broken** [where the application's library does not keep the limit](bug-one-application-locks-out-another.md), for that application's part |
 | lock out another by naming its address | tests only |
 | take another's association or address | held: a bystander lived through those 4,000 seeds |
 | have DATA sent to an address that is not its own | tests only |
 | keep a broken primary in its role | tests only |
-| have more than one vote | tests only. But with adoption [its one vote forces a switchover](../../journal/bug-one-peer-passes-for-many.md) |
+| have more than one vote | tests only. But with adoption [its one vote forces a switchover](bug-one-peer-passes-for-many.md) |
 | keep a cut-off machine in service | tests only |
 | come back once it is blocked | held: it dialled again after the primary was killed |
 | read the status on a shared interface | held: a caller outside `monitors`; without them, one in the service's subnet and one behind a router. One in a subnet that is only for management still can, as the known limits say |
@@ -88,7 +88,7 @@ The *flood* was 54,000 packets in 6 s at both machines. Half were INITs from 40 
 | attach as another over the Unix socket | held: one application's `user` gave another's name |
 | go on with a replaced key | held: the reproducer |
 | use up another's send memory or connections | held: both reproducers |
-| keep the role moving | **broken** in part: it [still forces switchovers](../../journal/bug-one-application-moves-the-role.md), ever more rarely |
+| keep the role moving | **broken** in part: it [still forces switchovers](bug-one-application-moves-the-role.md), ever more rarely |
 | hang the gateway by what it encloses | tests only |
 | change anything with a malformed frame | tests only |
 
@@ -96,9 +96,9 @@ The *flood* was 54,000 packets in 6 s at both machines. Half were INITs from 40 
 
 | it cannot | verdict |
 | --- | --- |
-| hang `hitless exec`, or use up its descriptors | held: the reproducer, in its three forms. [A flood can delay it](../../journal/bug-local-users.md) |
+| hang `hitless exec`, or use up its descriptors | held: the reproducer, in its three forms. [A flood can delay it](bug-local-users.md) |
 | have bird announce the addresses | held: the reproducer |
-| attach as an application whose `user` it is not | held: a member of the socket's group, also as root of its own user namespace. But spares.md [gave that group the keys](../../journal/bug-local-users.md), which is mended |
+| attach as an application whose `user` it is not | held: a member of the socket's group, also as root of its own user namespace. But spares.md [gave that group the keys](bug-local-users.md), which is mended |
 | read a capture | held: it was written over a file that all could read |
 
 What is trusted, and the known limits, were only read.

@@ -45,11 +45,11 @@ size_t Outbox::Take(size_t width, std::vector<Position>& batch) {
   batch.clear();
   size_t bytes = 0;
   const auto has_room = [&] { return batch.size() < kMostInBatch && bytes < kMostBytesInBatch; };
-  // Each queue's turn comes once in a few batches, however many are waiting.
-  const size_t turn = std::clamp<size_t>(kMostInBatch / std::max<size_t>(ready_.size(), 1), 1, kMostFromOneQueue);
   size_t taken = 0;
   for (width = std::min(width, ready_.size()); taken < width && has_room(); ++taken) {
     std::deque<Position>& messages = queues_[ready_.front()].messages;
+    // Its part of one batch. So each queue's turn comes once in a few batches, however many are waiting.
+    const size_t turn = std::clamp<size_t>(kMostInBatch * messages.size() / queued_, 1, kMostFromOneQueue);
     for (size_t count = 0; count < turn && !messages.empty() && has_room(); ++count) {
       bytes += schedule_[messages.front()].size;
       batch.push_back(messages.front());

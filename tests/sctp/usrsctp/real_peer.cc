@@ -98,6 +98,11 @@ void RealPeer::SendWhileItsTimerFires(size_t size) {
   timer.join();
 }
 
+void RealPeer::SetLongestTimeout(Duration timeout) {
+  const sctp_rtoinfo timeouts{.srto_max = static_cast<uint32_t>(timeout / 1ms)};
+  HITLESS_ASSERT(usrsctp_setsockopt(socket_, IPPROTO_SCTP, SCTP_RTOINFO, &timeouts, sizeof timeouts) == 0);
+}
+
 void RealPeer::Shutdown() { usrsctp_shutdown(socket_, SHUT_WR); }
 
 void RealPeer::Receive(ByteView packet) { usrsctp_conninput(this, packet.data(), packet.size(), 0); }

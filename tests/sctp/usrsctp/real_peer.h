@@ -26,6 +26,7 @@ class RealPeer {
   // Sends a message of several packets, and has its timer thread wait for the association meanwhile, with a
   // retransmission timer that has just run out. A starved host does that by chance.
   void SendWhileItsTimerFires(size_t size);
+  void SetLongestTimeout(Duration timeout);
   void Shutdown();
   void Receive(ByteView packet);
   bool is_open() const;

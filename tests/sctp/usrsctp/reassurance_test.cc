@@ -120,6 +120,7 @@ TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
 // journal/bug-messages-missing-in-surge.md
 TEST_F(RealUsrsctp, StarvedPeerKeepsWhatWasNeverSackedForSecondsAndThenDeliversItAll) {
   RealPeer& peer = AddPeer();
+  peer.SetLongestTimeout(400ms);  // as in `surge`. With carrier timers it may abort between two of its heartbeats.
   Run(100ms);
   Bytes answer;
   loses_outbound = [&](const Bytes& packet) { return Has(packet, kHeartbeatAck) && !(answer = packet).empty(); };

@@ -54,6 +54,7 @@ Outcome Arbiter(const ArbiterOptions& options) {
   if (const absl::Status status = ReadKeys(options, config); !status.ok()) {
     return absl::InvalidArgumentError(status.message());
   }
+  host::FavourThreads(host::kArbitersNiceness);
   host::Log log(host::LogFormat::kText, "arbiter");
   const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
   if (server.ok()) host::TellReady();

@@ -39,7 +39,7 @@ absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals, host:
 
 host::FileDescriptor PrepareProcess(const host::Config& config) {
   host::FileDescriptor signals = host::CatchSignals({SIGTERM, SIGINT, SIGHUP});
-  if (config.realtime_priority > 0) host::FavourThreads();
+  if (config.realtime_priority > 0) host::FavourThreads(host::kGatewaysNiceness);
   host::TuneAllocator();
   return signals;
 }

@@ -23,6 +23,12 @@ TEST(Starvation, NeighboursThatHoldUpNoThreadStarveNothing) {
   EXPECT_EQ(After(starvation, 50, {.cores = 2, .others = 1.4, .thread_waited = 0.2, .thread_ran = 0.3}), kBusy);
 }
 
+// The loop runs in real time, and a second gateway's loop takes most of what it leaves.
+TEST(Starvation, ThreadThatHardlyRunsIsStarvedByFewerNeighbours) {
+  Starvation starvation;
+  EXPECT_EQ(After(starvation, 2, {.cores = 1, .others = 0.3, .thread_waited = 0.9, .thread_ran = 0.04}), kStarved);
+}
+
 TEST(Starvation, LastsUntilTheNeighboursLeaveSomeTime) {
   Starvation starvation;
   const Starvation::Usage idle{.cores = 2, .idle = 1.2};

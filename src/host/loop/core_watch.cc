@@ -42,9 +42,10 @@ pair::Processor CoreWatch::Look(Instant now) {
   const double passed = Milliseconds(now - std::exchange(read_at_, now)) / 1000;
   const Totals before = std::exchange(totals_, Read());
   if (is_first || totals_.cores != before.cores) return starvation_.processor();
-  Starvation::Usage usage{.cores = totals_.cores,
-                          .idle = (totals_.idle - before.idle) / passed,
-                          .others = (totals_.programs - before.programs - (totals_.own - before.own)) / passed};
+  const double programs = totals_.programs - before.programs, interrupts = totals_.interrupts - before.interrupts;
+  const double own = programs > 0 ? (totals_.own - before.own) * programs / (programs + interrupts) : 0;
+  Starvation::Usage usage{
+      .cores = totals_.cores, .idle = (totals_.idle - before.idle) / passed, .others = (programs - own) / passed};
   // A loop that runs in real time never waits, and a sum would let it hide the threads that do.
   for (size_t thread = 0; thread < totals_.threads.size(); ++thread) {
     const double waited = (totals_.threads[thread].waited - before.threads[thread].waited) / passed;
@@ -91,11 +92,12 @@ void CoreWatch::AddCores(Totals& totals) const {
   for (absl::string_view line : absl::StrSplit(ReadFromStart(stat_, text), '\n')) {
     if (!absl::ConsumePrefix(&line, "cpu")) break;
     if (absl::StartsWith(line, " ")) continue;  // the sum of them all
-    const auto [core, user, nice, system, idle, awaiting_disk] = NumbersIn<6>(line);
+    const auto [core, user, nice, system, idle, awaiting_disk, hard, soft] = NumbersIn<8>(line);
     if (!CPU_ISSET(static_cast<size_t>(core), &ours)) continue;
     ++totals.cores;
     totals.idle += (idle + awaiting_disk) / per_second;
     totals.programs += (user + nice + system) / per_second;
+    totals.interrupts += (hard + soft) / per_second;
   }
 }
 

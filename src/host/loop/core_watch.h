@@ -24,7 +24,8 @@ class CoreWatch {
     double cores = 0;
     double idle = 0;
     double programs = 0;  // this one too
-    double own = 0;
+    double interrupts = 0;
+    double own = 0;  // with the interrupts that it met
     std::vector<Thread> threads;
   };
 

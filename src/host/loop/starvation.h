@@ -9,8 +9,9 @@ namespace hitless::host {
 
 // Tells a node that is starved of its cores from one that is overloaded; see journal/starved-or-overloaded.md.
 //
-// Threads wait for a core in either case. But a node is starved only if other programs have most of the cores' time.
-// It then stays so until they leave some, because what it does about it keeps its threads from waiting.
+// Threads wait for a core in either case. But a node is starved only if other programs have most of the cores' time,
+// or have some while a thread hardly runs at all. It then stays so until they leave some, because what it does about it
+// keeps its threads from waiting.
 class Starvation {
  public:
   // Over one interval, each as a share of its length.
@@ -24,7 +25,8 @@ class Starvation {
   static constexpr Duration kInterval = 100ms;
 
   void Note(const Usage& usage) {
-    const bool is_crowded = usage.idle < kLeastIdle && usage.others > usage.cores / (starved_ ? 8 : 2);
+    const bool hardly_runs = usage.thread_waited > 8 * usage.thread_ran;
+    const bool is_crowded = usage.idle < kLeastIdle && usage.others > usage.cores / (starved_ || hardly_runs ? 8 : 2);
     const bool waits = usage.thread_waited > std::max(kLeastWait, 2 * usage.thread_ran);
     hungry_intervals_ = is_crowded && waits ? hungry_intervals_ + 1 : 0;
     uncrowded_intervals_ = is_crowded ? 0 : uncrowded_intervals_ + 1;

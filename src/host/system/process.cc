@@ -64,11 +64,10 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
   return pthread_setschedparam(thread, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
-void FavourThreads() {
-  constexpr int kNiceness = -10;
-  setpriority(PRIO_PROCESS, 0, kNiceness);
+void FavourThreads(int niceness) {
+  setpriority(PRIO_PROCESS, 0, niceness);
   // Where the kernel groups processes by session, that counts only within the group. A shell's session is not ours.
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceness;
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << niceness;
 }
 
 void UnshareMemory() {

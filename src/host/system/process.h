@@ -19,8 +19,11 @@ absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);
 // SCHED_FIFO, or back to the ordinary class if `priority` is 0. Threads that it starts do not inherit it.
 bool SetRealtimePriority(pthread_t thread, int priority);
 
-// Gives this thread, and those that it starts, nine times an ordinary share of a contended core, if that is permitted.
-void FavourThreads();
+// Gives this thread, and those that it starts, more than an ordinary share of a contended core, if that is permitted.
+void FavourThreads(int niceness);
+constexpr int kGatewaysNiceness = -10;
+// An arbiter may share a core with gateways. It needs little time, but if they starve it no standby can take over.
+constexpr int kArbitersNiceness = -20;
 
 // Keeps the program's code in memory, if that is permitted: a takeover runs code that has lain unused for months, and
 // must not wait for the disk to bring it back.

@@ -235,3 +235,29 @@ A program under `hitless exec` has read a message, and still writes to that peer
 
 The calls are the same for as long as we care to wait. To keep the association gives the peer an answer with a hole in the second history, and to shut it down drops a call in the first.
 We shut it down, and say so. A signaling protocol's peer can tell a missing message by itself, so that association is kept.
+
+## A peer aborts if nothing can be stored for long
+
+usrsctp aborts after 30 sends of one chunk, whatever it is told, and sends the next as soon as that one is acknowledged. An acknowledgement, in a gap block too, promises that the chunk will be delivered.
+So to keep an association is to store a chunk of the peer's choice in every 30 timeouts, until the application has read it.
+
+1. The application reads again just before the last of any finite store is used.
+2. It reads again a little later.
+
+Nothing tells them apart until the store is full, and then the gateway must refuse a chunk 30 times or break its promise. It refuses. The same holds for an application that reads, if so many peers have each begun a large message that all of them do not fit:
+no fragment can be freed before its message is whole, and each peer decides how slowly it finishes.
+
+The operator sets the store's size, `receive_memory`. We take a lone probe at its 24th send, so a gateway that sees every copy could last at most a quarter longer on the same reserve. To spill to the disk would be a larger store with the same end.
+The application is told of each abort, and nothing that was acknowledged is lost.
+
+## A path that drops large packets and IP fragments, under a message that has been cut
+
+A chunk has been sent and not acknowledged. The path then passes neither a packet of its size nor fragments.
+
+1. The chunk was lost, and later TSNs have arrived.
+2. The chunk is only delayed, and no later one has arrived.
+
+In the first history its bytes must travel under that one TSN, as the next is taken, and a chunk cannot span packets (RFC 9260, 6.9). Nothing can carry them.
+The second looks like a loss in which the message could be cut anew. But the peer would keep whichever copy came first, and join the old chunk with the new ones after it, so that it reads a message that was never sent.
+
+Only to cut every message for the smallest MTU of all would avoid this, and a path can narrow below any size. The association fails, the log shows `message_cannot_pass`, and the sends come back.

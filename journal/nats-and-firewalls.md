@@ -39,4 +39,5 @@ The changes were measured together. The second column comes from their unit test
 
 ## Left
 
-- A path that narrows under a large message ends that association. Only fragmenting by IP at the source could save it.
+- A path that narrowed under a large message used to end that association. The gateway now cuts such packets into IP fragments itself, since Linux has no option for the MTU of one IPv4 packet,
+  and a route with that MTU would have to be added and removed on both machines. What is left is [a limit](limits.md#a-path-that-drops-large-packets-and-ip-fragments-under-a-message-that-has-been-cut).

@@ -61,7 +61,7 @@ struct Emit {
   static constexpr uint8_t kType = 5;
   Epoch epoch;
   sctp::Datagram datagram;
-  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagram); }
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagram, Appended(self.datagram.mtu)); }
 };
 
 // The primary's last word in a switchover. After it the connection runs the other way, from position zero.

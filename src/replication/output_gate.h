@@ -15,7 +15,7 @@ namespace hitless::replication {
 struct ToPeer {
   static constexpr uint8_t kType = 1;
   sctp::Datagram datagram;
-  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.datagram.may_wait); }
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.datagram.may_wait, self.datagram.mtu); }
 };
 
 struct ToApplication {

@@ -1,6 +1,7 @@
 #include "host/packets/gso_batches.h"
 #include "host/packets/peer_socket.h"
 #include "site.h"
+#include "wire/ip_fragments.h"
 
 namespace hitless::host::kernel {
 namespace {
@@ -61,6 +62,28 @@ TEST_P(NarrowPath, GsoBatchThatDoesNotFitTheInterfaceGoesPacketByPacket) {
     ReceiveSpace space;
     return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;
   }));
+}
+
+TEST_P(NarrowPath, FragmentsThatWeCutAreJoinedByTheFarHost) {
+  for (const sctp::Transport transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
+    const PeerSocket sender = Open(a_, Address(kA), transport), receiver = Open(far_, Beyond(2), transport);
+    wire::IpEnvelope envelope{.source = sender.local(), .destination = receiver.local(), .dscp = 46};
+    if (transport == sctp::Transport::kUdp) envelope.udp = {kUdpPort, kUdpPort};
+    Bytes packet(1452), joined;
+    for (size_t at = 0; at < packet.size(); ++at) packet[at] = at % 251;
+    ReceiveSpace space;
+    EXPECT_TRUE(Eventually([&] {
+      for (const Bytes& fragment : wire::CutIntoFragments(envelope, packet, 600)) {
+        EXPECT_LE(fragment.size(), 600u);
+        const SocketAddress destination(receiver.local(), 0);
+        sendto(sender.fragment_sender(), fragment.data(), fragment.size(), 0, destination.raw(), destination.size());
+      }
+      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [&](std::span<const sctp::Datagram> datagrams) {
+        joined.assign(datagrams[0].packet.begin(), datagrams[0].packet.end());
+      }) > 0;
+    }));
+    EXPECT_EQ(joined, packet);
+  }
 }
 
 TEST_P(NarrowPath, PacketToAMulticastGroupIsNotTakenForOurs) {

@@ -1,5 +1,8 @@
 """Firewalls at either end, and a path that drops large packets."""
 
+from contextlib import closing
+
+from far_peer import FarPeer, load_rules
 from networks import (
     BLACK_HOLE,
     DROPS_WHAT_IS_INVALID,
@@ -34,3 +37,13 @@ def test_peer_whose_firewall_passes_only_replies(make_site, stack, fault):
 @EVERY_STACK
 def test_large_messages_pass_a_path_that_drops_large_packets(make_site, stack):
     expect_to_survive(start_site(make_site, BLACK_HOLE), "crash", stack, size=3000)
+
+
+@EVERY_STACK
+def test_large_messages_pass_a_path_that_narrows_under_them(make_site, stack):
+    site = start_site(make_site)
+    site.start()
+    with closing(FarPeer(site, site.router, stack, size=3000)) as peer:
+        peer.await_echoes(20)
+        load_rules(site.router, BLACK_HOLE)
+        peer.expect_every_echo()

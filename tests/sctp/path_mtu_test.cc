@@ -18,7 +18,9 @@ class BlackHole : public ::testing::Test, protected GatewayAndPeer {
   // The peer answers whatever passes the path.
   void Run(Duration duration) {
     for (const Instant end = gateway.now() + duration; gateway.now() < end; gateway.Advance(10ms)) {
-      std::erase_if(gateway.sent, [&](const SentPacket& packet) { return packet.bytes.size() > PacketSizeFor(mtu); });
+      std::erase_if(gateway.sent, [&](const SentPacket& packet) {
+        return packet.mtu != 0 ? drops_fragments || packet.mtu > mtu : packet.bytes.size() > PacketSizeFor(mtu);
+      });
       const bool had_data = NoteData();
       peer.AnswerEveryHeartbeat();
       if (had_data) peer.Send(peer.Sack(received));
@@ -35,6 +37,7 @@ class BlackHole : public ::testing::Test, protected GatewayAndPeer {
   bool Logged(std::string_view event) const { return absl::c_linear_search(gateway.events, event); }
 
   uint16_t mtu = 1500;
+  bool drops_fragments = true;
   uint32_t received = 0;
 
  private:
@@ -84,6 +87,17 @@ TEST_F(BlackHole, ThatOpensLaterOnlyDelaysSmallMessages) {
   Run(3s);
   EXPECT_TRUE(AllAcknowledged());
   EXPECT_EQ(gateway.counters.narrow_paths, 1u);
+}
+
+TEST_F(BlackHole, ThatOpensUnderALargeMessageIsPassedByIpFragments) {
+  Open();
+  Run(1s);
+  mtu = 1400;
+  drops_fragments = false;
+  Send(5, 3000);
+  Run(3s);
+  EXPECT_TRUE(AllAcknowledged());
+  EXPECT_FALSE(Logged("message_cannot_pass"));
 }
 
 TEST_F(BlackHole, MessageThatCannotPassIsReportedAndFailsItsAssociationOnAPair) {

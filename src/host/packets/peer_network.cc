@@ -4,6 +4,8 @@
 
 #include "host/config/parts.h"
 #include "host/kernel/layout.h"
+#include "sctp/state/control.h"
+#include "wire/ip_fragments.h"
 
 namespace hitless::host {
 namespace {
@@ -124,6 +126,7 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
+    if (datagram.mtu != 0 && socket->fragment_sender() >= 0) return SendInFragments(*socket, datagram, mark);
     const unsigned queue = sender_.QueueFor(datagram.route.remote);
     const auto rings = rings_.find(socket);
     FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
@@ -132,6 +135,19 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +
                    " over an association's transport; do both machines have the same configuration?");
+  }
+}
+
+void PeerNetwork::SendInFragments(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark) {
+  const sctp::Route& route = datagram.route;
+  wire::IpEnvelope envelope{
+      .source = route.local, .destination = route.remote, .dscp = datagram.dscp, .identification = ++last_fragmented_};
+  if (datagram.hop_limit != 0) envelope.hop_limit = datagram.hop_limit;
+  if (route.transport == sctp::Transport::kUdp) envelope.udp = {socket.udp_port(), route.remote_udp_port};
+  const sctp::Route bare{.local = route.local, .remote = route.remote, .transport = sctp::Transport::kIp};
+  const uint16_t mtu = std::max(datagram.mtu, sctp::kMinPathMtu);
+  for (const Bytes& fragment : wire::CutIntoFragments(envelope, datagram.packet, mtu)) {
+    sender_.Queue({{bare, fragment}, socket.fragment_sender(), mark, nullptr, sender_.threads().opening()});
   }
 }
 

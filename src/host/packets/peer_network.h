@@ -9,6 +9,7 @@
 #include "host/packets/intake.h"
 #include "host/packets/packet_ring.h"
 #include "host/packets/packet_sender.h"
+#include "host/system/secure_random.h"
 #include "node/load_controller.h"
 
 namespace hitless::host {
@@ -54,6 +55,7 @@ class PeerNetwork {
   absl::Status OpenRings(const Config& config);
   absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
   void AddIntake(int descriptor, Intake::Read read);
+  void SendInFragments(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 
   EventLoop& loop_;
@@ -75,7 +77,8 @@ class PeerNetwork {
   node::Pace pace_;
   std::deque<Watch> handshake_watches_;
   std::deque<Watch> error_watches_;
-  uint64_t marked_ = 0;  // so many packets had been queued
+  uint32_t last_fragmented_ = static_cast<uint32_t>(RandomNumber());  // its IP identification
+  uint64_t marked_ = 0;                                               // so many packets had been queued
   Instant marked_at_;
   Instant progress_at_;
   PacketSender sender_;  // last, since its threads use the rest

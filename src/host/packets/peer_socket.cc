@@ -96,7 +96,7 @@ size_t ReceiveSpace::Fill(int socket) {
 
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                             unsigned senders, EventLog& log) {
-  PeerSocket socket(local, transport);
+  PeerSocket socket(local, transport, udp_port);
   absl::Status status;
   for (const Queue queue : kQueues) {
     if (status.ok()) status = socket.Bind(queue, udp_port);
@@ -106,6 +106,11 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.WatchChecksums();
   if (!status.ok()) return status;
+
+  if (auto raw = BindSocket({local, 0}, SOCK_RAW, IPPROTO_RAW); raw.ok()) {
+    socket.fragment_sender_ = *std::move(raw);
+    PrepareToSend(socket.fragment_sender(), local.family());
+  }
 
   bool roomy = true;
   for (const FileDescriptor& sender : socket.senders_) roomy &= PrepareToSend(sender.get(), local.family());

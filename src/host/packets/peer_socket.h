@@ -57,13 +57,17 @@ class PeerSocket {
   }
   const IpAddress& local() const { return local_; }
   sctp::Transport transport() const { return transport_; }
+  uint16_t udp_port() const { return udp_port_; }
   int descriptor(Queue queue = Queue::kEstablished) const { return sockets_[static_cast<size_t>(queue)].get(); }
   // Each of these only sends, for one thread at a time. A raw socket is locked while it sends. And a socket that the
   // loop watches would take the loop's lock for every packet that has left.
   int sender(unsigned number) const { return senders_[number].get(); }
+  // It sends whole IP packets. It is negative without the privilege for raw sockets.
+  int fragment_sender() const { return fragment_sender_.get(); }
 
  private:
-  PeerSocket(const IpAddress& local, sctp::Transport transport) : local_(local), transport_(transport) {}
+  PeerSocket(const IpAddress& local, sctp::Transport transport, uint16_t udp_port)
+      : local_(local), transport_(transport), udp_port_(udp_port) {}
 
   absl::StatusOr<FileDescriptor> NewSocket(uint16_t udp_port, bool shares_port) const;
   absl::Status Bind(Queue queue, uint16_t udp_port);
@@ -76,10 +80,12 @@ class PeerSocket {
 
   std::array<FileDescriptor, kQueues.size()> sockets_;  // by Queue
   std::vector<FileDescriptor> senders_;
+  FileDescriptor fragment_sender_;
   FileDescriptor error_taker_;
   std::unique_ptr<OmittedChecksums> omitted_checksums_;  // only directly over IP
   IpAddress local_;
   sctp::Transport transport_;
+  uint16_t udp_port_;
 };
 
 }  // namespace hitless::host

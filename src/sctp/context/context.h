@@ -77,12 +77,16 @@ struct Context {
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},
-            bool perishable = false) {
+            bool perishable = false, uint16_t mtu = 0) {
     ++counters.packets_sent;
     work += work::kPacketSent;
     const AssertionsThrow never(false);
-    const Datagram datagram{
-        .route = route, .packet = sealed_packet, .may_wait = may_wait, .dscp = dscp, .perishable = perishable};
+    const Datagram datagram{.route = route,
+                            .packet = sealed_packet,
+                            .may_wait = may_wait,
+                            .dscp = dscp,
+                            .perishable = perishable,
+                            .mtu = mtu};
     with != GateMark{} ? sink.SendWith(with, datagram) : sink.Send(datagram);
   }
 

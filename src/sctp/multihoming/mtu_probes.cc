@@ -39,7 +39,7 @@ bool MtuProbes::OnRepeatedTimeout(const Route& route) {
   if (limit == 0 || size <= tcb_.FragmentSizeFor(limit)) return true;
   context_.log.Write(Severity::kWarning, "message_cannot_pass",
                      fmt::format("A message to {} was cut for an MTU of {}, and its path now passes only {}. The "
-                                 "association will fail unless that is mended.",
+                                 "association will fail if that path drops IP fragments too.",
                                  NameOf(tcb_), tcb_.path_mtu(), limit));
   return false;
 }

@@ -17,7 +17,7 @@ class MtuProbes {
 
   // For a path that DATA would take. It is searched when it is first used, and every ten minutes after that.
   void KeepFresh(const Route& route);
-  // The earliest chunk has timed out again. Returns false if it is known to be too large for the path.
+  // The earliest chunk has timed out again. Returns false if it can pass only as IP fragments.
   bool OnRepeatedTimeout(const Route& route);
 
   static bool IsProbe(const HeartbeatInfo& info) { return info.padding != 0; }

@@ -58,7 +58,12 @@ void Bundler::AddCause(const Route& route, wire::ChunkType type, wire::CauseCode
 }
 
 void Bundler::EndPacket() {
-  if (packet_) context_.Send(route_, packet_->Seal(), may_wait_, control_.group.dscp, with_, perishable_);
+  if (!packet_) return;
+  const ByteView sealed = packet_->Seal();
+  // A chunk keeps its size once it has a TSN, whatever becomes of its path (RFC 9260, 7.3).
+  const uint16_t limit = context_.path_mtus.LimitOf(route_);
+  const bool fits = limit == 0 || sealed.size() <= PacketSizeFor(limit);
+  context_.Send(route_, sealed, may_wait_, control_.group.dscp, with_, perishable_, fits ? 0 : limit);
   packet_.reset();
 }
 

@@ -80,7 +80,8 @@ void Gateway::Send(const Datagram& datagram) {
   gated_.push_back({.route = datagram.route,
                     .bytes = {datagram.packet.begin(), datagram.packet.end()},
                     .may_wait = datagram.may_wait,
-                    .dscp = datagram.dscp});
+                    .dscp = datagram.dscp,
+                    .mtu = datagram.mtu});
 }
 
 void Gateway::SendAfterBarrier(const Datagram& datagram) {

@@ -65,6 +65,7 @@ struct SentPacket {
   uint8_t dscp = 0;
   GateMark with{};  // the turn that it leaves with, if not its own
   bool perishable = false;
+  uint16_t mtu = 0;
 };
 
 // A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.

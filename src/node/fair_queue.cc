@@ -13,6 +13,8 @@ constexpr Share::Rate kWastersRate = {.percent = 5, .saved_for = kPeerRate.saved
 // Some 4,000 handshakes a second, and as many at once.
 constexpr Share::Rate kSourceRate = {.percent = 10, .saved_for = 1s};
 constexpr Share::Rate kStrangersRate = {.percent = 25, .saved_for = 200ms};
+// Some 1,200 a second, so that even lasting overload keeps no peer out for good.
+constexpr Share::Rate kInitsRateIfBehind = {.percent = 1, .saved_for = 50ms};
 // The answers to one address then leave together, which costs the sending threads much less.
 constexpr size_t kStrangersPacketsInARow = 8;
 // An application reads all peers' messages in one order. With so many of one peer's unread, others wait behind them.
@@ -20,6 +22,7 @@ constexpr size_t kCrowdingUnread = 4096;
 
 constexpr size_t kMostWaitingOfOne = 4 * kMiB;
 constexpr size_t kMostWaitingOfAKind = 64 * kMiB;  // an avalanche of 200,000 INITs
+constexpr size_t kLeftToCookies = 1 * kMiB;        // of either
 constexpr size_t kMostSources = 1024;
 constexpr IpAddress kAllOtherSources{};
 
@@ -41,7 +44,8 @@ FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log
       counters_(counters),
       log_(log),
       process_(std::move(process)),
-      all_strangers_(kStrangersRate, kStrangersSlice) {}
+      all_strangers_(kStrangersRate, kStrangersSlice),
+      all_inits_(kInitsRateIfBehind) {}
 
 void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   Flow& flow = FlowOf(datagram);
@@ -58,8 +62,17 @@ void FairQueue::OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arr
 }
 
 bool FairQueue::MayGo(const Flow& flow, Instant now, const sctp::Datagram& datagram) const {
-  const bool is_next = !flow.waiting || (flow.waiting->inits.empty() && !flow.account && IsInit(datagram));
-  return is_next && HasSlice(flow) && HasRate(flow, now);
+  if (flow.waiting || !HasSlice(flow) || !HasRate(flow, now)) return false;
+  return flow.account || !IsInit(datagram) || TakesInits(now);
+}
+
+bool FairQueue::IsReady(const Flow& flow, Instant now) const {
+  return HasRate(flow, now) && (!flow.waiting->others.empty() || TakesInits(now));
+}
+
+FairQueue::InitName FairQueue::NameOfInit(const sctp::Datagram& init) {
+  constexpr size_t kChecksumAt = 8;
+  return {uint64_t{wire::Load32(init.packet, 0)} << 32 | wire::Load32(init.packet, kChecksumAt), init.route.local};
 }
 
 FairQueue::Flow& FairQueue::FlowOf(const sctp::Datagram& datagram) {
@@ -91,6 +104,7 @@ bool FairQueue::HasRate(const Flow& flow, Instant now) const {
 void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const Duration work = process_(datagram, arrival);
   if (!IsAlone(flow)) flow.share.Charge(work, turn_, now);
+  if (!flow.account && IsInit(datagram)) all_inits_.Charge(work, turn_, now);
   if (!flow.account) return all_strangers_.Charge(work, turn_, now);
   flow.waste.Note(work, *flow.account);
   flow.share.set_rate(flow.waste.wasteful() ? kWastersRate : kPeerRate);
@@ -99,7 +113,9 @@ void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sct
 void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   size_t& of_its_kind = BytesWaitingLike(flow);
   const size_t own = flow.waiting ? flow.waiting->bytes() : 0;
-  if (own >= kMostWaitingOfOne || of_its_kind >= kMostWaitingOfAKind) {
+  const bool is_init = !flow.account && IsInit(datagram);
+  const size_t left_free = is_init ? kLeftToCookies : 0;
+  if (own + left_free >= kMostWaitingOfOne || of_its_kind + left_free >= kMostWaitingOfAKind) {
     ++counters_.packets_over_share;
     if (flow.account) ++flow.account->counters.dropped_packets;
     return Report(flow, now);
@@ -109,7 +125,8 @@ void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, s
     flow.waiting_since = now;
     round_.push_back(&flow);
   }
-  (!flow.account && IsInit(datagram) ? flow.waiting->inits : flow.waiting->others)
+  if (is_init && !flow.waiting->init_names.insert(NameOfInit(datagram)).second) return;
+  (is_init ? flow.waiting->inits : flow.waiting->others)
       .Push(kNeverAwake, datagram, arrival);  // Nothing here is dropped for its age.
   of_its_kind += flow.waiting->bytes() - own;
   ++counters_.packets_deferred;
@@ -121,13 +138,14 @@ bool FairQueue::ServeOne(Instant now) {
   for (size_t left = round_.size(); left > 0; --left) {
     Flow& flow = *round_.front();
     round_.pop_front();
-    if (!HasSlice(flow) || !HasRate(flow, now)) {
+    if (!HasSlice(flow) || !IsReady(flow, now)) {
       round_.push_back(&flow);
       continue;
     }
     Waiting& waiting = *flow.waiting;
     const PacketQueue::Entry& entry = waiting.next().front();
     Run(flow, now, {entry.route, entry.packet}, entry.arrival);
+    if (waiting.others.empty()) waiting.init_names.erase(NameOfInit({entry.route, entry.packet}));
     BytesWaitingLike(flow) -= waiting.bytes();
     waiting.next().Pop();
     BytesWaitingLike(flow) += waiting.bytes();
@@ -148,7 +166,7 @@ Instant FairQueue::EndTurn(Instant now, bool congested) {
   congested_ = congested;
   if (now - forgot_at_ >= kIdleAfter) ForgetIdle(now);
   if (round_.empty()) return kNever;
-  const bool ready = std::any_of(round_.begin(), round_.end(), [&](const Flow* flow) { return HasRate(*flow, now); });
+  const bool ready = std::any_of(round_.begin(), round_.end(), [&](const Flow* flow) { return IsReady(*flow, now); });
   return ready ? now : now + kRatePoll;
 }
 

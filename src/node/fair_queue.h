@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
@@ -20,8 +21,9 @@ namespace hitless::node {
 // a stranger's, and counts against its source address and against all strangers together. So nobody can use up a
 // peer's share by forging its address.
 //
-// A stranger's INITs overtake its other packets. A peer takes a slow handshake for the path's round trip, and the
-// INIT's wait counts three times as much as the cookie's.
+// To answer an INIT is to take on a whole handshake. So a stranger's INITs wait behind its other packets, and all INITs
+// together get very little while the node is behind. A peer whose INIT waits has lost nothing, but one that gives up on
+// a waiting cookie ends an association. See journal/handshakes-last.md.
 class FairQueue {
  public:
   using Process = std::function<Duration(const sctp::Datagram&, sctp::Arrival)>;  // returns the work
@@ -38,17 +40,22 @@ class FairQueue {
   bool ServeOne(Instant now);
   // `congested` says that work is queueing up behind the loop. Returns when a waiting packet may go.
   Instant EndTurn(Instant now, bool congested);
+  // Whether work that the node has already taken on is waiting.
+  void SetBehind(bool is_behind) { is_behind_ = is_behind; }
 
   // Those whose packets have been held back for long, or dropped, in the last minute.
   std::vector<Offender> offenders() const;
 
  private:
+  // A repeated INIT has the same ports and checksum, and goes to the same address.
+  using InitName = std::pair<uint64_t, IpAddress>;
   struct Waiting {
     PacketQueue inits;
+    absl::flat_hash_set<InitName> init_names;
     PacketQueue others;
     size_t served = 0;
 
-    PacketQueue& next() { return inits.empty() ? others : inits; }
+    PacketQueue& next() { return others.empty() ? inits : others; }
     size_t bytes() const { return inits.bytes() + others.bytes(); }
   };
   struct Flow {
@@ -64,11 +71,15 @@ class FairQueue {
     Offender Name() const;
   };
 
+  static InitName NameOfInit(const sctp::Datagram& init);
   Flow& FlowOf(const sctp::Datagram& datagram);
   bool MayGo(const Flow& flow, Instant now, const sctp::Datagram& datagram) const;
   bool IsAlone(const Flow& flow) const;
   bool HasSlice(const Flow& flow) const;
   bool HasRate(const Flow& flow, Instant now) const;
+  bool TakesInits(Instant now) const { return !is_behind_ || all_inits_.HasRate(now); }
+  // But for the turn's slices, whether its first waiting packet could go.
+  bool IsReady(const Flow& flow, Instant now) const;
   void Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Report(Flow& flow, Instant now);
@@ -82,11 +93,13 @@ class FairQueue {
   absl::node_hash_map<const sctp::PeerAccount*, Flow> peers_;
   absl::node_hash_map<IpAddress, Flow> strangers_;
   Share all_strangers_;
+  Share all_inits_;
   std::deque<Flow*> round_;  // those with packets waiting
   size_t peers_bytes_ = 0;
   size_t strangers_bytes_ = 0;
   uint64_t turn_ = 1;
   bool congested_ = false;
+  bool is_behind_ = false;
   Instant forgot_at_ = kLongAgo;
 };
 

@@ -13,6 +13,8 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
+// INIT ACKs wait in the gate, so more of them would only make a later burst of cookies.
+constexpr Duration kLongCommit = 50ms;
 
 }  // namespace
 
@@ -105,6 +107,8 @@ Instant Ingress::ProcessQueued() {
 Instant Ingress::EndTurn(Duration gate_shut_for) {
   keep_alive_.OnGateShutFor(gate_shut_for);
   assembled_this_turn_ = 0;
+  engine_.OnLateness(context_.watch.now(), PacketsWait() + context_.load.host().threads_wait + gate_shut_for);
+  shares_.SetBehind(context_.load.pace().defers_inits || gate_shut_for >= kLongCommit);
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   if (!wants_input()) return kNever;
   return queued_.empty() ? deferred_due : context_.watch.now();

@@ -37,11 +37,10 @@ constexpr Duration kLongestLinger = 25ms;
 // What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
 constexpr int kTakeoverPerLinger = 16;
 
-// By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending. A peer takes
-// a slow handshake for the path's round trip, and the INIT's wait counts double, so INITs are rationed last.
-constexpr size_t kRationCookiesAt = 512;
+// By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending.
+constexpr size_t kDeferInitsAt = 512;
 constexpr size_t kPauseEngineAt = 1024;
-constexpr size_t kRationInitsAt = 2048;
+constexpr size_t kRationHandshakesAt = 2048;
 // What has been made is sent before more is read. The queue is then in the kernel, where it holds up no answer.
 constexpr Duration kPauseInputIfSendingWaits = 5ms;
 // Only a flood of packets that are answered at once gets this far.
@@ -126,8 +125,8 @@ void LoadController::Decide() {
 
   const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
   pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
-  pace_.rations_cookies = host_.unsent_packets >= kRationCookiesAt;
-  pace_.rations_inits = host_.unsent_packets >= kRationInitsAt;
+  pace_.defers_inits = host_.unsent_packets >= kDeferInitsAt || pace_.congested || work_wait() >= kLate;
+  pace_.rations_handshakes = host_.unsent_packets >= kRationHandshakesAt;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !commit_.link_full && !log_is_full;

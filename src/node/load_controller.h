@@ -42,8 +42,7 @@ struct TurnShares {
   static constexpr int kPackets = 60;
   static constexpr int kLink = 60;  // It carries the packets that the standby relays.
   static constexpr int kRequests = 35;
-  // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. It is
-  // FairQueue that lets the INITs go first.
+  // These two are only read. FairQueue decides when they are answered.
   static constexpr int kInits = 40;
   static constexpr int kCookies = 40;
 };
@@ -66,9 +65,9 @@ struct Pace {
   Requests requests = Requests::kAll;
   size_t request_ration = SIZE_MAX;  // The most bytes in one of those reads now and then.
   bool congested = false;            // A peer that causes more than its share of work is held to it.
-  bool rations_cookies = false;
-  bool runs_engine = true;  // Otherwise it makes no packets but those that answer others at once.
-  bool rations_inits = false;
+  bool defers_inits = false;         // They wait in the node, but for a few.
+  bool runs_engine = true;           // Otherwise it makes no packets but those that answer others at once.
+  bool rations_handshakes = false;
   bool processes_packets = true;  // Otherwise those that have been read wait in the node.
   bool reads_input = true;        // Otherwise packets and requests wait in the kernel.
 };

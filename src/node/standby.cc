@@ -297,7 +297,7 @@ Standby::Legacy Standby::Promote() {
   const AwakeTime awake = context_.watch.awake();
   const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;
   const AwakeTime answered_until =
-      context_.mate.node_status().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
+      awake - context_.mate.silence() - (context_.mate.node_status().keeps_up ? UsualLag() : kLatestAnswer);
   return {tail_.Take(log_ended_at, answered_until), session_, last_batches_.touch_count(),
           context_.watch.now() - began_, fed() ? std::nullopt : std::move(unreplicated_)};
 }

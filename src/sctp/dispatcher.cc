@@ -108,7 +108,15 @@ void Dispatcher::Dispatch(Incoming& incoming) {
   const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
   if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
   if (association_table_.TakePredicted(*tcb, incoming)) return;
-  if (tcb->is_up()) return Deliver(*tcb, incoming);
+  if (tcb->is_up()) {
+    // Not for one behind a cookie, which may bear the time of an INIT's timeout.
+    if (IsLoneHeartbeat(incoming.chunks)) {
+      const Association* const association = association_table_.Find(tcb->id);
+      GiveRoundTripSamples(context_, *tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
+                           CookieAckTurnOf(*tcb));
+    }
+    return Deliver(*tcb, incoming);
+  }
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
   if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
   if (incoming.arrival == Arrival::kAnsweredByStandby) return;
@@ -147,11 +155,6 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 
 void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
-  if (IsLoneHeartbeat(incoming.chunks)) {
-    const Association* const association = association_table_.Find(tcb.id);
-    GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
-                         CookieAckTurnOf(tcb));
-  }
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
     if (const Outcome outcome = association_table_.OnPacket(tcb, incoming))

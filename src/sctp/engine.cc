@@ -147,6 +147,10 @@ Instant Engine::Flush(Instant now, Duration linger) {
 
 void Engine::OnInputWait(Instant now, Duration wait) { parts_->context.throttle.OnWait(now, wait); }
 
+void Engine::OnLateness(Instant now, Duration lateness) {
+  parts_->context.lateness.Note(now, lateness + output_wait());
+}
+
 Duration Engine::output_wait() const { return parts_->association_table.output_wait(); }
 
 bool Engine::is_overdrawn() const { return parts_->context.memory.is_overdrawn(); }

@@ -62,6 +62,8 @@ class Engine {
   // How long input waits for the node, whatever the reason. While that stays long, the windows narrow; see Throttle.
   void OnInputWait(Instant now, Duration wait);
   bool throttles() const;
+  // In every turn; see Lateness.
+  void OnLateness(Instant now, Duration lateness);
   // As in ReceiveMemory.
   bool is_overdrawn() const;
   void SetWastedMemory(size_t bytes);

@@ -32,6 +32,12 @@ class Sharing : public ::testing::Test, EventLog {
     route.remote = source;
     Offer(route, greedy.Build({7}, greedy.Heartbeat()), count);
   }
+  // From so many ports.
+  void Dial(int count) {
+    const uint16_t port = greedy.port;
+    for (greedy.port = 1; greedy.port <= count; ++greedy.port) Offer(greedy.route, greedy.Build({}, greedy.Init()));
+    greedy.port = port;
+  }
   void Turn(bool congested = false) {
     while (queue.ServeOne(now)) {
     }
@@ -68,13 +74,43 @@ class Sharing : public ::testing::Test, EventLog {
                   }};
 };
 
-TEST_F(Sharing, InitOvertakesItsSendersOtherHandshakePackets) {
-  Forge(greedy.route.remote, 1000);
-  Offer(greedy.route, greedy.Build({}, greedy.Init()));
-  EXPECT_EQ(inits_processed, 0);
+TEST_F(Sharing, HandshakeThatHasBegunOvertakesItsSendersInits) {
+  Dial(1000);
+  const int answered = inits_processed;
+  Forge(greedy.route.remote, 1);
   queue.EndTurn(now, /*congested=*/false);
   ASSERT_TRUE(queue.ServeOne(now));
-  EXPECT_EQ(inits_processed, 1);
+  EXPECT_EQ(inits_processed, answered);
+  for (int turn = 0; turn < 10; ++turn) Turn();
+  EXPECT_EQ(inits_processed, 1000);
+}
+
+TEST_F(Sharing, NodeThatIsBehindAnswersFewInitsButNeverNone) {
+  queue.SetBehind(true);
+  Dial(5000);
+  for (int turn = 0; turn < 1000; ++turn) Turn();
+  EXPECT_NEAR(inits_processed, 1000, 100);
+  queue.SetBehind(false);
+  for (int turn = 0; turn < 50; ++turn) Turn();
+  EXPECT_EQ(inits_processed, 5000);
+}
+
+TEST_F(Sharing, InitThatIsRepeatedWhileItWaitsIsAnsweredOnce) {
+  Forge(greedy.route.remote, 1000);
+  Dial(10);
+  Dial(10);
+  for (int turn = 0; turn < 20; ++turn) Turn();
+  EXPECT_EQ(inits_processed, 10);
+  Dial(10);
+  EXPECT_EQ(inits_processed, 20);
+}
+
+TEST_F(Sharing, InitsLeaveRoomForTheCookiesThatFollow) {
+  Dial(60'000);
+  const uint64_t dropped = counters.packets_over_share;
+  ASSERT_GT(dropped, 0u);
+  Forge(greedy.route.remote, 1000);
+  EXPECT_EQ(counters.packets_over_share, dropped);
 }
 
 TEST_F(Sharing, PacketOvertakesAnotherPeersFlood) {

@@ -137,7 +137,7 @@ TEST_F(Load, ABacklogOfOutputPausesTheEngineBeforeTheInputAndDoesNotStarveIt) {
   Run(1ms);
   host_.unsent_packets = 4000;
   EXPECT_EQ(Run(210ms), 10);
-  EXPECT_TRUE(pace_.reads_input && pace_.rations_inits && pace_.rations_cookies);
+  EXPECT_TRUE(pace_.reads_input && pace_.defers_inits && pace_.rations_handshakes);
   EXPECT_LE(deadline_, now_);
   host_.unsent_packets = 100'000;
   EXPECT_EQ(Run(210ms), 0);

@@ -42,6 +42,18 @@ TEST_F(RoundTripSamples, UsrsctpGetsThemOnceForTheAddressThatItDialled) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
 }
 
+TEST_F(RoundTripSamples, CanBeCorrectedThoughTheirMicrosecondsReadTheSameInBothOrders) {
+  gateway.config.clock_origin = 0x6b400000 * 1s - gateway.now().time_since_epoch();
+  gateway.turn = {7};
+  Connect();
+  Bytes info = UsrsctpInfo(kSideB);
+  std::ranges::copy(Bytes{0, 0, 0x40, 0x6b, 0, 1, 1, 0}, info.begin() + 4);
+  SamplesFor(info, Arrival::kAnsweredByStandby);
+  const auto samples = std::ranges::find(gateway.sent, true, &SentPacket::perishable);
+  ASSERT_NE(samples, gateway.sent.end());
+  EXPECT_TRUE(DiscountWait(samples->bytes, 300ms));
+}
+
 // journal/bug-late-samples-lengthen-the-timeout.md
 TEST_F(RoundTripSamples, WaitForNoCommitButThatOfTheCookieAck) {
   gateway.engine().SetMateServes(gateway.now(), true);

@@ -112,7 +112,7 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
 
 void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue) {
   const bool inits = queue == PeerSocket::Queue::kInits;
-  const bool rationed = inits ? pace_.rations_inits : pace_.rations_cookies;
+  const bool rationed = pace_.rations_handshakes;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
   const Instant now = Now();
   if (rationed && now < served_at + node::Pace::kRationEvery) return;

@@ -60,7 +60,7 @@ void Closer::Remind() {
 }
 
 void Closer::ExpireTimer() {
-  if (retransmit_at_ > context_.now) return;
+  if (deadline() > context_.now) return;
   retransmit_at_ = kNever;
   paths_.OnTimeout(paths_.Best());
   paths_.OnPeerSilent();

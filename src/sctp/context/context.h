@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "sctp/context/ending.h"
+#include "sctp/context/lateness.h"
 #include "sctp/context/path_mtus.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
@@ -55,7 +56,7 @@ struct Context {
   Bytes packet;                       // the one being built
   size_t narrow_windows = 0;          // receive windows last advertised as less than half open
   Throttle throttle;
-  Instant last_samples_at = kLongAgo;  // see GiveRoundTripSamples
+  Lateness lateness;
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest

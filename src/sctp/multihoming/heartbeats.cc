@@ -71,7 +71,7 @@ bool Heartbeats::IsDue(Path& path) {
 
 void Heartbeats::ExpireTimers() {
   for (Path& path : paths_.all()) {
-    if (path.heartbeat_lost_at > context_.now) continue;
+    if (context_.lateness.Extend(path.heartbeat_lost_at) > context_.now) continue;
     path.heartbeat_lost_at = kNever;
     path.lost_a_heartbeat = true;
     if (path.doubted()) path.suspicion = Path::Suspicion::kNone;
@@ -98,7 +98,8 @@ void Heartbeats::Send(Bundler& bundler, Path& path) {
 
 Instant Heartbeats::deadline() const {
   Instant deadline = trials_from_ > context_.now ? trials_from_ : kNever;
-  for (const Path& path : paths_.all()) deadline = std::min({deadline, path.heartbeat_at, path.heartbeat_lost_at});
+  for (const Path& path : paths_.all())
+    deadline = std::min({deadline, path.heartbeat_at, context_.lateness.Extend(path.heartbeat_lost_at)});
   return deadline;
 }
 

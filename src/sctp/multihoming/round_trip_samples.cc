@@ -14,9 +14,6 @@ constexpr size_t kUsrsctpAddressSizeAt = 21;
 constexpr size_t kUsrsctpAddressAt = 24;
 // They fill two packets, and leave a three-hundredth of the handshake in the estimate.
 constexpr int kRoundTripSamples = 60;
-// So many associations get them at once, and then one more in each such time.
-constexpr int kSamplesAtOnce = 8192;
-constexpr Duration kBetweenSamples = 250us;
 // The answers clear the errors that the peer has counted on that path, so they can set its failover back by this much.
 constexpr Duration kLately = 1s;
 // Samples that are this late can take a peer's RTO to three times as much.
@@ -55,6 +52,15 @@ bool Postdate(std::span<uint8_t> time, Duration by) {
   return true;
 }
 
+// One time in 4,000 would make sense in both. If the seconds are those of our own clock, they show the order, and a
+// microsecond more settles it.
+void MakeByteOrderPlain(const Context& context, std::span<uint8_t> time) {
+  const auto seconds = static_cast<uint32_t>((context.config.clock_origin + context.now.time_since_epoch()) / 1s);
+  const bool is_big_endian = wire::Load16(time, 0) == seconds >> 16;
+  const bool is_little_endian = (uint32_t{time[3]} << 8 | time[2]) == seconds >> 16;
+  if (is_big_endian != is_little_endian && time[4] == 0 && time[7] == 0) time[is_big_endian ? 7 : 4] = 1;
+}
+
 }  // namespace
 
 void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled,
@@ -80,13 +86,9 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   // The samples also say that the dialled address works, so this very peer must just have shown that. If it has left
   // with the mate since, the peer needs them all the more, or it would not resend what it has lost there.
   if (std::max(OpenedAt(context, tcb), data_at_dialled) <= context.now - kLately) return;
-  // They cost a peer more than the rest of its handshake. In an avalanche they would only lengthen the handshakes that
-  // are still to come, and so spoil the very estimate that they are to mend.
-  if (context.last_samples_at + kBetweenSamples > context.now) return;
-  context.last_samples_at =
-      std::max(context.last_samples_at, context.now - kSamplesAtOnce * kBetweenSamples) + kBetweenSamples;
   Bytes answer(info.begin(), info.end());
   std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
+  MakeByteOrderPlain(context, std::span(answer).subspan(kUsrsctpTimeAt));
   bundler.BeginPerishable();
   for (int count = 0; count < kRoundTripSamples; ++count)
     bundler.AddChunk(route, wire::ChunkType::kHeartbeatAck, answer);

@@ -72,7 +72,7 @@ void Steerer::Flush(Bundler& bundler) {
     if (NextRequestAt() > context_.now) return;
     BeginRequest();
   }
-  if (retransmit_at_ <= context_.now) {
+  if (deadline() <= context_.now) {
     // Unlike RFC 5061, 5.1 B2, this never counts against the association: steering is not worth losing one for.
     paths_.OnTimeout(paths_.Best());
     timeouts_ = std::min<uint8_t>(timeouts_ + 1, kMostDoublings);

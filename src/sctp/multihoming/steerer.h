@@ -26,7 +26,9 @@ class Steerer {
   bool PollGreeting() { return std::exchange(greeting_due_, false); }
 
   void Flush(Bundler& bundler);
-  Instant deadline() const { return tcb_.steering.requested ? retransmit_at_ : NextRequestAt(); }
+  Instant deadline() const {
+    return tcb_.steering.requested ? context_.lateness.Extend(retransmit_at_) : NextRequestAt();
+  }
 
  private:
   Instant NextInvitationAt() const;

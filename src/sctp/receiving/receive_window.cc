@@ -73,11 +73,29 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
   credit_ends_at_ =
       advertised_ == 0 && IsStarved() ? std::min(credit_ends_at_, context_.now + kCreditWhenStarved) : kNever;
   credit_ = credit_ends_at_ <= context_.now ? 0 : std::max(credit_, advertised_);
-  context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
+  context_.narrow_windows -= narrow_;
+  narrow_ = advertised_ < tcb_.group.receive_window / 2;
   context_.narrow_windows += narrow_;
-  const size_t limit = context_.throttle.is_idle() ? SIZE_MAX : context_.throttle.Offer(SackOf(tcb_, bytes));
+  const size_t least = RoomToLeaveDeadAddress(bytes);
+  const size_t limit =
+      context_.throttle.is_idle() ? SIZE_MAX : std::max(context_.throttle.Offer(SackOf(tcb_, bytes)), least);
   throttled_ = limit < kGuaranteedRoom;
   return static_cast<uint32_t>(std::min<size_t>(advertised_, limit));
+}
+
+// usrsctp takes a window of under a packet for a closed one, and counts no timeout of a probe against its path. It
+// would send each message to a dead address first. So the throttle spares a peer for as many timeouts as it may need to
+// leave.
+size_t ReceiveWindow::RoomToLeaveDeadAddress(size_t bytes) {
+  constexpr uint8_t kTimeoutsToLeave = 6;  // RFC 9260, 16: Path.Max.Retrans
+  constexpr size_t kOpenWindow = 8 * kKiB;
+  if (context_.MatesAddressIsUsable() || tcb_.local_addresses.size() == 1) {
+    sacks_without_mate_ = 0;
+    return 0;
+  }
+  if (sacks_without_mate_ > kTimeoutsToLeave) return 0;
+  sacks_without_mate_ += bytes > 0;
+  return kOpenWindow;
 }
 
 // Each update at least doubles the window, which avoids a silly window and a stream of updates alike.

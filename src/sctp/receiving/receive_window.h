@@ -52,6 +52,7 @@ class ReceiveWindow {
   size_t SharedRoom() const;
   size_t Room() const;
   size_t Ceiling() const;
+  size_t RoomToLeaveDeadAddress(size_t bytes);
   Level level() const;
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
   // The window is closed for want of memory, and not because this association has filled it.
@@ -73,8 +74,9 @@ class ReceiveWindow {
   wire::Tsn newest_seen_ = Wrap(tcb_.inbound.received.highest());
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
-  bool narrow_ = false;
-  bool throttled_ = false;  // so far that the peer may be waiting for our SACK
+  uint8_t sacks_without_mate_ = 0;       // of new DATA, since its address has been dead
+  bool narrow_ : 1 = false;
+  bool throttled_ : 1 = false;  // so far that the peer may be waiting for our SACK
   bool has_refused_ = false;
   Instant credit_ends_at_ = kNever;
 };

@@ -193,8 +193,9 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
 
 void Sender::ExpireTimers() {
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
-    if (paths_.destinations()[index].retransmit_at <= context_.now) OnTimeout(index);
+    if (context_.lateness.Extend(paths_.destinations()[index].retransmit_at) <= context_.now) OnTimeout(index);
   }
+  if (context_.lateness.Extend(early_.deadline()) > context_.now) return;
   if (early_.Expire(earliest(), context_.now) && !timed_out_ && outstanding_.MarkEarliestLost()) {
     ++context_.counters.fast_retransmits;
     fast_retransmit_due_ = probe_prompted_ = true;
@@ -223,8 +224,9 @@ void Sender::OnTimeout(size_t index) {
 }
 
 Instant Sender::deadline() const {
-  Instant deadline = early_.deadline();
-  for (const Destination& each : paths_.destinations()) deadline = std::min(deadline, each.retransmit_at);
+  Instant deadline = context_.lateness.Extend(early_.deadline());
+  for (const Destination& each : paths_.destinations())
+    deadline = std::min(deadline, context_.lateness.Extend(each.retransmit_at));
   return deadline;
 }
 

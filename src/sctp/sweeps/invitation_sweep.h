@@ -20,7 +20,8 @@ class InvitationSweep {
   // Returns when to be called again.
   Instant Step() {
     if (next_step_ > context_.now) return next_step_;
-    for (size_t visits = 0; visits < kPerStep; ++visits) {
+    const size_t most = context_.lateness.is_behind() ? kPerStepIfBehind : kPerStep;
+    for (size_t visits = 0; visits < most; ++visits) {
       const Tcb* const tcb = context_.store.table().After(walked_);
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
@@ -38,6 +39,7 @@ class InvitationSweep {
 
  private:
   static constexpr size_t kPerStep = 64;
+  static constexpr size_t kPerStepIfBehind = 8;
   static constexpr Duration kStep = 1ms;
 
   Context& context_;

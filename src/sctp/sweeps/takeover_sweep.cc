@@ -42,7 +42,8 @@ Instant TakeoverSweep::Step() {
   if (busy_visited_ < busiest_first_.size()) {
     VisitBusy(yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep);
   } else {
-    VisitQuiet(yields ? kBesideBacklogPerStep : kQuietPerStep);
+    // Their announcements must not hold up the associations that have traffic.
+    VisitQuiet(yields || context_.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep);
   }
   return next_step_;
 }

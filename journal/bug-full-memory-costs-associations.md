@@ -22,8 +22,8 @@ Any bound on memory is then a bound on time, for any endpoint. A peer with sever
 Only the disk could hold more. Size `receive_memory` for the longest stop of the application.
 `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong` show it.
 
-Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor takes that for a lone probe, and refuses it twelve times. So does a primary that never got the others.
-`StarvedWindow.KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding` shows it. We cannot tell Linux from usrsctp there, and to spare no probes after a takeover would bring back the old bug.
+Linux aborts after ten refusals if it has more than one chunk outstanding and no heartbeat is answered meanwhile. It resends only the first, so a successor took that for a lone probe, and refused it twelve times. The fact `ChunkRefused` now tells it of the others, and without that it assumes none (`StarvedWindow.SuccessorKnows*`).
+A primary that never got the others still cannot tell Linux from usrsctp.
 
 **Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.
 For Linux, the primary logged how far a refused peer's chunks reach, and a successor without that word assumed 1,024. The guess outlived the shortage, and `little-memory` seed 192402 then lost 237 and 315 associations, so it is undone.

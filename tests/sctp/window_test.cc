@@ -100,6 +100,7 @@ class StarvedWindow : public ::testing::Test, protected GatewayAndPeer {
 
   StarvedWindow() {
     gateway.config.receive_memory = 16 * kKiB;
+    gateway.engine().SetFollowersAreCurrent(true);
     Connect();
     gateway.StopReading();
     for (uint32_t number = 1; number <= kOutstanding; ++number) Offer(number);
@@ -125,8 +126,7 @@ TEST_F(StarvedWindow, PeerWithSeveralChunksOutstandingIsRememberedThoughTheWindo
 }
 
 // journal/bug-full-memory-costs-associations.md
-// Fails with: (MostSendsOfAChunk()) < (10)
-TEST_F(StarvedWindow, KnownBugSuccessorKnowsOfAPeerWithSeveralChunksOutstanding) {
+TEST_F(StarvedWindow, SuccessorKnowsOfAPeerWithSeveralChunksOutstanding) {
   gateway.HandOver();
   EXPECT_LT(MostSendsOfAChunk(), 10);
 }

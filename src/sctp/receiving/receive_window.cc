@@ -133,9 +133,17 @@ bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
 }
 
 bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
+  const bool is_newest = !HasSeenBeyond(tsn) && std::exchange(newest_seen_, Wrap(tsn)) != Wrap(tsn);
+  if (TakeRoomFor(tsn, size, may_have_missed_a_copy)) return true;
+  if (is_newest && tsn > tcb_.inbound.received.highest().next() && context_.followers_are_current) {
+    context_.recorder.Record(ChunkRefused{tcb_.id, newest_seen_});
+  }
+  return false;
+}
+
+bool ReceiveWindow::TakeRoomFor(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const ReceivedTsns& received = tcb_.inbound.received;
   const bool fills_hole = tsn < received.highest();
-  if (!HasSeenBeyond(tsn)) newest_seen_ = Wrap(tsn);
   if (loan_ && loan_->Covers(size) && tsn == received.cumulative().next()) {
     loan_->Draw(size, context_.now);
     credit_ = static_cast<uint32_t>(Remainder(credit_, size));

@@ -58,6 +58,7 @@ class ReceiveWindow {
   // The window is closed for want of memory, and not because this association has filled it.
   bool IsStarved() const { return IsShut() || (Room() == 0 && OwnRoom() > 0); }
   bool HasSeenBeyond(Tsn tsn) const;
+  bool TakeRoomFor(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
   bool NeedsLoan() const;
   void AskForLoan();
@@ -71,7 +72,7 @@ class ReceiveWindow {
   // until memory is tight.
   uint32_t credit_ = 0;
   // Of the chunks that Admit has judged. At a timeout the peer resends only one packet, and keeps the rest from us.
-  wire::Tsn newest_seen_ = Wrap(tcb_.inbound.received.highest());
+  wire::Tsn newest_seen_ = tcb_.newest_refused;
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
   uint8_t sacks_without_mate_ = 0;       // of new DATA, since its address has been dead

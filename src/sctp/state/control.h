@@ -148,7 +148,8 @@ struct Control {
 
   // For every fact.
   State state = State::kCookieWait;
-  uint16_t lowered_mtu = 0;  // what probes have found, if that is less than the group's. The Image appends it.
+  uint16_t lowered_mtu = 0;    // what probes have found, if that is less than the group's. The Image appends it.
+  wire::Tsn newest_refused{};  // see ChunkRefused; appended too
   AssociationId id;
   std::string application;
 

@@ -144,6 +144,15 @@ struct Reaffiliated {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.peer); }
 };
 
+// The peer has this chunk outstanding behind others that found no room. It repeats only the first of them, so a
+// successor could not tell.
+struct ChunkRefused {
+  static constexpr uint8_t kType = 29;
+  AssociationId id;
+  wire::Tsn tsn;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn); }
+};
+
 // Later sends are cut into smaller fragments. No send in the queue is larger than one of those, so no TSN changes.
 struct PathMtuLowered {
   static constexpr uint8_t kType = 28;
@@ -219,10 +228,11 @@ struct SendRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.queued); }
 };
 
-using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
-                          ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
-                          AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated,
-                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged, PathMtuLowered, PeersCounted>;
+using Fact =
+    std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
+                 ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
+                 AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated, ChunkRestated,
+                 SendRestated, ListeningChanged, HoldChanged, PathMtuLowered, PeersCounted, ChunkRefused>;
 
 class Recorder {
  public:

@@ -163,6 +163,12 @@ bool Store::On(const PeersCounted& fact) {
   return true;
 }
 
+bool Store::On(const ChunkRefused& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (tcb) tcb->newest_refused = fact.tsn;
+  return tcb != nullptr;
+}
+
 bool Store::On(const PathMtuLowered& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.path_mtu < kMinPathMtu || fact.path_mtu >= tcb->path_mtu()) return false;

@@ -92,6 +92,7 @@ class Store {
   bool On(const SteeringChanged& fact);
   bool On(const AsconfAnswered& fact);
   bool On(const Reaffiliated& fact);
+  bool On(const ChunkRefused& fact);
   bool On(const PathMtuLowered& fact);
   bool On(const PeersCounted& fact);
   bool On(const DirectivesChanged& fact);

@@ -50,10 +50,8 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
     if (self_test_.Takes(replica_->associations, datagram)) continue;
     if (primary()) primary()->ingress().OnPacket(datagram);
     if (standby()) standby()->OnPacket(datagram);
-    if (Joining* const joining = std::get_if<Joining>(&work_); joining && sctp::IsLoneHeartbeat(datagram)) {
-      joining->heartbeats.DropBefore(context_.watch.awake() - Standby::kLatestAnswer);
-      joining->heartbeats.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
-    }
+    if (Joining* const joining = std::get_if<Joining>(&work_))
+      Standby::KeepUntilLinked(context_, datagram, joining->missed);
   }
 }
 

@@ -104,7 +104,9 @@ std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
 Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }
 
 void Node::StopWork() {
+  PacketQueue missed = standby() ? standby()->TakeMissed() : PacketQueue{};
   TakeWork();
+  std::get<Joining>(work_).missed = std::move(missed);
   context_.link.CloseAllBut(std::nullopt);
 }
 
@@ -113,9 +115,9 @@ void Node::BeginCatchingUp() {
   ShedExcessCopies();
   if (kept_.empty()) EraseWal();  // Nothing could be read from it.
   Joining* const joining = std::get_if<Joining>(&work_);
-  PacketQueue heartbeats = joining ? std::move(joining->heartbeats) : PacketQueue{};
+  PacketQueue missed = joining ? std::move(joining->missed) : PacketQueue{};
   work_ = std::make_unique<Standby>(context_, *local_, std::nullopt, kept_.copies());
-  standby()->SetMissed(std::move(heartbeats));
+  standby()->SetMissed(std::move(missed));
 }
 
 // Reuse moves payloads from copy to copy, so any of them may have the only second copy of a message.

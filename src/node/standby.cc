@@ -96,7 +96,7 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
   if (!kept) Keep(datagram);
   const bool shadowing = context_.steering.shadows();
   if (!linked()) {
-    if (!shadowing && (sctp::HasNewData(replica_.associations, datagram) || sctp::IsLoneHeartbeat(datagram))) {
+    if (!shadowing && (MayHaveNewData(datagram) || sctp::IsLoneHeartbeat(datagram))) {
       KeepAsMissed(datagram);
       owes_missed_ = true;
     }
@@ -157,6 +157,30 @@ bool Standby::RelayMissed() {
   return owes_missed_ = !missed_.empty();
 }
 
+bool Standby::MayHaveNewData(const sctp::Datagram& datagram) const {
+  if (replica_.whole || context_.steering.shadows()) return sctp::HasNewData(replica_.associations, datagram);
+  return sctp::HasData(datagram);
+}
+
+// A session that has ended may have taken relays with it.
+void Standby::MissRelayed() {
+  tail_.ForEachUntil(relayed_at_, [&](const sctp::Datagram& datagram) {
+    if (MayHaveNewData(datagram)) KeepAsMissed(datagram);
+  });
+}
+
+PacketQueue Standby::TakeMissed() {
+  MissRelayed();
+  return std::exchange(missed_, {});
+}
+
+void Standby::KeepUntilLinked(const Context& context, const sctp::Datagram& datagram, PacketQueue& missed) {
+  const bool is_wanted_data = sctp::HasData(datagram) && !context.steering.shadows() && !context.ReadsWhatWaited();
+  if (!is_wanted_data && !sctp::IsLoneHeartbeat(datagram)) return;
+  missed.DropBefore(context.watch.awake() - kLongestTail);
+  missed.Push(context.watch.awake(), datagram, sctp::Arrival::kReplayed);
+}
+
 // The peer's first heartbeat to our address. It sends no DATA here before one has been answered (RFC 9260, 5.4).
 bool Standby::ConfirmsUs(const sctp::Datagram& datagram) const {
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
@@ -178,10 +202,7 @@ void Standby::OnLinkOpened(ConnectionId id) {
   acknowledged_ = applied_;
   disk_.OnConnected();
   owes_holdings_ = true;
-  // The session before this one may have taken relays with it.
-  tail_.ForEachUntil(relayed_at_, [&](const sctp::Datagram& datagram) {
-    if (sctp::HasNewData(replica_.associations, datagram)) KeepAsMissed(datagram);
-  });
+  MissRelayed();
   owes_missed_ = true;
 }
 

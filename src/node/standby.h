@@ -36,10 +36,12 @@ class Standby {
   const std::optional<Session>& session() const { return session_; }
   FollowerDisk& disk() { return disk_; }
 
-  // Of a node that has just joined: the heartbeats that came before. A peer takes their wait for the round trip, and
-  // resends nothing that is younger than three times that.
+  // A peer takes the wait of its heartbeat for the round trip, and resends nothing younger than three times that.
   static constexpr Duration kLatestAnswer = 200ms;
-  void SetMissed(PacketQueue heartbeats) { missed_ = std::move(heartbeats); }
+  // What a node could not pass on outlasts its changes of role, or the peer would wait for a timer that has backed off.
+  static void KeepUntilLinked(const Context& context, const sctp::Datagram& datagram, PacketQueue& missed);
+  void SetMissed(PacketQueue missed) { missed_ = std::move(missed); }
+  PacketQueue TakeMissed();
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
 
@@ -67,6 +69,9 @@ class Standby {
   void TrimTail();
   // Returns whether there are more to relay at once.
   bool RelayMissed();
+  // A copy that is not whole cannot tell.
+  bool MayHaveNewData(const sctp::Datagram& datagram) const;
+  void MissRelayed();
   void Keep(const sctp::Datagram& datagram) { tail_.Keep(context_.watch.awake(), datagram); }
   void KeepAsMissed(const sctp::Datagram& datagram) {
     missed_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);

@@ -27,6 +27,11 @@ bool IsLoneHeartbeat(const Datagram& datagram) {
   return packet && packet->chunks.front().type() == wire::ChunkType::kHeartbeat && packet->chunks.has_just_one();
 }
 
+bool HasData(const Datagram& datagram) {
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  return packet && packet->chunks.Find(wire::ChunkType::kData);
+}
+
 bool HasNewData(const Store& store, const Datagram& datagram) {
   const Tcb* const tcb = AddresseeOf(store, datagram);
   const auto packet = tcb && tcb->is_up() ? wire::Packet::Parse(datagram.packet) : std::nullopt;

@@ -14,6 +14,7 @@ std::optional<Evidence> Examine(const Store& store, const Datagram& datagram);
 // The only kind of packet that a standby can answer.
 bool IsLoneHeartbeat(const Datagram& datagram);
 
+bool HasData(const Datagram& datagram);
 // Whether the packet's first DATA chunk is one that the store lacks.
 bool HasNewData(const Store& store, const Datagram& datagram);
 // Whether it has nothing but DATA and acknowledgements that the store has had.

@@ -131,6 +131,16 @@ TEST_P(Accept, ForgedOrMisdirectedCookieIsIgnored) {
   EXPECT_EQ(gateway.counters.cookies_refused, 2u);
 }
 
+TEST_P(Accept, CookieOfALostLineageIsAbortedAfterAColdStart) {
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  gateway.HandOver({.expects_leftovers = true});
+  peer.cookie.back() ^= 1;  // The new lineage has another secret.
+  peer.Send(peer.CookieEcho());
+  ASSERT_EQ(peer.Take(kAbort).size(), 1u);
+  EXPECT_TRUE(peer.LastPacketWith(kAbort).after_barrier);
+}
+
 TEST_P(Accept, StaleCookieIsReported) {
   peer.SendWithTag({}, peer.Init());
   peer.Take();

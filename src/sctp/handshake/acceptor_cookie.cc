@@ -1,5 +1,6 @@
 #include "sctp/handshake/acceptor.h"
 #include "sctp/handshake/admission.h"
+#include "sctp/packets/out_of_the_blue.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
@@ -10,7 +11,13 @@ using wire::ChunkType;
 // RFC 9260, 5.1.5.
 const Tcb* Acceptor::OnCookieEcho(const Incoming& incoming) {
   const auto cookie = Cookie::Open(context_.store.secret(), incoming.chunks.front().value());
-  if (!cookie) return RefuseCookie(incoming, "a cookie that we did not sign");
+  if (!cookie) {
+    // It may be a lost lineage's. The silence that RFC 9260 asks for would leave its peer backing off for minutes.
+    if (context_.startup.expects_leftovers && !context_.store.table().FindByKey(incoming.identity().key())) {
+      AnswerOutOfTheBlue(context_, incoming);
+    }
+    return RefuseCookie(incoming, "a cookie that we did not sign");
+  }
   const Identity& identity = cookie->proposal.identity;
   if (identity.key() != incoming.identity().key() || identity.transport != incoming.route.transport) {
     return RefuseCookie(incoming, "a cookie that was made for another association");

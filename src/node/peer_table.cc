@@ -152,7 +152,11 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     // A machine that is coming back is not sound until every doubt is settled, or its verdict would go back and forth.
     const pair::PeerReach& before = found_.machines[Index(side)];
     const bool had_flaw = before.is_in_doubt || before.misses_peers || anybody.Blames(side, now);
-    machine.is_in_doubt |= is_doubted && (had_flaw || now >= row.proven_at(side) + kDoubtCountsAfter * slowdown());
+    // A new association gives no more time to a machine that the peer had already stopped answering without one.
+    const Row& stateless = peer.any.rows[1];
+    const bool failed_before = stateless.failures(side) > 1 && stateless.failures(Other(side)) == 0;
+    const AwakeTime proven_at = std::min(row.proven_at(side), failed_before ? stateless.proven_at(side) : kNeverAwake);
+    machine.is_in_doubt |= is_doubted && (had_flaw || now >= proven_at + kDoubtCountsAfter * slowdown());
     if (is_required) machine.proven_at = std::min(machine.proven_at, row.proven_at(side));
     const bool votes = takes_only_small || (is_required && latest != Outcome::kSilent);
     if (votes && found_.machines[Index(side)].misses_peers) machine.takes_only_small[peer.voter] |= takes_only_small;

@@ -225,7 +225,7 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
          (peer.any.rows[0].tally.was_excused() && state_ == State::kProbing);
 }
 
-// Of those with an association. One that is known not to answer is taken only for want of a better.
+// Of those with an association. One that is known not to answer us directly is taken only for want of a better.
 PeerTable::Peer* PeerProbes::NextInTurn(const sctp::Store& store, uint32_t& last) {
   Peer* found = nullptr;
   auto next = table_.peers.upper_bound(last);
@@ -236,6 +236,7 @@ PeerTable::Peer* PeerProbes::NextInTurn(const sctp::Store& store, uint32_t& last
     if (FindEstablished(store, peer.association, peer.name) == nullptr) continue;
     if (found == nullptr) found = &peer;
     if (peer.any.rows[0].failures(self()) > PeerTable::kRoundsOfInquiry) continue;
+    if (peer.Shuns(self()) && !table_.MayBeWalledOff(self())) continue;
     last = next->first;
     return &peer;
   }

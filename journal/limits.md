@@ -183,21 +183,13 @@ The standby does not reach a peer. Then that peer stops answering the primary to
 2. The peer has paused, and goes on after the primary has died. Its association is lost.
 
 The packets are the same until it answers, so "protected" would be wrong in the second. We keep the flaw until the association ends, for at most 10 s.
+That bound is a choice between the two histories, since an idle association outlives its peer by minutes. A peer that wakes later is found as a new fault is, within the age of the check.
 It ends 1.5 s after the peer's last answer if no association is left, and comes back with the next handshake.
 
-## A filter hides behind a peer that takes only one address
+## A machine that a peer's firewall and the site both shut out
 
-A peer's firewall passes only the primary's address.
-
-1. The standby is sound.
-2. The standby drops what comes from that peer's address, and nothing else.
-
-The standby's probes from the primary's address reach the peer in both, and the primary's packets reach the standby in both. No packet of that peer's is ever addressed to the standby, so nothing meets the filter.
-Only moving the live address would show it. That is a takeover's own step, and in the second history it causes the very loss of traffic that the check is to warn of.
-A packet with the peer's address forged on it would not take the peer's way. If the filter is on the machine that has the address, the peer looks dead, for the same reason.
-
-The network may also drop what the standby sends from the primary's address, or admit nobody to its port but such peers. A sound standby then gets just what one without a route, or with a closed port, would.
-There we say "untested", which is true of both.
+A peer's firewall passes only the primary's address. The site drops what the standby sends from that address, or admits nobody but such peers to its port.
+A sound standby then gets just what one without a route, or with a closed port, would. Short of handing it the live address, we can only say "untested", which is true of both.
 
 ## A filter hides while there is no association
 

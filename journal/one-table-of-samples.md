@@ -18,7 +18,7 @@ Eight wrong answers were left, and the simulator's class `verdicts` passed only 
 | The mates probe each other's listeners | A narrow or filtered port shows within 2 s, with no association. It costs ten packets a second for each listener. |
 | Loss in moving averages of up to 3.6 hours | The least rate that is a flaw fell from 2% to 0.1%, with 16 sums in place of 2,048 samples. One loss in 200 is found within ten minutes. |
 | A peer that has no association and answers nobody does not count | Protection returns within 2 s of its end, and not 10 to 14 s. |
-| A trial every 3.5 s | A mended standby is fit within 5 s, and not a minute. The price is that a missed peer can lose a packet at each, for as long as the fault lasts. |
+| A trial every 3.5 s | A mended standby is fit within 5 s, and not a minute. The price is that a missed peer can lose a packet at each, for as long as the fault lasts. In one cut of 60 s the 99th percentile rose from 400 to 675 ms, and the worst wait stayed at 1.1 s. |
 | A command has the arbiter read, and an old route tried | `hitless status` was up to 1 s and 63 s behind. It is now right about the arbiter, and at most 3 s behind on a route. An idle pair asks the arbiter no more often. |
 | A late disk counts for 4.85 s, and a stopped WAL only while it is stopped | 12 of 600 seeds had stayed unprotected for over 5 s after a disk was mended. |
 
@@ -41,10 +41,13 @@ A passed-on answer crosses both machines' ports. So it counts towards loss only 
 - A peer that dials either address in turn seemed for a moment to take both, so its wall was looked for again and again. Only one association that works from both now ends a wall.
 - A primary that was cut off from a peer before that dialled is only in doubt, and the doubt lapsed whenever the peer restarted: 4 of 1,000 `churn` seeds.
 - A primary that may be walled off took the address of a standby that had lost sight of it, though it was itself cut off: 1 of 1,024 `cuts` seeds.
+- Rounds for loss were spent on walled peers, where they do not count, so a mended port took over 5 s to clear: 1 of 6,000 seeds.
+- A NAT's rejection of one probe ended the association if the answer to the next had overtaken it: 1 of 1,500 `walls` seeds, and an older bug.
 - In a unit test, twenty short cuts added up to light loss, because the last probes of each look scattered. The long windows begin anew at each cut.
 
 The class now has walls that pass one address, and demands its 5 s after every fault, with no help from an operator. It times a whole network's cut too.
-Behind such a wall it leaves out [what no probe can show](limits.md#a-filter-hides-behind-a-peer-that-takes-only-one-address). Nor does it half break that peer's only way, which stalls it with no crash at all.
+Behind such a wall it leaves out a filter that drops only that peer's packets to the other machine. We had called that a limit, but lending the dialled address for one round a minute would show it, so it is an open bug.
+Nor does it half break that peer's only way, which stalls it with no crash at all.
 
 ## What was not done
 

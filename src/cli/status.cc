@@ -118,6 +118,8 @@ void PrintUntested(const Json& status) {
   for (const Json& check : status.value("checks", Json::array())) {
     if (check.at("check") == "some-peers" && check.at("result") == "nothing-to-test")
       PrintRow("untested", Text(check.at("node")) + "'s way to the peers: no association can show it");
+    if (check.at("check") == "way-in")
+      PrintRow("untested", "the way to " + Text(check.at("node")) + " from a peer that takes only its mate's address");
     if (check.at("check") == "route" && check.at("result") == "passed") {
       PrintRow("route", fmt::format("{}'s to its mate's address was last tried {} ago", Text(check.at("node")),
                                     TimeText(check.at("age_ms").get<int64_t>() * 1ms)));

@@ -146,6 +146,7 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     const bool is_doubted = is_blamed || (row.Doubts(side, now) && stands);
     const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
     machine.misses_peers |= is_blamed;
+    machine.is_shunned |= peer.Shuns(side);
     machine.fails_by_size |= is_blamed && takes_only_small;
     machine.is_answered |= is_required && latest == Outcome::kAnswered && !peer.Shuns(side);
     machine.may_be_walled_off = machine.may_be_walled_off.value_or(true) && !MayBlame(peer, side);
@@ -220,6 +221,7 @@ void PeerTable::NoteFindings(Side side, const pair::PeerReach& reach, pair::Find
     findings.Set(check, {has_failed ? kFailed : otherwise, age, lasts});
     return has_failed;
   };
+  if (found_.machines[Index(side)].is_shunned) findings.Set(kWayIn, {kNothingToTest, pair::Finding::kLongest, lasts});
   if (fails(kLoss, reach.half_works, silence) || fails(kPeers, reach.reach == pair::Reach::kCutOff, silence)) return;
   if (reach.reach == pair::Reach::kUntested) return findings.Set(kPeers, {kUntested, silence, lasts});
   if (fails(kSomePeers, reach.misses_peers, std::max(reach.unproven_for, silence))) return;

@@ -71,6 +71,7 @@ class PeerTable {
   struct Survey {
     struct OfMachine : pair::PeerReach {
       bool fails_by_size = false;
+      bool is_shunned = false;
       bool is_answered = false;               // at its own address, on an association
       std::optional<bool> may_be_walled_off;  // by every peer, if there is any
       AwakeTime proven_at = kNeverAwake;

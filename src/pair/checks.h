@@ -31,6 +31,7 @@ enum class Check : uint8_t {
   kArbiter,
   kLinkRate,
   kPort,
+  kWayIn,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -82,6 +83,7 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      "messages have been waiting for seconds, because the link or the {1} is too slow for the load", nullptr},
     {"port", true, Lack::kSafeguard, "the {1}'s probes, or the large ones, do not reach the {0}'s service port",
      nullptr},
+    {"way-in", true, Lack::kNothing, "a peer that takes only the {1}'s address does not reach the {0}", nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

@@ -40,6 +40,7 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
   for (const int peers : {1, 2}) {
     Form(peers);
     ExpectSteadily(true);
+    EXPECT_EQ(site_->verdict().of(GetParam())[pair::Check::kWayIn].result(), pair::Result::kNothingToTest);
     const Side standby = Other(site_->primary());
     ASSERT_EQ(site_->pair.Switchover(site_->primary()), std::nullopt);
     ExpectSteadily(true);

@@ -43,6 +43,9 @@ A passed-on answer crosses both machines' ports. So it counts towards loss only 
 - A primary that may be walled off took the address of a standby that had lost sight of it, though it was itself cut off: 1 of 1,024 `cuts` seeds.
 - Rounds for loss were spent on walled peers, where they do not count, so a mended port took over 5 s to clear: 1 of 6,000 seeds.
 - A NAT's rejection of one probe ended the association if the answer to the next had overtaken it: 1 of 1,500 `walls` seeds, and an older bug.
+- Three of the next 10,000 seeds failed. Three peers that restarted in turn ended a trial, so its losses must now come close together. Associations of 0.1 s were too short to show a wall, so the count now outlives them.
+  The third is open: with one of two networks cut and no adoption, a crash stalled a peer for 3,008 ms.
+- A peer that came back got new time for a first proof, though its stateless probes were failing (`churn`, seed 95).
 - In a unit test, twenty short cuts added up to light loss, because the last probes of each look scattered. The long windows begin anew at each cut.
 
 The class now has walls that pass one address, and demands its 5 s after every fault, with no help from an operator. It times a whole network's cut too.

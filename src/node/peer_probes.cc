@@ -145,11 +145,12 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   peer.seen_in_pass = pass_;
   peer.seen_at = context_.watch.awake();
   peer.is_required |= pass_ <= first_pass_;
-  peer.unheard.reset();
+  const std::optional<Side> was_unheard = std::exchange(peer.unheard, std::nullopt);
   for (const Side side : {Other(self()), self()}) {
     if (heard[Index(side)]) peer.heard_in_pass[Index(side)] = pass_;
     if (peer.heard_in_pass[Index(side)] + 1 < pass_ && !context_.steering.is_plain()) peer.unheard = side;
   }
+  if (peer.unheard != was_unheard || peer.wall != Wall::kUnknown) peer.from_mates_address = {};
   if (heard[0] && heard[1]) peer.wall = Wall::kUnknown;
 }
 
@@ -389,7 +390,7 @@ void PeerProbes::Settle(Peer& peer, Way& way) {
 void PeerProbes::SettleWall(Peer& peer) {
   constexpr uint32_t kRoundsToShowWall = 6;
   pair::ProbeTally& borrowed = peer.from_mates_address;
-  if (!table_.SuspectsWall(peer)) return void(borrowed = {});
+  if (!table_.SuspectsWall(peer)) return;
   for (pair::LossCounts uncounted; borrowed.PollFailure(context_.watch, excused_until_, uncounted);) continue;
   const bool is_answered = borrowed.has_answered() && borrowed.failures() == 0, is_ours = peer.unheard == self();
   const Duration held_for = context_.watch.AwakeSince(lacked_an_address_at_);

@@ -164,8 +164,8 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     survey_.does_better |= side != self_ && is_blamed && row.DoesWorse(side);
     // The machine that does better keeps pace, because only pairs of rounds count.
     const bool retries = side == self_ && row.failures(side) > 0 && row.failures(side) <= kQuickRetries;
-    if (now < peer.disputed_until && (retries || (row.DoesWorse(side) && !is_settled && MayBlame(peer, side))))
-      hurry(kPauseInDispute);
+    const bool is_open = !is_settled && (MayBlame(peer, side) || !row.Doubts(side, now));
+    if (now < peer.disputed_until && (retries || (row.DoesWorse(side) && is_open))) hurry(kPauseInDispute);
   }
   if (now < peer.relied_on_until) hurry(kPauseIfReliedOn);
   if (is_settled) hurry(kPauseOnceBlamed);

@@ -13,8 +13,9 @@ constexpr Duration kLeastWait = 3500ms;
 constexpr int kWaitPerTrial = 5;
 // A trial, from when the address has arrived.
 constexpr Duration kToReachEveryPeer = 400ms;
-// So many probes lost in a trial show that the port is as bad as it was.
+// So many probes lost close together in a trial show that the port is as bad as it was.
 constexpr uint32_t kLossesToEndTrial = 3;
+constexpr Duration kBetweenLosses = 150ms;
 // A standby that has lost the whole segment is another matter, and says so within these.
 constexpr Duration kCutOffFor = 300ms;
 constexpr Duration kOffSegmentFor = 100ms;
@@ -36,9 +37,12 @@ void HoldDown::Step(bool is_on_segment, const PeerReach& standby, bool needs_mat
   const bool they_have_died = std::exchange(missed_live_peers_, misses_live_peers) && !misses_live_peers;
   if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) return Enter(State::kOnTrial);
 
-  if (state_ != State::kOnTrial) lost_before_trial_.reset();
-  if (state_ == State::kOnTrial && !lost_before_trial_ && standby.reach == Reach::kAnswered) {
-    lost_before_trial_ = standby.lost;
+  const uint32_t lost = standby.lost - std::exchange(lost_ever_, standby.lost);
+  if (state_ != State::kOnTrial || watch_.AwakeSince(lost_at_) > kBetweenLosses) losses_ = 0;
+  has_arrived_ = state_ == State::kOnTrial && (has_arrived_ || standby.reach == Reach::kAnswered);
+  if (has_arrived_ && lost > 0) {
+    losses_ += lost;
+    lost_at_ = watch_.awake();
   }
   const bool misses_peers = misses_live_peers || standby.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
   const Duration stay = watch_.AwakeSince(entered_at_);
@@ -63,8 +67,7 @@ bool HoldDown::IsTrialOver(const PeerReach& standby) const {
   // A standby that has just got its address back may first be judged by what was known before.
   if (state_ == State::kLent) return watch_.AwakeSince(lent_at_) >= kToReachEveryPeer;
   // To clear a port takes longer than a peer's timeout, but to convict it again does not.
-  const uint32_t lost = lost_before_trial_ ? standby.lost - *lost_before_trial_ : 0;
-  if (standby.half_works && lost >= kLossesToEndTrial) return true;
+  if (standby.half_works && losses_ >= kLossesToEndTrial) return true;
   if (standby.reach != Reach::kAnswered) {
     return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }

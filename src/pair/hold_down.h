@@ -44,7 +44,9 @@ class HoldDown {
   bool missed_live_peers_ = false;     // at the last step
   bool is_asked_ = false;
   Duration wait_{};
-  std::optional<uint32_t> lost_before_trial_;  // of its probes, once the address had arrived
+  bool has_arrived_ = false;  // the address, in this trial
+  uint32_t lost_ever_ = 0, losses_ = 0;
+  AwakeTime lost_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

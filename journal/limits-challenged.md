@@ -1,12 +1,41 @@
 # The claimed limits, challenged
 
-Of 24 losses and wrong answers that were called limits that no design can remove, 7 stand and 17 are refuted.
-Most of the 17 rest on a constant, on evidence that the proof left out, or on keeping calls up after a second failure, which excuses a restart but never an avoidable loss.
-A model that wrote none of the code made this review by reading alone, so each design below is an argument that has been neither built nor tested.
+A loss or a wrong answer counts as a limit only if somebody else has tried to refute [its proof](limits.md). There have been two challenges, each by a model that wrote none of the code.
+Both worked by reading, so a design below is an argument until its row says that it was built.
 
-The claims are those at 185ebb59, in [limits.md](limits.md), [docs/failures.md](../docs/failures.md) and the entries that the rows link to.
-`R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither.
-An item is refuted if a design can remove some of what was called irremovable, at whatever cost, and its row then says what would be left. A refuted item is an open bug or a trade-off; it is not mended.
+`R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither. A refuted item is an open bug or a trade-off until it is mended.
+
+## The second challenge
+
+After the first, most of each refuted item was mended, and only a narrow rest was claimed again. This time a design refutes a claim only if it also meets the requirements, so each row says which of those its proof leans on.
+They are the promises and invariants, the stated targets, unmodified peers and programs, the workloads, and that a program which follows the guide of 1.0.0 keeps working.
+
+| id | verdict | the proof leans on | the attempt that failed, or the design that would mend it |
+| --- | --- | --- | --- |
+| R106: a program holds a message and shows no sign | stands | Unmodified programs, and that an STP's death sets nothing aside. Both are demanded. | To list the last seconds at every death breaks the second, and still misses an older message. An image of the process is of no use to another version. |
+| R106: a stream without end | stands | Unmodified programs, and a restart that ends. | To wait for a pause may be to wait for ever. Either outcome is logged. |
+| R112, K65: two logs that have both forgotten | stands | Two machines that have died compare their logs, and one resumes. Output waits for one disk only, with or without the arbiter. Both are demanded. | Never to resume after a boot breaks the first, and a third witness of each commit the second. To skip TSNs needs FORWARD TSN, which a peer may lack. |
+| R112: the same, though the peer lists the new send as a duplicate | refuted | A duplicated packet ends no call. That is not demanded after two failures. | The proof leaves that SACK out. Return the send and end the association, as b1e299d2 did, but only after a comparison. |
+| N7: a WAL of version 1 is resumed "once" | refuted | An upgrade keeps a single gateway's calls. That needs no boot. | Only the note bars a second time, so a backup and a boot serve the ended lineage again. Resume such a WAL only if it was written in this boot. |
+| R116: every witness is put back | refuted for a primary that was down or paused | A lone primary goes on. It is demanded only of one that is back at once, or has served throughout. | A mate ends a lineage only after `cold_start_after_ms`. Note the time of the last turn, and after a longer gap resume only on the mate's word. |
+| N8: a lone primary is cut off with its application | stands | Calls outlive the arbiter and then the standby. The brief does not say so, but 1.0.0 promises it (P22, P35). | A lease breaks that promise. The standby's undertaking cannot serve as a lease without end, since the same promise has it spool once the primary is gone. This is an exception to the invariant that only the record's primary serves. |
+| N2: *never sent* while the arbiter is away | refuted | Nothing. The notice is demanded only once no older WAL can revive the send. | It then waits for nothing, not even a sound second disk. Wait for both disks, and say *unknown* if one does not count. |
+| R118 a: a release is forgotten | refuted as proved | Bounded memory, which is demanded. | An absent machine can hold only lineages from before it left, and those are evicted first. Evict first what no absent machine can hold. Also, one lineage's sends beyond 262,144 get no name, and nothing is logged. |
+| R118 b: a stale copy repeats its last commits | still refuted | | The proof is unchanged. |
+| N10: an application names no pair | stands | A program that was built against the C library of 1.0.0 works with the new one. That is demanded without exception. | The first challenge's design refuses such a program. To remember the first pair on disk leaves the first start. |
+| R126: a filter hides while there is no association | stands | A sound pair says "protected" within 5 s behind firewalls. That is demanded. | To withhold the word until a peer comes breaks that. With no association a failure is hitless, so the word is true. |
+| R127: light loss | stands | A fault that both share is blamed on neither. That is demanded. | More probes shorten the time, and no number makes it zero. The measured rate is shown. |
+| R127: a filter hides behind a peer that takes one address | refuted | A check never costs a peer a packet. That is not demanded, and the trials of a route and of a held-down standby do. | Lend the dialled address for one round of probes. A filter then costs one retransmission, where a crash would cost the association. |
+| R130, N6: a verdict is as old as its checks | stands | "Protected" holds as far as checks of a stated age can show. That is its definition. | The first challenge's design was built for the commands. A watch would shorten the age of the metrics, but its source can vanish without a word. |
+| K70: a missed peer falls silent | stands | Unmodified peers. | To abort the association makes "protected" true by dropping a call. The code takes one history's side for 10 s, and then the other's. |
+
+K58, K221, K115, R108, K74, K90, K137 and K258 claim no limit. Each has a test whose assertion the earlier code contradicts; that was read, and not run.
+K221's repeat stays for a worker with the library of 1.0.0. For K90 and K258, the cause that was found is only inferred to be that of the first report.
+
+## The first challenge
+
+Of 24 claims, 7 stood and 17 were refuted. Most of the 17 rested on a constant, on evidence that the proof left out, or on keeping calls up after a second failure, which excuses a restart but never an avoidable loss.
+The claims were those at 185ebb59. An item was refuted if a design could remove some of it at whatever cost, and its row then says what would be left.
 
 | id | verdict | the attempt that failed, or the design that would mend it |
 | --- | --- | --- |

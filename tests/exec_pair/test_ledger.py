@@ -51,6 +51,7 @@ WAYS = {
         "send(line, entry, size, 0)",
     ),
     "mapping": ("ftruncate(file, 1 << 22), counts = mmap(0, 1 << 22, 3, MAP_SHARED, file, 0)", "++counts[atoi(entry)]"),
+    "stdout": ("", "fputs(entry, stdout), fflush(stdout)"),
     "output": ("", "fputs(entry, stderr)"),
 }
 
@@ -70,7 +71,8 @@ def keep_for_callers(door, ledger):
 def entries_of(way, ledger, programs):
     if way == "mapping":
         return [number for number, count in enumerate(ledger.read_bytes().rstrip(b"\0")) for _ in range(count)]
-    text = b"".join(each.log().encode() for each in programs) if way == "output" else ledger.read_bytes()
+    written = (each.output() if way == "stdout" else each.log().encode() for each in programs)
+    text = b"".join(written) if way in ("stdout", "output") else ledger.read_bytes()
     return [int(each) for each in re.findall(rb"^(\d+)$", text, re.MULTILINE)]
 
 

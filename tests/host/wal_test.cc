@@ -286,7 +286,10 @@ TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
   std::filesystem::rename(first, aside);
   Live([](Wal& wal) { wal.Append(1, AsBytes("b"), 2); });
   std::filesystem::rename(aside, first);
-  EXPECT_TRUE(absl::IsFailedPrecondition(WalFolder::Survey(folder_.path()).status()));
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [] {})));
+  EXPECT_TRUE(std::filesystem::remove(first));
+  EXPECT_EQ(Live(), (Contents{{1, "b"}}));
 }
 
 // Version 1.0.0 has run after this one, and has numbered its segments from 1 again.

@@ -191,7 +191,7 @@ class OldWal : public WalOnDisk {
     const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
     pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
     pair.RunFor(30ms);
-    pair.Kill(Side::kA);
+    pair.PowerOff(Side::kA);
     pair.wal(Side::kA) = earlier;
   }
   void EndLineage() {

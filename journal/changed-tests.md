@@ -1,6 +1,61 @@
 # Tests that changed with the redesigns
 
-Later changes were not part of this review: `TwoWalsInOneFolderAreRefusedAndLeftAlone`, `LeftoversAreLimited` and `FileIsCutDownOnceTheDiskHasRoom`, and the outside checker's rules for messages that are set aside.
+A changed fault test must be as strict as the old one, and somebody who did not write the change must check that. There have been two such reviews.
+
+## The second review: since b1e299d2
+
+Another model that wrote none of the code read every change to an existing test, check, rig or mutant, and four earlier ones that the first review had missed.
+It ran the simulator's tests and those that it restored. It did not run the outside rig, and planted no mutants. No file of `reference-peer/` or `workloads/` has changed.
+
+### Looser, and not restored
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `choked-link` | It passed, and is now an expected failure. | It had met its 3 s only by dropping the standby, which load must not cost. The known issues list it. |
+| `Pair.LargeBatchThatMoves*` | The standby is awaited for 1 s, not 0.55. | A raised limit, beyond the 0.7 s of a carrier's peer. It now rests on the signs of life, which this test does not have. |
+| `AfterTheQuietTime.*` (7) | Removed with the rule on duplicates. One passed, and demanded that a send is not dropped silently. | [That loss can be avoided](limits-challenged.md). |
+| `SendBehindABacklog.*OnlyOneDiskWorks*` | Reversed. | It pins [a notice that can be wrong](limits-challenged.md). |
+| `resume.toml`; the rig's `resume`, `lone-power`, `block`, `moved-arbiter`; four of `TwoDisks` | A lone primary is killed where it lost power, or its power cut excuses a restart. | The price of [exact resumption](resumption.md): such a boot now drops calls. A loss is still a finding. |
+| `Stopping.*` (5), `BesideVersionOne.ThePrimarysWal*`, `upgrade-resume` | The mate must return too, or have been dropped first. The last also has 90 s to recover, not 15. | The same price. In the middle of a roll, a crash of both processes now ends the associations. |
+| the rig's checker of set-aside messages | A message that is set aside counts as accounted for. | It finds one that is invented, damaged or listed twice. It has no bound, so a sidecar that set everything aside would pass. `test_ledger.py` has the bound. |
+| `test_ledger.py`, `mapping-kill` (new) | It allows 200 listed messages a kill, where the others allow 3. | Those were repeated before. No other way is tried with the sidecar killed too. |
+| `test_a_fast_peer_sees_no_hole*[m3ua]`, `test_a_planned_restart_loses_no_request*` | Expected failures now accept a request that is set aside. | As the design demands. But the peer still sees the hole, and the answer needs an operator. |
+| `test_a_handover_gives_all_up_to_the_last_answer*` | Requests that were read once may now come again with the T flag, or be set aside. | The price of stream order, for a program that is no relay. |
+| `test_a_spool_is_set_aside*`, `test_all_that_was_unread*` | Their programs have `--one-way`. | They no longer run the default mode, which would also set aside what was finished. |
+| simulator, `verdicts` | Behind a peer that takes one address, no cut is inbound only, and the port of the dialled machine is never harmed. | Each leaves out a case that the product misses, with no expected failure. Five other exclusions are gone. |
+| simulator, `rollback` | The arbiter is put back only while the lineage lasts and both gateways are down. | New ground, but it leaves out R116's rest. |
+| the rig's slow disks | They turn direct writes off. | So they do not run the WAL's default way of writing. |
+| the rig's `export` | It waits for protection between the switchovers and the crash. | Its own poll was at fault, but the history is no longer tested straight after a switchover. |
+
+### Looser, and restored
+
+| test | what changed | now |
+| --- | --- | --- |
+| simulator, a WAL that was put back | One that fell short of the record's mark had to be noticed. Any that won a comparison was now excused, in every class. | It is excused only if it reaches the mark. |
+| `OldWal.ThatWasResumed*`, `OldWal.HasWhatItForgot*` | Removed, though their rules still hold after a comparison. | Back as `ForgetfulDisks.*`. |
+| `OldWal.MakesNoExactSpool` | Its kill had come to keep the note, which gives the WAL away. | The machine boots. |
+| `test_ledger.py`, `output` | Moved to standard error. | Standard output has a case again, as an effect. |
+| `TwoWalsInOneFolderAreRefusedAndLeftAlone` | Its second WAL became one of this version, rightly. It had never checked that they are left alone. | It does. |
+
+### As strict, or demanded
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `LeftoversAreLimited`, `FileIsCutDown*` | They count each leftover's cursor too. | Still exact. |
+| `Stopping.*DiskTakesNothing*`, `PlainWorker.*` | They had demanded the loss and the repeat. | Stricter. The simulator's excuse is gone. |
+| simulator, a notice in a spool's checkpoint | It settles a send even if the writer lives. | Right: the application was given a checkpoint that has consumed the notice. |
+| simulator, both machines boot | They get 4 s more to resume. | The quiet time has moved before the resumption. A crash still gets 3 s. |
+| `WalThatWasPutBack.*`, `ProvisionalSpool.*`, the quiet time, and their mutants and model runs | Gone with their code. | Such a WAL is no longer resumed. `notes.pml` and `AfterARollback.*` take their place. |
+| `Probing.*` | They run two real nodes. Two demand the flaw and not the giving way, one in 250 ms and not 200. | A third still demands the giving way in 110 ms. |
+| `HeldDownStandby.*`, `operations/nats`, `operations/firewalls` | Shorter limits, and no `--force`. | Stricter. |
+| `Refusals.KnownBugOnePeerHolds*` | It asserts the wider limit. | Its proof holds, given that the reserve of 1.0.0 must keep working. |
+| `Spools.DamageToAnEarlierCopy*` | Both copies are damaged. | One alone is now mended, which another test shows. |
+| `NoPacketIsLostToABriefLapse*` | A clock that stands still judges the lapse. | The same packets must arrive. |
+| `middleboxes*.toml` (new) | The switchover moved from 1 s to 5 s after failures. | That is the time which a sound pair has. |
+| the rig: excuses, reigns and ids | A pair cannot earn its own excuse, and no read may die in memory. A reign ends at a takeover that only the log shows. No id looks like an M3UA error. | The first two are stricter, and the others mend the oracle. |
+| the drill's application and judge | It reads and queues in proportion. The judge says more. | The schedule and the limits are unchanged, but figures of overload are not comparable with earlier ones. |
+
+## The first review: since d15bcc54
 
 The redesigns of the disks, `hitless exec`, the libraries, the spools, overload and health changed, reversed or removed many tests.
 A model that wrote none of that code compared the tests with those of d15bcc54, and asked of each change whether it is as strict, or whether the new design demands it.
@@ -8,7 +63,7 @@ It ran only the deterministic tests that it restored; the rest it read. Of the t
 
 No file of `reference-peer/` and no earlier file of `workloads/` has changed.
 
-## Looser, and not restored
+### Looser, and not restored
 
 | test | what changed | verdict |
 | --- | --- | --- |
@@ -27,7 +82,7 @@ No file of `reference-peer/` and no earlier file of `workloads/` has changed.
 | `upgrade-spool` | It upgrades the old node before the spools are read. | Allowed by the design, but the scenario fails and has no expected failure. |
 | `Leftover.IsInspectedThoughNothingIsOnOffer` | Removed. | The shelf's request for an inspection is tested, but not that a node heeds it. |
 
-## Looser, and restored
+### Looser, and restored
 
 | test | what changed | now |
 | --- | --- | --- |
@@ -39,7 +94,7 @@ No file of `reference-peer/` and no earlier file of `workloads/` has changed.
 | `WalOnDisk.KnownBugSpoolThatFills*` | Removed, though a lone primary with a full disk still attaches nobody. | Back as `KnownBugLonePrimaryWithAFullDisk*`. |
 | `ReassemblyMemory.KnownBugQuietPeer*` | Made to pass by a reader that is slow instead of stopped. | The earlier case is back beside the new one, and still fails. |
 
-## As strict, or demanded
+### As strict, or demanded
 
 | test | what changed | verdict |
 | --- | --- | --- |

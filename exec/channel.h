@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000c;
+inline constexpr uint32_t kChannelVersion = 0x4858000d;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -191,6 +191,7 @@ struct SocketSlot {
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
+  std::atomic<uint64_t> last_read_began;   // in that step; it is stored only after `last_read`
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
   std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun

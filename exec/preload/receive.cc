@@ -150,7 +150,9 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
     if (is_message) BeginWork(handle.index);
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) {
+      const uint64_t step = TheCommons().steps;
       Remove(handle, header);
+      slot.last_read_began.store(step, std::memory_order_release);
       TrimIfAsked(handle);
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;

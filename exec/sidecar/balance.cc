@@ -8,12 +8,12 @@
 namespace hitless::exec {
 namespace {
 
-constexpr int kGraceFactor = 3;
-constexpr Duration kLongestGrace = 3s;
 // A sleeper may be missed while it runs. It holds the batch that woke it, and so many reads may queue behind it.
 constexpr Duration kSleeperLasts = 250ms;
 constexpr uint64_t kMostQueued = 1024;
 constexpr uint64_t kAnswersThatShowAHabit = 16;
+// A timer may keep in step with the reads for a while, so that each batch has one write for each.
+constexpr uint64_t kSteadyReads = 256;
 // A program that leaves so many reads unanswered for so long is taken to owe no answers.
 constexpr uint64_t kMostOverdue = 1024;
 constexpr Duration kOverdueAfter = 30s;
@@ -40,10 +40,16 @@ void Balance::CountWrites(Instant now, uint64_t reads) {
 }
 
 bool Balance::Close(Instant now, Rest rest) {
-  const uint64_t owed_before = owed();
+  const uint64_t owed_before = owed(), answered_late_before = answered_late_;
   const Ordinal first = std::exchange(closed_through_, reads_) + 1;
+  const bool is_between_rests = rest == Rest::kWhole && rested_through_ + 1 == first;
   CountWrites(now, reads_ + 1 - first);
   HITLESS_ASSERT(owed() <= reads_);
+  if (owed() != owed_before) steady_since_ = reads_;
+  if (owed() < owed_before && prompt_from_ != UINT64_MAX) prompt_from_ = reads_ + kSteadyReads;
+  if (reads_ - steady_since_ >= (owed() == 0 ? kAnswersThatShowAHabit : kSteadyReads)) {
+    prompt_from_ = std::min(prompt_from_, reads_);
+  }
   // A late answer may be the first of several parts.
   if (owed() == 0 && !owed_.empty()) rested_through_ = std::min(rested_through_, owed_.front().first - 1);
   if (rest == Rest::kBesideSleeper) sleeper_at_ = now;
@@ -58,21 +64,18 @@ bool Balance::Close(Instant now, Rest rest) {
   }
   if (!owed_.empty()) owed_.back().least_owed = std::min(owed_.back().least_owed, owed());
   if (first > reads_) return false;
-  Batch batch{first, reads_, owed() > owed_before ? put_by_ : 0, owed_before, owed(), now, now};
+  Batch batch{first, reads_,          owed() > owed_before ? put_by_ : 0, owed_before, owed(), answered_late_before,
+              now,   is_between_rests && first > prompt_from_};
   // Without a rest, nobody has looked for a sleeper yet.
   if (rest == Rest::kNone || IsOwed(now, batch)) owed_.push_back(batch);
   return false;
 }
 
-bool Balance::IsOwed(Instant now, Batch& batch) const {
+bool Balance::IsOwed(Instant now, const Batch& batch) const {
   const bool is_answered = batch.last <= closed_through_ - owed() && batch.put_by_through <= answered_late_ &&
                            batch.least_owed <= batch.owed_before;
-  if (!is_answered && batch.least_owed != 0) {
-    batch.unanswered_at = now;
-    return true;
-  }
-  const Duration grace = std::min<Duration>(kGraceFactor * (batch.unanswered_at - batch.closed_at), kLongestGrace);
-  if (batch.least_owed != 0 && now < batch.unanswered_at + grace) return true;
+  if (!is_answered && batch.least_owed != 0) return true;
+  if (IsUncertain(batch) && now < batch.closed_at + kOverdueAfter && reads_ - batch.last < presumes_after_) return true;
   if (batch.last <= rested_through_ || now >= sleeper_at_ + kSleeperLasts) return false;
   return batch.first == rested_through_ + 1 || (!is_one_for_one() && reads_ - batch.last < kMostQueued);
 }
@@ -85,11 +88,11 @@ bool Balance::Review(Instant now) {
   }
   const bool gives_up = overdue > answered_late_ + kMostOverdue;
   if (gives_up) ExpectNoAnswers(now);
-  std::deque<Batch> still_owed;
-  for (Batch& batch : owed_) {
-    if (IsOwed(now, batch)) still_owed.push_back(batch);
-  }
-  owed_ = std::move(still_owed);
+  std::erase_if(owed_, [&](const Batch& batch) {
+    if (IsOwed(now, batch)) return false;
+    presumed_ += IsUncertain(batch) ? batch.last + 1 - batch.first : 0;
+    return true;
+  });
   return gives_up;
 }
 
@@ -105,10 +108,14 @@ void Balance::ExpectNoAnswers(Instant now) {
 
 bool Balance::is_one_for_one() const { return answers_in_a_row_ >= kAnswersThatShowAHabit; }
 
-Balance::Standing Balance::Of(Ordinal read, size_t threads) const {
+Balance::Standing Balance::Of(Ordinal read, size_t threads, bool is_answered_by_its_link) const {
   if (read == 0) return Standing::kAnswered;
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
-  if (read > closed_through_ || (batch != owed_.end() && batch->first <= read)) return Standing::kOwed;
+  if (read > closed_through_) return Standing::kOwed;
+  if (batch != owed_.end() && batch->first <= read &&
+      !(is_answered_by_its_link && is_one_for_one() && batch->least_owed != 0)) {
+    return Standing::kOwed;
+  }
   return is_one_for_one() && read + threads <= closed_through_ - owed() ? Standing::kFinished : Standing::kAnswered;
 }
 

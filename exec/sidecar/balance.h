@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <utility>
 
 #include "base/time.h"
 
@@ -10,14 +11,15 @@ namespace hitless::exec {
 // Decides which reads the program may still hold, by counting its writes against them.
 //
 // A program that has put a message by rests like one that has finished it, and a write does not say which read it
-// answers. So reads are judged in *batches*, those between two commits. While writes are fewer than reads, a batch is
-// answered only once it would be in each of three programs:
+// answers. So reads are judged in *batches*, those between two commits, and each stays owed until the program has
+// written as much as it has read. A batch ceases to be owed before that only if it would be answered in each of these:
 //
-// - one that answers the oldest message first, as from a queue;
+// - a program that answers the oldest message first, as from a queue;
 // - one that answers most at once, and the rest oldest first, as by a timer;
 // - one that answers the newest first, as when one message is stuck.
 //
-// For answers that come in no such order, it then stays owed for three times as long as it has waited.
+// If the program has shown that it answers at once, and has answered nothing late, that is enough. Otherwise the batch
+// must also be 30 s or 16,384 reads old, and is then only *presumed* answered.
 class Balance {
  public:
   using Ordinal = uint64_t;  // of a read, from 1; zero for a message that needs no answer
@@ -46,7 +48,12 @@ class Balance {
   // It expects them again once the program has written as much as it has read for a while.
   void ExpectNoAnswers(Instant now);
 
-  Standing Of(Ordinal read, size_t threads) const;
+  // Presumes sooner from now on, for want of room. Returns false if it cannot.
+  bool PresumeSooner() { return (presumes_after_ /= 2) != 0; }
+  uint64_t TakePresumed() { return std::exchange(presumed_, 0); }
+
+  // `is_answered_by_its_link`: that association has had a write for each of its own reads up to this one.
+  Standing Of(Ordinal read, size_t threads, bool is_answered_by_its_link = false) const;
   bool has_owed() const { return !owed_.empty(); }
   Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing
   bool has_unrested() const { return rested_through_ != reads_; }
@@ -63,12 +70,16 @@ class Balance {
     uint64_t put_by_through = 0;  // zero if it had as many writes as reads
     uint64_t owed_before = 0;
     uint64_t least_owed = 0;  // since, but for what only later batches have seen
+    uint64_t answered_late_before = 0;
     Instant closed_at;
-    Instant unanswered_at;  // the last time that it was
+    bool is_prompt = false;
   };
 
   void CountWrites(Instant now, uint64_t reads);
-  bool IsOwed(Instant now, Batch& batch) const;
+  bool IsOwed(Instant now, const Batch& batch) const;
+  bool IsUncertain(const Batch& batch) const {
+    return batch.least_owed != 0 && (!batch.is_prompt || batch.answered_late_before != answered_late_);
+  }
 
   Habit habit_;
   std::deque<Batch> owed_;
@@ -79,6 +90,10 @@ class Balance {
   // The sums of what batches have lacked in writes, and of what later ones have made up.
   uint64_t put_by_ = 0;
   uint64_t answered_late_ = 0;
+  uint64_t presumes_after_ = 16384;
+  uint64_t presumed_ = 0;
+  Ordinal steady_since_ = 0;  // The number of answers that are owed has not changed since that read.
+  Ordinal prompt_from_ = UINT64_MAX;
   uint64_t answers_in_a_row_ = 0;  // since a write that answered nothing
   Instant last_surplus_ = kLongAgo;
   Instant sleeper_at_ = kLongAgo;

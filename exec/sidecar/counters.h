@@ -25,6 +25,7 @@ struct Counters {
   uint64_t messages_fed_back = 0;
   uint64_t requests_repeated = 0;
   uint64_t answers_maybe_cut = 0;
+  uint64_t reads_presumed_answered = 0;
   uint64_t reads_written_off = 0;
   uint64_t reads_maybe_repeated = 0;
   uint64_t writes_lost = 0;
@@ -53,6 +54,8 @@ struct Counters {
     visit("requests_repeated", "Open Diameter requests of a predecessor given again", self.requests_repeated);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
+    visit("reads_presumed_answered", "Old reads taken as finished while other answers were owed",
+          self.reads_presumed_answered);
     visit("reads_written_off", "Unanswered reads that were too many to keep", self.reads_written_off);
     visit("reads_maybe_repeated", "Reads that a predecessor of 1.0.0 may have made before it vanished",
           self.reads_maybe_repeated);

@@ -173,7 +173,7 @@ void Outflow::Queue(Association& association, Write write) {
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);
-    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten();
+    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten(association, write.step);
   }
   association.unanswered.OnWritten(errand);
   if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);

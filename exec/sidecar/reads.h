@@ -69,6 +69,11 @@ class Reads {
   void OnOffered(uint64_t sequence) { offered_ = sequence; }
   bool TakeBackOffer();  // Returns whether any is unread.
 
+  // A write that may answer any read. Returns false if none of this association's lacked one.
+  bool OnOpaqueWrite(bool precedes_last_read);
+  Balance::Standing StandingOf(Balance::Ordinal read, const Balance& balance, size_t threads) const {
+    return balance.Of(read, threads, read <= answered_through_);
+  }
   void OnAnswer(ByteView answer, uint64_t step);
   // Each of these returns whether the next commit has more to say.
   bool OnEffect();
@@ -111,6 +116,10 @@ class Reads {
   std::deque<Entry> entries_;
   uint64_t last_sequence_ = 0;
   uint64_t begun_ = 0;
+  uint64_t owed_ = 0;
+  Balance::Ordinal last_ordinal_ = 0;
+  Balance::Ordinal previous_ordinal_ = 0;
+  Balance::Ordinal answered_through_ = 0;
   uint64_t offered_ = 0;
   bool is_offer_taken_back_ = false;
   size_t fresh_ = 0;   // entries in that state

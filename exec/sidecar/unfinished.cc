@@ -26,6 +26,16 @@ Balance::Ordinal Unfinished::OnRead(Association& association) {
   return balance_.OnRead();
 }
 
+// A thread that takes its messages in turn has read the next before we learn of its answer to the last.
+void Unfinished::OnWritten(Association& association, uint64_t step) {
+  balance_.OnWritten();
+  if (!answers_by_link_) return;
+  Socket* const socket = association.socket;
+  const bool has_read_since = socket && socket->associations.size() == 1 && socket->slot.last_read_began >= step;
+  if (socket) context_.inflow.CollectReads(*socket);
+  answers_by_link_ = association.reads.OnOpaqueWrite(has_read_since);
+}
+
 void Unfinished::OnDiameterAnswer(Association& association, const Write& answer) {
   const auto request = parked_requests_.find({association.up.association, HopByHopOf(answer.payload)});
   if (request == parked_requests_.end()) return association.reads.OnAnswer(answer.payload, answer.step);
@@ -99,7 +109,7 @@ bool Unfinished::Review(Association& association, Instant now, bool is_at_work) 
 }
 
 void Unfinished::Park(const Association& association, const Reads::Entry& entry) {
-  const Parked parked{entry.message.name, entry.ordinal, entry.message.payload.size()};
+  const Parked parked{entry.message.name, entry.ordinal, entry.message.payload.size(), association.shared_from_this()};
   context_.aside.Park(association, entry.message);
   parked_bytes_ += parked.size;
   if (entry.ordinal != 0) return parked_.push_back(parked);
@@ -113,7 +123,8 @@ void Unfinished::Release(const Parked& parked) {
 
 void Unfinished::ReleaseAnswered() {
   std::erase_if(parked_, [&](const Parked& parked) {
-    if (balance_.Of(parked.ordinal, threads_) == Balance::Standing::kOwed) return false;
+    if (parked.association->reads.StandingOf(parked.ordinal, balance_, threads_) == Balance::Standing::kOwed)
+      return false;
     Release(parked);
     return true;
   });
@@ -124,6 +135,11 @@ void Unfinished::KeepWithinLimits() {
   const auto is_over = [&] {
     return parked_.size() + parked_requests_.size() > kMostParked || parked_bytes_ > kMostParkedBytes;
   };
+  while (is_over() && !parked_.empty() && balance_.PresumeSooner()) {
+    balance_.Review(context_.now);
+    ReleaseAnswered();
+  }
+  context_.counters.reads_presumed_answered += balance_.TakePresumed();
   if (!is_over()) return;
   if (!parked_.empty()) balance_.ExpectNoAnswers(context_.now);
   for (const Parked& parked : std::exchange(parked_, {})) WriteOff(parked);
@@ -155,6 +171,11 @@ void Unfinished::FinishAll() {
 
 void Unfinished::Abandon() {
   for (const AssociationRef& association : std::exchange(read_since_rest_, {})) association->is_read_since_rest = false;
+  if (balance_.owed() != 0 && context_.counters.reads_presumed_answered != 0) {
+    Log("The program still owed {} answers. Any of those requests that it had held for long may have been presumed "
+        "answered, and is then lost.",
+        balance_.owed());
+  }
   balance_ = Balance(context_.settings.one_way);
   parked_.clear();
   parked_requests_.clear();

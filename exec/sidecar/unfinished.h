@@ -19,7 +19,8 @@ class Unfinished {
   void BeforeTraffic();  // It is about to be given a message that may need an answer.
   bool has_had_traffic() const { return has_had_traffic_; }
   Balance::Ordinal OnRead(Association& association);
-  void OnWritten() { balance_.OnWritten(); }
+  void OnWritten() { balance_.OnWritten(); }  // too late for its association
+  void OnWritten(Association& association, uint64_t step);
   void OnDiameterAnswer(Association& association, const Write& answer);
 
   bool ConfirmRest();  // False if a thread has woken since the program was found at rest.
@@ -39,6 +40,7 @@ class Unfinished {
     client::MessageName name;
     Balance::Ordinal ordinal = 0;
     size_t size = 0;
+    std::shared_ptr<const Association> association;
   };
   using RequestId = std::pair<client::Association, uint32_t>;  // with the hop-by-hop identifier
 
@@ -52,6 +54,7 @@ class Unfinished {
   Context& context_;
   Balance balance_;
   Sleepers sleepers_;
+  bool answers_by_link_ = true;  // Each write so far has gone to a peer that was owed one, so it is no relay.
   bool has_had_traffic_ = false;
   Balance::Rest rest_ = Balance::Rest::kWhole;
   size_t threads_ = 1;

@@ -40,26 +40,67 @@ PROGRAMS = {
     "a timer for each": TIMERS % "0.2",
     "uneven timers": TIMERS % "number * 37 % 100 / 300",
     "a timer for some": TIMERS % "0.3 * (number % 10 == 0)",
+    "a few far slower than the rest": TIMERS % "0.8 if number % 25 == 24 else 0.02",
     "one put by": TIMERS % "100 * (number == 5)",
     "one put by and no rest": SPINNER + TIMERS % "100 * (number == 5)",
 }
 
 
-@pytest.mark.parametrize("how", ["crash"])
 @pytest.mark.parametrize("program", PROGRAMS)
-def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, program, how):
+def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, program):
     """The load is enough that the early messages must leave the receive window."""
     first, association = run(PROGRAMS[program]), peer.connect(port)
     sent = [(b"%d" % number).ljust(200) for number in range(300)]
     for each in sent:
         peer.send(association, each)
         time.sleep(0.002)
-    getattr(first, how)()
+    first.crash()
     answers = [each for each in answers_of_a_successor(run, peer, association) if each != b"-1"]
     assert len(answers) == len(set(answers))
     listed = aside.payloads()
     print(len(sent) - len(answers), "unanswered,", len(listed), "set aside")
     assert set(sent) - set(answers) <= set(listed)
+
+
+def test_a_server_has_nothing_set_aside_of_a_peer_that_it_owes_nothing(run, peer, port, aside):
+    text = """
+door = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, sender = door.recvfrom(100)
+    select.select([door], [], [], 0.002)
+    message == b"held" or door.sendto(message, sender)
+"""
+    first, owed, served = run(text), peer.connect(port), peer.connect(port)
+    peer.send(owed, b"held")
+    for number in range(40):
+        peer.send(served, b"%d" % number)
+        peer.await_messages(number + 1)
+    first.stop()
+    run(text).await_turn()
+    peer.send(served, b"the end")
+    peer.await_last(b"the end")
+    assert aside.payloads() == [b"held"]
+
+
+def test_few_are_set_aside_of_threads_that_always_sleep_over_a_message(run, peer, port, aside):
+    text = """
+def serve(ours):
+    while message := ours.recv(100):
+        time.sleep(%s)
+        ours.send(message)
+door = listening()
+while True: threading.Thread(target=serve, args=[door.accept()[0]]).start()
+"""
+    first, links = run(text % 0.02), [peer.connect(port) for _ in range(3)]
+    sent = [b"%d" % number for number in range(900)]
+    for number, each in enumerate(sent):
+        peer.send(links[number % 3], each)
+    peer.await_messages(150)
+    first.crash()
+    run(text % 0)
+    eventually(lambda: set(peer.got() + aside.payloads()) == set(sent))
+    print(len(aside.payloads()), "set aside")
+    assert len(aside.payloads()) < 50
 
 
 def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):

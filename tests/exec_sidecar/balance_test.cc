@@ -46,11 +46,11 @@ TEST_F(BalanceTest, AWriteAnswersNoLaterRead) {
 }
 
 TEST_F(BalanceTest, OneMissingAnswerIsThatOfTheReadWhichLackedItOrOfTheLast) {
-  Step(1, 1);
+  Step(16, 16);
   Step(1, 0);
   for (int count = 0; count < 10; ++count) Step(1, 1);
   Pass(1h);
-  EXPECT_THAT(Owed(), testing::ElementsAre(2, 12));
+  EXPECT_THAT(Owed(), testing::ElementsAre(17, 27));
 }
 
 TEST_F(BalanceTest, ALateAnswerMayBeThatOfEitherReadWhichWasPutBy) {
@@ -58,19 +58,36 @@ TEST_F(BalanceTest, ALateAnswerMayBeThatOfEitherReadWhichWasPutBy) {
   Step(1, 0);
   Step(1, 2);
   Step(1, 1);
-  Pass(1s);
+  Pass(30s);
   EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 4));
+  EXPECT_EQ(balance.TakePresumed(), 1U);
 }
 
-TEST_F(BalanceTest, AReadStaysOwedForThreeTimesAsLongAsItHasWaited) {
+TEST_F(BalanceTest, AfterALateAnswerEveryReadIsOwedUntilTheProgramOwesNothing) {
+  Step(2, 0);
+  Step(1, 1);
+  Step(1, 1);
+  Step(1, 2);
+  Pass(29s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 3, 4, 5));
+  Step(0, 1);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+  EXPECT_EQ(balance.TakePresumed(), 0U);
+}
+
+TEST_F(BalanceTest, WithoutARestAWriteMayBeThatOfTheBatchBefore) {
+  Step(16, 16);
+  Step(1, 0, Rest::kNone);
+  for (int count = 0; count < 3; ++count) Step(1, 1);
+  Pass(1s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(17, 18, 20));
+}
+
+TEST_F(BalanceTest, ATimerInStepWithTheReadsDoesNotPassForAnswersAtOnce) {
   Step(1, 0);
-  Step(1, 1);
-  Pass(100ms);
-  Step(1, 1);
-  Pass(299ms);
-  EXPECT_THAT(Owed(), testing::Contains(2));
-  Pass(1ms);
-  EXPECT_THAT(Owed(), testing::ElementsAre(1, 3));
+  for (int count = 0; count < 3; ++count) Step(1, 1);
+  Pass(1s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(BalanceTest, ASleeperHoldsReadsThoughTheyHaveHadTheirWrites) {

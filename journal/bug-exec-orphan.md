@@ -16,4 +16,6 @@ and one after a failed replay is notified. The last two have no test.
 `test_the_failure_of_a_master_is_the_end_though_its_worker_has_the_sockets`, `test_alarms_and_real_time_signals_are_passed_on`. **Cost.** A look into `/proc` at each process's first call.
 A daemon that fails at its start, and leaves a neighbour, keeps a twin waiting for up to 5 s.
 
+**Later.** A daemon that took longer than that was still ended. Now `hitless exec` only gives up its place, and bids again when a process asks for a socket.
+
 Attacked: a daemon that forks four times still ends with its own status. A process beside it that failed, before or after its first call, was found so. The wait for a first call was only read.

@@ -1,6 +1,6 @@
 # A planned restart lost the last answers of a Diameter relay with requests both ways
 
-Review: B47. Found by an outside review. Status: partly mended.
+Review: B47. Found by an outside review. Status: [mended](exec-diameter-forwards.md). The argument below that it could not be was wrong.
 
 **How it showed.** The relay never ran dry. The answers that were open when half of `--finish-within` was up went to its successor, which dropped them.
 

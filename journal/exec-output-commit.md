@@ -78,6 +78,8 @@ A run with 2,000 associations on five cores overloaded them. The gateway switche
 
 ## What no design removes
 
+That was claimed too soon: see [the later design](exec-unanswered-reads.md).
+
 In each case two programs make the same system calls, so the sidecar must treat them alike.
 
 | it sees | the one | the other | what is done |

@@ -1,5 +1,7 @@
 # Messages that can be neither given again nor dropped
 
+[The pair now holds them](pair-holds-set-aside.md), and the file is only a fallback.
+
 **The problem.** With [output commit](exec-output-commit.md) a few messages are still left over. A program has died after an outside effect, and before it came to rest.
 Or a message kills each program that reads it. Or the pair has lost its state, and the sidecar or a spool has the last copy. Before, all of these were a number in a log:
 for 289 messages that 100 kills of osmo-stp had lost, the successors reported 21,436 reads in doubt, and named none.

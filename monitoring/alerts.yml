@@ -186,6 +186,13 @@ groups:
         annotations:
           summary: "{{ $labels.application }} leaves messages of {{ $labels.pair }} unconsumed."
 
+      - alert: HitlessMessagesSetAside
+        expr: max by (pair, application) (hitless_application_set_aside) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} has set messages of {{ $labels.application }} aside."
+
       - alert: HitlessSpoolWaiting
         expr: sum by (pair, node) (hitless_spools{state!="in-memory"}) > 0
         for: 2m

@@ -8,8 +8,8 @@ set_target_properties(hitless_sctp PROPERTIES UNITY_BUILD_MODE BATCH UNITY_BUILD
 hitless_layer(replication hitless_sctp)
 hitless_layer(pair hitless_base)
 hitless_layer(transport hitless_base)
-hitless_layer(aside hitless_base absl::statusor absl::strings nlohmann_json::nlohmann_json PkgConfig::sqlite)
 hitless_layer(mailbox hitless_sctp)
+hitless_layer(aside hitless_mailbox absl::statusor absl::strings nlohmann_json::nlohmann_json PkgConfig::sqlite)
 hitless_layer(spool hitless_mailbox)
 hitless_layer(node hitless_replication hitless_pair hitless_transport hitless_spool)
 
@@ -20,7 +20,7 @@ target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgCon
 target_compile_definitions(hitless_host PUBLIC HITLESS_VERSION="${PROJECT_VERSION}")
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 
-hitless_layer(cli hitless_host CLI11::CLI11 PkgConfig::pcap)
+hitless_layer(cli hitless_host hitless_aside CLI11::CLI11 PkgConfig::pcap)
 set_source_files_properties(cli/main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # Tests link the rest.
 # Only the program itself knows its commit, so a new one costs one small file and one link.
 add_custom_target(hitless_commit BYPRODUCTS commit.cc

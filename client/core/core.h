@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
+#include "core/aside_requests.h"
 #include "core/outage.h"
 #include "core/pair_choice.h"
 #include "core/spool_reader.h"
@@ -37,6 +38,8 @@ class Core {
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
   Status Inspect(Association association, Figures& figures);  // kTimedOut until the primary has answered
+  uint64_t SetAside(ByteView change) { return aside_.Add(change, links_); }
+  Status SetAsideOutcome(uint64_t number) const { return aside_.StatusOf(number); }
   Result Mark();
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
@@ -82,6 +85,7 @@ class Core {
   std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
   SpoolReader spools_{options_, inbox_, losses_};
+  AsideRequests aside_;
   Ticket last_ticket_ = 0;
   bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.
 };

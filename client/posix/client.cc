@@ -124,6 +124,16 @@ class ThreadedClient : public Client {
   Result Abort(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/true); });
   }
+  uint64_t SetAside(std::span<const uint8_t> change) override {
+    std::unique_lock lock(mutex_);
+    const uint64_t number = core_.SetAside(change);
+    Flush(lock);
+    return number;
+  }
+  Status SetAsideOutcome(uint64_t number) override {
+    const std::lock_guard lock(mutex_);
+    return core_.SetAsideOutcome(number);
+  }
   Status Inspect(Association association, Figures& figures, Duration timeout) override {
     std::unique_lock lock(mutex_);
     Status status = core_.Inspect(association, figures);

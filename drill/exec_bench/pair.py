@@ -133,7 +133,7 @@ class Pair:
         return subprocess.run(command, capture_output=True).returncode in (0, 4)  # 4: no application yet
 
     def set_aside(self) -> list[bytes]:
-        command = [str(self.hitless), "exec", "aside", "export", "--aside", str(self.disk / "aside.sqlite")]
+        command = [str(self.hitless), "mailbox", "export", "-a", "app", "--config", str(self.folder / "a.toml")]
         lines = subprocess.run(command, capture_output=True, check=True).stdout.splitlines()
         return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
 

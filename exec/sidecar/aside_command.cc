@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "aside/commands.h"
+#include "aside/store.h"
 
 namespace hitless::exec {
 
@@ -19,56 +19,27 @@ std::filesystem::path DefaultAsideFile(const std::string& application) {
 }
 
 int RunAsideCommand(int count, char** arguments) {
-  CLI::App app("Deal with the messages that `hitless exec` has set aside on this machine.", "hitless exec aside");
-  app.require_subcommand(1);
+  CLI::App app("Print the set-aside messages that wait on this machine because the pair has not taken them.",
+               "hitless exec aside");
+  app.footer("`hitless mailbox` has all the others, and its `import` takes these lines.");
   std::string application, file;
-  std::vector<std::string> names;
-  absl::Status outcome;
-  const auto add = [&](const char* name, const char* help, std::function<absl::Status(aside::Store&)> command) {
-    CLI::App* const subcommand = app.add_subcommand(name, help);
-    subcommand->add_option("-a,--application", application, "Whose messages")->type_name("NAME");
-    subcommand->add_option("--aside", file, "Or the file that `hitless exec` was given for them")->type_name("FILE");
-    return subcommand->callback([&, command, makes_file = name == std::string_view("import")] {
-      const auto from_environment = [](std::string& value, const char* variable) {
-        if (const char* const text = getenv(variable)) value = text;
-      };
-      if (file.empty()) from_environment(file, "HITLESS_ASIDE");
-      if (application.empty()) from_environment(application, "HITLESS_APPLICATION");
-      if (file.empty() && application.empty()) throw CLI::RequiredError("--application or --aside");
-      if (file.empty()) file = DefaultAsideFile(application);
-      if (std::error_code error; !makes_file && !std::filesystem::exists(file, error)) {
-        std::cerr << (error ? file + ": " + error.message() : "No message has been set aside in " + file) << ".\n";
-        if (error || !names.empty()) throw CLI::RuntimeError(1);
-        return;
-      }
-      absl::StatusOr<aside::Store> store = aside::Store::Open(file);
-      outcome = store.ok() ? command(*store) : store.status();
-    });
-  };
-  const auto for_some = [&](CLI::App* subcommand) { subcommand->add_option("names", names, "By default, all"); };
-  const auto for_chosen = [&](CLI::App* subcommand) {
-    CLI::Option_group* const which = subcommand->add_option_group("which");
-    which->add_option("names", names, "These messages");
-    which->add_flag("--all")->description("All of them");
-    which->require_option(1);
-  };
-  for_some(add("list", "List them.", [&](auto& store) { return aside::List(store, names, std::cout); }));
-  for_some(add("export", "Print each as a line of JSON.",
-               [&](auto& store) { return aside::Export(store, names, std::cout); }));
-  add("import", "Take such lines from the standard input, as after a takeover by the twin on this machine.",
-      [&](auto& store) { return aside::Import(store, std::cin, std::cout); });
-  for_chosen(add("feed", "Have them given to the program, or if they are unsent ones to the peer.",
-                 [&](auto& store) { return aside::Feed(store, names, std::cout); }));
-  for_chosen(add("drop", "Delete them.", [&](auto& store) { return aside::Drop(store, names, std::cout); }));
+  app.add_option("-a,--application", application, "Whose messages")->type_name("NAME")->envname("HITLESS_APPLICATION");
+  app.add_option("--aside", file, "Or the file that `hitless exec` was given for them")
+      ->type_name("FILE")
+      ->envname("HITLESS_ASIDE");
   try {
     app.parse(count, arguments);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
+    if (file.empty() && application.empty()) throw CLI::RequiredError("--application or --aside");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (file.empty()) file = DefaultAsideFile(application);
+  if (std::error_code error; !std::filesystem::exists(file, error) && !error) return 0;
+  const absl::StatusOr<aside::Store> store = aside::Store::Open(file);
+  const auto print = [](const aside::Item& item) { std::cout << aside::Export(item) << '\n'; };
+  const absl::Status outcome = store.ok() ? store->ForEach(print) : store.status();
   if (!outcome.ok()) std::cerr << outcome.message() << ".\n";
-  return outcome.ok() ? 0 : 1;
+  return outcome.ok() && std::cout.flush() ? 0 : 1;
 }
 
 }  // namespace hitless::exec

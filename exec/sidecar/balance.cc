@@ -64,8 +64,14 @@ bool Balance::Close(Instant now, Rest rest) {
   }
   if (!owed_.empty()) owed_.back().least_owed = std::min(owed_.back().least_owed, owed());
   if (first > reads_) return false;
-  Batch batch{first, reads_,          owed() > owed_before ? put_by_ : 0, owed_before, owed(), answered_late_before,
-              now,   is_between_rests && first > prompt_from_};
+  Batch batch{first,
+              reads_,
+              owed() > owed_before ? put_by_ : 0,
+              owed_before,
+              owed(),
+              answered_late_before,
+              now,
+              is_between_rests && first > prompt_from_};
   // Without a rest, nobody has looked for a sleeper yet.
   if (rest == Rest::kNone || IsOwed(now, batch)) owed_.push_back(batch);
   return false;

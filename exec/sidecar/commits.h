@@ -61,6 +61,7 @@ class Commits {
 
   Cadence& cadence() { return cadence_; }
   Unanswered& unanswered() { return unanswered_; }
+  bool has_exited() const { return exit_ != Exit::kNone; }
   Mark collected() const { return collected_; }
   Instant last_stir() const { return last_stir_; }
   bool is_pair_stalled() const;

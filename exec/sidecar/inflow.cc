@@ -74,6 +74,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
   if (socket) context_.replays.BeforeDelivery(association, event);
   if (const auto* const failed = event.As<client::SendFailed>()) {
     const client::Message& sent = failed->message;
+    if (failed->context == mailbox::kFedBackContext) return context_.aside.SendAgain(association, sent, event.sequence);
     const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
                                .sinfo_flags = static_cast<uint16_t>(sent.unordered ? SCTP_UNORDERED : 0),
                                .sinfo_ppid = htonl(sent.payload_protocol),
@@ -217,9 +218,7 @@ void Inflow::OnMessageRead(Record& record) {
   association.unanswered.OnRead(errand);
   association.dues.transcript_changed |=
       association.transcript.Observe(protocol, Party::kPeer, record.payload, ntohl(info.sinfo_ppid), info.sinfo_stream);
-  if (!record.aside_name.empty()) {
-    context_.aside.OnRead(std::move(record.aside_name));
-  } else if (association.lost) {
+  if (association.lost) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;
   }

@@ -58,7 +58,7 @@ void Declare(CLI::App& app, Settings& settings) {
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
   app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");
   option("--counters", "FILE", settings.counters_file, "Keep the counters there, in Prometheus's text format");
-  option("--aside", "FILE", settings.aside_file, "Set messages aside there, for `hitless exec aside`")
+  option("--aside", "FILE", settings.aside_file, "Keep set-aside messages there while the pair cannot take them")
       ->envname("HITLESS_ASIDE");
   option("program", "PROGRAM ...", settings.program, "After --, the program and its arguments")->required();
 }
@@ -108,6 +108,8 @@ class Supervisor : private OpenWork {
     PublishCounters();
     if (const std::string summary = Summary(stack_->counters()); !summary.empty()) Log("In all: {}.", summary);
   }
+
+  bool has_lost_last_writes() { return !is_told_to_stop_ && stack_->ownership().has_lost_writes(); }
 
  private:
   // The fence outlasts a stack.
@@ -171,6 +173,7 @@ class Supervisor : private OpenWork {
     NoteFailedStart();
     if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
     if (stack_->has_left() && std::exchange(owes_signal_, false)) {
+      is_told_to_stop_ |= program_.is_running();
       program_.Signal(SIGTERM);
       kill_at_ = std::min(kill_at_, Now() + settings_.stop_within);
     }
@@ -236,6 +239,7 @@ class Supervisor : private OpenWork {
   bool orphaned_ = false;
   std::vector<Visit> early_visits_;  // for the next stack
   bool stopping_ = false;
+  bool is_told_to_stop_ = false;
   bool owes_signal_ = false;
   Instant stop_by_ = kNever;
   Instant kill_at_ = kNever;
@@ -266,6 +270,10 @@ int Run(Settings settings) {
   if (const std::string error = supervisor.Attach(); !error.empty()) return Fail(error);
   supervisor.Run(*library);
   program.Signal(SIGKILL);  // what a crash has left of it
+  // Its parent would take that for the word that its sends are safe.
+  if (program.status() == 0 && supervisor.has_lost_last_writes()) {
+    return Fail("The program has exited, but the pair is not known to have its last sends.");
+  }
   return program.status();
 }
 
@@ -279,7 +287,7 @@ int main(int count, char** arguments) {
   CLI::App app("Run a program, unchanged, with its SCTP sockets served by a pair of gateways.", "hitless exec");
   app.footer(
       "SIGTERM hands the associations over to the next program. The exit status is the program's, or 125.\n"
-      "`hitless exec aside` deals with the messages that have been set aside.");
+      "`hitless mailbox` deals with the messages that have been set aside.");
   hitless::exec::Settings settings;
   hitless::exec::Declare(app, settings);
   try {

@@ -68,7 +68,9 @@ void Ownership::OnNotResumed() {
 // The associations are no longer ours, and the program keeps no write for its next turn.
 void Ownership::GiveUpPlace(auto phase, Backlog backlog) {
   context_.commons.muted = true;
+  const uint64_t lost_before = context_.counters.writes_lost;
   context_.commits.WriteOff(/*is_undone=*/context_.can_commit());
+  if (context_.succession.is_owner()) has_lost_writes_ = context_.counters.writes_lost != lost_before;
   context_.succession.Enter(phase);
   resumed_by_ = kNever;
   Disown(backlog);
@@ -228,6 +230,7 @@ void Ownership::BeginSettling(Parted parted) {
   context_.commons.muted = true;
   for (Socket& socket : context_.sockets.all()) context_.outflow.Drain(socket);
   context_.commits.Conclude(parted);
+  context_.aside.KeepParked();
   if (parted == Parted::kLivesOn) context_.answers.HandOver();
   context_.succession.Enter(Settling(context_.now));
   context_.lifecycle.OrderAll();
@@ -239,9 +242,11 @@ void Ownership::BeginSettling(Parted parted) {
 void Ownership::StepSettling(const Settling& settling) {
   if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
   const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
-  const bool is_settled = has_lost_state() || (context_.uplink->is_settled() &&
+  const bool is_settled = has_lost_state() || (context_.uplink->is_settled() && context_.aside.is_settled() &&
                                                std::ranges::none_of(context_.associations.connecting, has_writes));
-  if (is_settled || context_.now >= settling.deadline) Leave();
+  // An exit waits for the pair as any other effect does, unless we are told to stop.
+  const bool waits = context_.commits.has_exited() && context_.uplink->has_unaccepted_writes() && !is_stop_asked_;
+  if (is_settled || (context_.now >= settling.deadline && !waits)) Leave();
 }
 
 void Ownership::Leave() {
@@ -253,7 +258,7 @@ void Ownership::Leave() {
     context_.counters.unread_handed_over += std::ranges::count_if(socket.pipe.records(), is_handed_over);
   }
   GiveUpPlace(Left(context_.now), context_.succession.is_owner() ? Backlog::kWithheld : Backlog::kCutShort);
-  context_.aside.Save();
+  context_.aside.Close();
   context_.uplink.reset();
 }
 

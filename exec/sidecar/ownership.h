@@ -29,6 +29,7 @@ class Ownership {
   bool is_stop_asked() const { return is_stop_asked_; }  // though the handover may have been put off
   bool is_caught_up() const { return is_caught_up_; }    // so we know which of the inherited associations have ended
   bool has_lost_state() const { return resumed_by_ != kNever; }
+  bool has_lost_writes() const { return has_lost_writes_; }  // when it last gave up its place
   bool may_repeat_effects() const { return may_repeat_effects_; }
 
  private:
@@ -58,6 +59,7 @@ class Ownership {
   Instant resumed_by_ = kNever;  // after Lost
   Instant stale_ports_end_ = kNever;
   bool is_caught_up_ = false;
+  bool has_lost_writes_ = false;
   bool is_stop_asked_ = false;
   bool passes_answers_ = false;      // Draining has seen an open Diameter request
   bool may_repeat_effects_ = false;  // The predecessor has vanished, and was of 1.0.0.

@@ -23,7 +23,6 @@ struct Record {
   AssociationRef association;
   uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
   client::MessageName name;
-  std::string aside_name;   // if the operator has had it fed back
   bool is_suspect = false;  // of having killed a predecessor
   bool maybe_seen = false;
   int error = 0;

@@ -61,6 +61,7 @@ class Uplink {
   // Takes note of what has been accepted. Returns the step of the last such commit.
   uint64_t PollAccepted();
   bool has_unaccepted() const { return !unaccepted_.empty(); }
+  bool has_unaccepted_writes() const { return std::ranges::any_of(unaccepted_, &Unaccepted::writes); }
   bool is_settled() const { return !has_dues() && !has_output() && full_.empty() && unaccepted_.empty(); }
 
   // A commit may always use the reserve, for sends that had credit. After this, credit is given for the reserve too.

@@ -1,23 +1,16 @@
 #include "aside/store.h"
 
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
-#include <nlohmann/json.hpp>
-
 namespace hitless::aside {
 namespace {
 
-constexpr std::array kReasonNames{"in_doubt", "deadly", "unread", "state_lost", "unsent", "unanswered"};
-constexpr std::array kStateNames{"kept", "to_feed", "fed"};
 constexpr int kWaitForOthersMs = 2000;
 
-// The pages are of 4 KiB, so the file holds at most 4 GiB.
+// The pages are of 4 KiB, so the file holds at most 4 GiB. The column `state` is unused.
 constexpr char kSchema[] = R"(
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
@@ -25,61 +18,9 @@ constexpr char kSchema[] = R"(
   CREATE TABLE IF NOT EXISTS messages (
     name TEXT UNIQUE NOT NULL, reason INTEGER, state INTEGER, time INTEGER, peer_address TEXT, peer_port INTEGER,
     local_port INTEGER, stream INTEGER, payload_protocol INTEGER, unordered INTEGER, payload BLOB);
-  CREATE INDEX IF NOT EXISTS by_state ON messages (state);
 )";
 
-const char* NameIn(const auto& names, auto value) {
-  return static_cast<size_t>(value) < names.size() ? names[static_cast<size_t>(value)] : "unknown";
-}
-
 }  // namespace
-
-const char* NameOf(Item::Reason reason) { return NameIn(kReasonNames, reason); }
-const char* NameOf(Item::State state) { return NameIn(kStateNames, state); }
-
-std::string Export(const Item& item) {
-  const std::string payload(item.payload.begin(), item.payload.end());
-  return nlohmann::ordered_json{{"name", item.name},
-                                {"reason", NameOf(item.reason)},
-                                {"state", NameOf(item.state)},
-                                {"time", item.time},
-                                {"peer_address", item.peer_address},
-                                {"peer_port", item.peer_port},
-                                {"local_port", item.local_port},
-                                {"stream", item.stream},
-                                {"payload_protocol", item.payload_protocol},
-                                {"unordered", item.unordered},
-                                {"payload", absl::BytesToHexString(payload)}}
-      .dump();
-}
-
-absl::StatusOr<Item> Import(std::string_view line) try {
-  const auto json = nlohmann::json::parse(line);
-  const auto reason = std::ranges::find(kReasonNames, json.at("reason").get<std::string>());
-  if (reason == kReasonNames.end()) return absl::InvalidArgumentError("its reason is unknown");
-  const auto hex = json.at("payload").get<std::string>();
-  if (hex.empty() || hex.size() % 2 != 0 || hex.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
-    return absl::InvalidArgumentError("its payload is not a whole number of bytes in hexadecimal");
-  }
-  for (const char* const field : {"peer_port", "local_port", "stream"}) {
-    if (json.at(field) < 0 || json.at(field) > UINT16_MAX) {
-      return absl::InvalidArgumentError(fmt::format("its {} is not a number from 0 to 65535", field));
-    }
-  }
-  const std::string payload = absl::HexStringToBytes(hex);
-  return Item{.name = json.at("name"),
-              .reason = static_cast<Item::Reason>(reason - kReasonNames.begin()),
-              .time = json.at("time"),
-              .peer_address = json.at("peer_address"),
-              .peer_port = json.at("peer_port"),
-              .local_port = json.at("local_port"),
-              .stream = json.at("stream"),
-              .payload_protocol = json.at("payload_protocol"),
-              .unordered = json.at("unordered"),
-              .payload = {payload.begin(), payload.end()}};
-} catch (const nlohmann::json::exception& error) {
-  return absl::InvalidArgumentError(error.what());
-}
 
 // One that could not be prepared fails at its first step.
 class Store::Statement {
@@ -160,15 +101,10 @@ absl::StatusOr<size_t> Store::Change(const char* text, size_t times,
 absl::Status Store::Add(std::span<const Item> items) {
   const auto bind = [&](Statement& statement, size_t i) {
     const Item& item = items[i];
-    statement.Bind(item.name, item.reason, item.state, item.time, item.peer_address, item.peer_port, item.local_port,
-                   item.stream, item.payload_protocol, item.unordered, item.payload);
+    statement.Bind(item.name, item.reason, item.time, item.peer_address, item.peer_port, item.local_port, item.stream,
+                   item.payload_protocol, item.unordered, item.payload);
   };
-  return Change("INSERT OR IGNORE INTO messages VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", items.size(), bind).status();
-}
-
-absl::StatusOr<size_t> Store::SetState(std::span<const std::string> names, Item::State state) {
-  return Change("UPDATE messages SET state = ? WHERE name = ?", names.size(),
-                [&](Statement& statement, size_t i) { statement.Bind(state, names[i]); });
+  return Change("INSERT OR IGNORE INTO messages VALUES (?, ?, 0, ?, ?, ?, ?, ?, ?, ?, ?)", items.size(), bind).status();
 }
 
 absl::StatusOr<size_t> Store::Remove(std::span<const std::string> names) {
@@ -176,23 +112,16 @@ absl::StatusOr<size_t> Store::Remove(std::span<const std::string> names) {
                 [&](Statement& statement, size_t i) { statement.Bind(names[i]); });
 }
 
-absl::Status Store::ForEach(std::optional<Item::State> state, const std::function<void(Item)>& take) const {
-  Statement rows(database_.get(), state ? "SELECT * FROM messages WHERE state = ? ORDER BY rowid"
-                                        : "SELECT * FROM messages ORDER BY rowid");
-  if (state) rows.Bind(*state);
+absl::Status Store::ForEach(const std::function<void(Item)>& take, int64_t most) const {
+  Statement rows(database_.get(), "SELECT * FROM messages ORDER BY rowid LIMIT ?");
+  rows.Bind(most);
   int outcome = SQLITE_ROW;
   while ((outcome = rows.Step()) == SQLITE_ROW) {
-    take({rows.Sequence<std::string>(0), rows.Number<Item::Reason>(1), rows.Number<Item::State>(2),
-          rows.Number<int64_t>(3), rows.Sequence<std::string>(4), rows.Number<uint16_t>(5), rows.Number<uint16_t>(6),
-          rows.Number<uint16_t>(7), rows.Number<uint32_t>(8), rows.Number<bool>(9), rows.Sequence<Bytes>(10)});
+    take({rows.Sequence<std::string>(0), rows.Number<Item::Reason>(1), rows.Number<int64_t>(3),
+          rows.Sequence<std::string>(4), rows.Number<uint16_t>(5), rows.Number<uint16_t>(6), rows.Number<uint16_t>(7),
+          rows.Number<uint32_t>(8), rows.Number<bool>(9), rows.Sequence<Bytes>(10)});
   }
   return outcome == SQLITE_DONE ? absl::OkStatus() : Failure();
-}
-
-absl::StatusOr<size_t> Store::Count() const {
-  Statement count(database_.get(), "SELECT count(*) FROM messages");
-  if (count.Step() != SQLITE_ROW) return Failure();
-  return count.Number<size_t>(0);
 }
 
 }  // namespace hitless::aside

@@ -69,6 +69,14 @@ struct CaptureOptions {
 };
 Outcome Capture(const host::Config& config, const Selection& selection, const CaptureOptions& options, Format format);
 
+struct MailboxOptions {
+  std::string application;
+  std::vector<std::string> names;  // none for all
+  bool waiting = false;            // those that wait for the application, and not those that are set aside
+};
+// `verb` is "list", "export", "skip", "feed", "drop" or "import".
+Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options);
+
 struct SpoolOptions {
   std::vector<std::string> ids;  // none for all
   std::string format = "jsonl";  // or "pcap"

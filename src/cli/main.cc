@@ -51,6 +51,7 @@ class CommandLine {
     AddChanging();
     AddMaintaining();
     AddPeers();
+    AddMailbox();
     AddSpool();
     AddFleet();
     app_.add_subcommand("exec", "Run a program, unchanged, with its SCTP sockets served by a pair.");  // See main.
@@ -306,6 +307,37 @@ class CommandLine {
     Option(command, "--local-port", "PORT", target_.local_port, "Only with this one here")->needs(peer);
   }
 
+  void AddMailbox() {
+    CLI::App* mailbox =
+        app_.add_subcommand("mailbox", "Work on an application's messages, and those that are set aside.")
+            ->require_subcommand(1);
+    const auto add = [&](const char* verb, const char* help) {
+      CLI::App* command = AddTo(
+          *mailbox, verb, help, [this, verb](Config config) { return Mailbox(config, verb, mailbox_); }, About::kPair);
+      Option(command, "-a,--application", "NAME", mailbox_.application, "Whose messages")->required();
+      return command;
+    };
+    const auto name = [&](CLI::App* command) {
+      return Option(command, "--name", "NAME", mailbox_.names, "These messages")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+    };
+    for (CLI::App* command : {add("list", "List the messages that are set aside."),
+                              add("export", "Print each of them as a line of JSON.")}) {
+      name(command);
+      command->add_flag("--waiting", mailbox_.waiting, "Instead, the oldest that wait for the application");
+    }
+    name(add("skip", "Set waiting messages aside. The application goes on from its last commit."))->required();
+    for (CLI::App* command : {add("feed", "Give set-aside messages to the application, behind all that waits."),
+                              add("drop", "Delete set-aside messages.")}) {
+      CLI::Option_group* which = command->add_option_group("which");
+      name(which);
+      which->add_flag("--all")->description("All of them");
+      which->require_option(1);
+    }
+    add("import", "Set aside the exported messages on the standard input.");
+  }
+
   void AddSpool() {
     CLI::App* spool = app_.add_subcommand("spool", "Work on what this machine has left of lineages that have ended.")
                           ->require_subcommand(1);
@@ -383,6 +415,7 @@ class CommandLine {
   Selection selection_;
   Target target_;
   CaptureOptions capture_;
+  MailboxOptions mailbox_;
   SpoolOptions spool_;
   InitOptions init_;
   SpareOptions spare_;

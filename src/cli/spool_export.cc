@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 #include <netinet/in.h>
 
+#include "aside/lines.h"
 #include "cli/output.h"
 #include "host/spool/spool_json.h"
+#include "mailbox/aside_queue.h"
 #include "spool/shelf.h"
 #include "wire/data.h"
 #include "wire/ip.h"
@@ -24,6 +26,8 @@ class JsonLines final : public SpoolExporter {
 
   void Begin(const spool::Index& index) override {
     lineage_ = index.label.lineage;
+    is_set_aside_ = mailbox::AsideQueue::IsMailboxOfOne(index.label.application);
+    if (is_set_aside_) return;  // Its lines are for `hitless mailbox import`.
     Json line = {{"type", "spool"}};
     line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
     const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
@@ -51,13 +55,15 @@ class JsonLines final : public SpoolExporter {
   }
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
+    if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
+      return Write(Json::parse(aside::Export(*item)));
+    }
     Write({{"type", "send"}, {"context", send.context}}, association, send.message);
   }
 
  private:
   std::string NameOf(const sctp::AssociationInfo& association, sctp::Tsn tsn) const {
-    return fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage_.number(), association.local_tag.value,
-                       association.peer_tag.value, tsn.value);
+    return mailbox::NameOfMessage(lineage_.number(), association.tags(), tsn.value);
   }
 
   static Json Describe(Json line, const sctp::AssociationInfo& association) {
@@ -84,6 +90,7 @@ class JsonLines final : public SpoolExporter {
 
   FILE* file_;
   Lineage lineage_;
+  bool is_set_aside_ = false;
 };
 
 // Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a whole

@@ -71,6 +71,9 @@ void PrintLoad(const Json& status) {
     PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted{}", Text(application.at("name")),
                                         application.at("attached") ? "attached" : "NOT ATTACHED",
                                         Text(application.at("uncommitted")), waits));
+    if (const int count = application.value("set_aside", 0); count != 0) {
+      PrintRow("SET ASIDE", fmt::format("{}: see `hitless mailbox list -a {}`", count, Text(application.at("name"))));
+    }
   }
   PrintRow("associations", fmt::format("{}, holding {} inbound and {} outbound", Text(status.at("associations")),
                                        SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));

@@ -51,7 +51,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       send_memory_(send_memory.part() / std::max(share.seats, 1u)),
       peer_terms_(PeerTermsOf(config, share)),
       delivered_(std::min(attach.received, mailbox_.position().last)),
-      deliverable_(delivered_) {
+      passed_(delivered_) {
   OnCredit(attach.credit);
 }
 
@@ -199,7 +199,7 @@ void Attachment::PassOthersBacklog() {
 bool Attachment::OfferMore() {
   const Position& position = mailbox_.position();
   const DeliveryNumber through = std::min(position.last, {position.committed.value + frame::kMaxUncommitted});
-  if (credit_ <= 0 || through <= (offers_.empty() ? deliverable_ : offers_.back().through)) return false;
+  if (credit_ <= 0 || through <= (offers_.empty() ? passed_ : offers_.back().through)) return false;
   if (through > position.offered) service_.recorder.Record(Offered{application_, through});
   offers_.push_back({line_.outbox.Mark(), through});
   return true;
@@ -213,10 +213,11 @@ void Attachment::SkipConsumed() {
   delivered_ = next == mailbox_.aside().end() ? committed : DeliveryNumber{next->first.value - 1};
 }
 
-bool Attachment::Deliver() {
+bool Attachment::Deliver(DeliveryNumber limit) {
   for (; !offers_.empty() && offers_.front().mark <= line_.outbox.passed(); offers_.pop_front()) {
-    deliverable_ = offers_.front().through;
+    passed_ = offers_.front().through;
   }
+  deliverable_ = std::min(passed_, limit);
   SkipConsumed();
   size_t looks = 0;
   for (size_t sent = 0; CanDeliver() && looks < kLooksPerTurn && sent < kOutputPerTurn; sent += output_.size()) {

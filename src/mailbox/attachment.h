@@ -39,7 +39,8 @@ class Attachment {
   // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.
   Instant Flush(Instant now);
   // Sends deliveries whose offer has passed the gate. Returns whether it stopped only for lack of time.
-  bool Deliver();
+  bool Deliver(DeliveryNumber limit = {UINT64_MAX});
+  DeliveryNumber delivered() const { return delivered_; }
 
  private:
   enum class Yielding : uint8_t { kNo, kToAsk, kAsked };
@@ -91,6 +92,7 @@ class Attachment {
   Idleness idleness_;
 
   DeliveryNumber delivered_;
+  DeliveryNumber passed_;  // whose offer has passed the gate
   DeliveryNumber deliverable_;
   std::deque<Offer> offers_;  // at the gate; each is of at least one uncommitted delivery
   int64_t credit_ = 0;

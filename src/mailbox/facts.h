@@ -150,6 +150,14 @@ struct OrderAnswered {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.answered); }
 };
 
+// A message that was set aside waits for the application again. A mate of version 1 cannot read this.
+struct FedBack {
+  static constexpr uint8_t kType = 95;
+  std::string application;
+  Received received;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.received); }
+};
+
 // Only in snapshots.
 struct PositionRestated {
   static constexpr uint8_t kType = 70;
@@ -177,7 +185,7 @@ struct Restated {
 using Fact =
     std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
                  Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated, Restated<Answered>,
-                 Restated<PathChanged>, Regrouped, Seated, SeatPassed, SpoolReleased, ReleasesSettled>;
+                 Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, SpoolReleased, ReleasesSettled>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

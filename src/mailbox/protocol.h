@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/time.h"
+#include "mailbox/aside_item.h"
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
 #include "mailbox/share.h"
@@ -239,8 +240,16 @@ struct Yield {
   static void Fields(auto&, auto&&) {}
 };
 
+// From revision 1. Any instance may ask. A node that does not serve ignores it.
+struct SetAside {
+  static constexpr uint8_t kType = 12;
+  uint64_t number = 0;  // the library's own count
+  AsideChange change;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.change); }
+};
+
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, Yield>;
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield>;
 
 // From the gateway.
 
@@ -492,9 +501,16 @@ struct Inspected {
   }
 };
 
+struct SetAsideOutcome {
+  static constexpr uint8_t kType = 63;
+  uint64_t number = 0;
+  bool has_all = false;  // Otherwise there was no room.
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.has_all); }
+};
+
 using FromGateway =
     std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
                  Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
-                 SpoolBlocks, ReleaseOutcome, SpoolGone, Verified, Settled, Inspected, YieldAsked>;
+                 SpoolBlocks, ReleaseOutcome, SpoolGone, Verified, Settled, Inspected, SetAsideOutcome, YieldAsked>;
 
 }  // namespace hitless::mailbox::frame

@@ -133,6 +133,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    return Outcome();
                  },
                  [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
+                 [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
                  [&](const frame::Yield&) {
                    if (attachment) Depose(connection);
                    return Outcome();
@@ -170,7 +171,8 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   const bool has_mailbox =
       (service_ && service_->store.Find(hello.application)) || spools_.List(hello.application).waits;
-  if (!authenticated && !has_mailbox && !ApplicationsOf(config_).contains(hello.application)) {
+  const bool is_known = authenticated || has_mailbox || ApplicationsOf(config_).contains(hello.application);
+  if (!is_known || AsideQueue::IsMailboxOfOne(hello.application)) {
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
   connection.application = hello.application;
@@ -290,7 +292,9 @@ bool Server::DoAllDispute() const {
     if (connection->disputes) disputing.insert(connection->application);
   }
   const auto disputes = [&](const std::string& application) { return disputing.contains(application); };
-  const auto its_owner_disputes = [&](const auto& named_mailbox) { return disputes(named_mailbox.first); };
+  const auto its_owner_disputes = [&](const auto& named_mailbox) {
+    return disputes(named_mailbox.first) || AsideQueue::IsMailboxOfOne(named_mailbox.first);
+  };
   return !disputing.empty() && std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
          std::ranges::all_of(ApplicationsOf(config_), disputes);
 }
@@ -370,6 +374,7 @@ void Server::BeforeOwnerChanges(const std::string& application) {
   if (service_->from_wal && inherited > service_->store.PositionOf(application).offered) {
     service_->recorder.Record(Offered{application, inherited});
   }
+  CountDelivery(application);
 }
 
 void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
@@ -414,6 +419,8 @@ void Server::ChangeTerm(Instant now) {
   regrouping_since_.clear();
   regrouping_postponed_.clear();
   ages_.clear();
+  aside_queues_.clear();
+  redeliveries_.clear();
   saw_later_state_ = false;
   later_lineage_began_ = {};
   succession_.OnTermBegan(now);
@@ -512,7 +519,7 @@ void Server::FreeReplicatedCommits() {
 
 bool Server::Deliver() {
   bool more = false;
-  for (const auto& [id, connection] : connections_) more |= connection->attachment && connection->attachment->Deliver();
+  for (const auto& [id, connection] : connections_) more |= connection->attachment && DeliverTo(*connection);
   return more;
 }
 
@@ -546,6 +553,11 @@ std::vector<ApplicationStatus> Server::Describe() const {
   }
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+      if (AsideQueue::IsMailboxOfOne(name)) {
+        const std::string application = name.substr(0, name.size() - AsideQueue::kSuffix.size());
+        by_name[application].set_aside = AsideOf(application)->size();
+        continue;
+      }
       ApplicationStatus& status = by_name[name];
       status.uncommitted = mailbox.size() + mailbox.aside().size();
       status.not_yet_offered = mailbox.position().last - mailbox.position().offered;

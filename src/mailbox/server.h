@@ -7,8 +7,10 @@
 #include "base/codec.h"
 #include "base/event_log.h"
 #include "base/time.h"
+#include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
 #include "mailbox/protocol.h"
+#include "mailbox/redeliveries.h"
 #include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "mailbox/status.h"
@@ -37,6 +39,12 @@ class Server {
 
   // Gives the mailbox to a twin that is waiting, or returns why not.
   std::optional<std::string> HandOver(Instant now, const std::string& application);
+  // Null unless this node serves. The next two need one.
+  AsideQueue* AsideOf(const std::string& application) const;
+  bool SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by = {});
+  // Sets a waiting message aside, or returns why not.
+  std::optional<std::string> Skip(const std::string& application, DeliveryNumber number, const std::string& name,
+                                  int64_t time);
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
   void OnOpened(ConnectionId id, std::string application);
@@ -80,6 +88,10 @@ class Server {
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   std::optional<frame::Refusal> TellOfUnreadableSpool(const Connection& connection);
+  std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
+  size_t most_aside_bytes() const { return config_.receive_memory / 8; }
+  void CountDelivery(const std::string& application);
+  bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
   bool Proves(const frame::LineageEnded& ended) const;
@@ -134,6 +146,8 @@ class Server {
   std::map<std::string, Instant> regrouping_since_;  // the applications whose workers have been asked to yield
   std::set<std::string> regrouping_postponed_;       // those whose workers go on, because one has not yielded in time
   std::map<std::string, MessageAge> ages_;
+  mutable std::map<std::string, AsideQueue> aside_queues_;  // each is made when it is first needed
+  std::map<std::string, Redeliveries> redeliveries_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;
   std::set<uint64_t> told_of_spool_;  // instances, whichever try

@@ -73,6 +73,12 @@ bool Store::Change(const Returned& fact) {
   return true;
 }
 
+bool Store::Change(const FedBack& fact) {
+  if (!Find(fact.application)) return false;
+  Open(fact.application).Append(Received(fact.received));
+  return true;
+}
+
 bool Store::Change(const PositionRestated& fact) {
   if (!IsSane(fact.position)) return false;
   mailboxes_.try_emplace(fact.application, *associations_, fact.position);

@@ -64,6 +64,7 @@ class Store : public sctp::User {
   bool Change(const Committed& fact);
   bool Change(const CheckpointRestated& fact);
   bool Change(const Returned& fact);
+  bool Change(const FedBack& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
   bool Change(const SpoolReleased& fact) { return releases_.Apply(fact); }

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "aside/commands.h"
+#include "aside/store.h"
 
 namespace hitless::aside {
 namespace {
@@ -12,16 +12,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 Item Named(std::string name) {
-  return {std::move(name),
-          Item::Reason::kDeadly,
-          Item::State::kKept,
-          1800000000,
-          "2001:db8::1",
-          65535,
-          2905,
-          7,
-          UINT32_MAX,
-          true,
+  return {std::move(name), Item::Reason::kDeadly, 1800000000, "2001:db8::1", 65535, 2905, 7, UINT32_MAX, true,
           {0, 255, '\n'}};
 }
 
@@ -30,15 +21,14 @@ class AsideTest : public testing::Test {
   ~AsideTest() override { std::filesystem::remove_all(folder); }
 
   Store Open(const char* name = "new folder/app.sqlite") { return Store::Open(folder / name).value(); }
-  static std::vector<Item> All(const Store& store, std::optional<Item::State> state = std::nullopt) {
+  static std::vector<Item> All(const Store& store) {
     std::vector<Item> items;
-    EXPECT_TRUE(store.ForEach(state, [&](Item item) { items.push_back(std::move(item)); }).ok());
+    EXPECT_TRUE(store.ForEach([&](Item item) { items.push_back(std::move(item)); }).ok());
     return items;
   }
 
   const std::filesystem::path folder = testing::TempDir() + "aside-" + std::to_string(getpid());
   const std::vector<Item> two{Named("z"), Named("a")};
-  std::ostringstream out;
 };
 
 TEST_F(AsideTest, MessagesOutlastTheProcessInTheirOrderAndOnlyTheOwnerCanReadThem) {
@@ -49,42 +39,25 @@ TEST_F(AsideTest, MessagesOutlastTheProcessInTheirOrderAndOnlyTheOwnerCanReadThe
             perms::owner_read | perms::owner_write);
 }
 
-TEST_F(AsideTest, AMessageThatIsSetAsideAgainKeepsItsState) {
+TEST_F(AsideTest, AMessageThatIsSetAsideAgainIsThereOnce) {
   Store store = Open();
   ASSERT_TRUE(store.Add(two).ok());
-  ASSERT_TRUE(Feed(store, {"a"}, out).ok());
   ASSERT_TRUE(store.Add(two).ok());
-  EXPECT_THAT(All(store, Item::State::kKept), ElementsAre(two[0]));
-  EXPECT_EQ(store.Count().value(), 2U);
+  ASSERT_TRUE(store.Remove({&two[0].name, 1}).ok());
+  EXPECT_THAT(All(store), ElementsAre(two[1]));
 }
 
 TEST_F(AsideTest, AnExportSurvivesAWindowsEditor) {
-  Store store = Open(), other = Open("other");
-  ASSERT_TRUE(store.Add(two).ok());
-  ASSERT_TRUE(Export(store, {}, out).ok());
-  std::string saved = "\xef\xbb\xbf";
-  for (const char letter : out.str()) saved += letter == '\n' ? "\r\n\r\n" : std::string(1, letter);
-  std::istringstream in(saved);
-  ASSERT_TRUE(Import(other, in, out).ok());
-  EXPECT_EQ(All(other), two);
+  std::istringstream in("\xef\xbb\xbf" + Export(two[0]) + "\r\n\r\n" + Export(two[1]) + "\r\n");
+  EXPECT_EQ(Import(in).value(), two);
 }
 
 TEST_F(AsideTest, AnImportWithABadLineNamesItAndTakesNothing) {
-  Store store = Open();
   for (const auto& [good, bad] : {std::pair("00ff0a", "00ff0"), {"65535", "65536"}, {"deadly", "dull"}, {"}", ""}}) {
     std::string line = Export(two[1]);
     std::istringstream in(Export(two[0]) + "\n" + line.replace(line.find(good), strlen(good), bad));
-    EXPECT_THAT(std::string(Import(store, in, out).message()), HasSubstr("Line 2")) << bad;
+    EXPECT_THAT(std::string(Import(in).status().message()), HasSubstr("Line 2")) << bad;
   }
-  EXPECT_EQ(store.Count().value(), 0U);
-}
-
-TEST_F(AsideTest, AnUnknownNameDropsNothing) {
-  Store store = Open();
-  ASSERT_TRUE(store.Add(two).ok());
-  EXPECT_THAT(std::string(Drop(store, {"a", "typo"}, out).message()), HasSubstr("typo"));
-  ASSERT_TRUE(Drop(store, {"z"}, out).ok());
-  EXPECT_THAT(All(store), ElementsAre(two[1]));
 }
 
 TEST_F(AsideTest, AnotherKindOfFileIsRefusedByItsName) {

@@ -4,7 +4,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from lab import Aside, Lab, Peer, Program
+from aside import Aside
+from lab import Lab, Peer, Program
 from listing_peer import ListingPeer
 
 _names = (f"app{number}" for number in itertools.count())
@@ -64,8 +65,9 @@ def gateway(lab):
 
 
 @pytest.fixture
-def aside(lab, name):
-    return Aside(lab.folder / f"{name}.sqlite")
+def aside(lab, name, gateway):
+    node = Path(str(gateway[-1]).split(",")[0]).parents[1].name
+    return Aside(name, lab.folder / f"{node}.toml", lab.folder / f"{name}.sqlite")
 
 
 @pytest.fixture

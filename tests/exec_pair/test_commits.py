@@ -78,24 +78,11 @@ def test_a_message_that_has_had_an_effect_is_set_aside_and_can_be_fed_back(run, 
     assert (item["reason"], item["stream"], item["payload_protocol"], item["local_port"]) == ("in_doubt", 3, 77, port)
     assert item["name"] in aside.command("list")
 
-    aside.command("drop", item["name"])
+    aside.command("drop", "--name", item["name"])
     aside.command("import", input=json.dumps(item | {"payload": b"mended".hex()}))
-    aside.command("feed", item["name"])
+    aside.command("feed", "--name", item["name"])
     assert peer.await_last(b"mended") == [b"the end", b"mended"]
     eventually(lambda: aside.items() == [])
-
-
-def test_a_message_is_logged_whole_if_it_cannot_be_stored(run, peer, port, aside):
-    first = run(ECHO % "say('read'); time.sleep(100)")
-    association = peer.connect(port)
-    peer.send(association, b"request")
-    first.await_saying("read")
-    first.crash()
-    aside.file.mkdir()
-    second = run(ECHO % "")
-    peer.send(association, b"the end")
-    assert peer.await_last(b"the end") == [b"the end"]
-    assert f'"payload":"{b"request".hex()}"' in second.log()
 
 
 def test_a_message_that_kills_two_successors_is_set_aside_and_no_other(run, peer, port, aside):

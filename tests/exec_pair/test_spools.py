@@ -19,9 +19,15 @@ def gateway(lab, monkeypatch):
     """One without a WAL, which spools its state when it is stopped."""
     monkeypatch.setattr(the_lab, "SERVICE", [ADDRESS])
     monkeypatch.setattr(the_lab, "_SINGLE", the_lab._SINGLE + "wal.always = false\n")
-    lab.add_single("t", ADDRESS, "203.0.113.31")
+    lab.start("t") if "t" in lab.processes else lab.add_single("t", ADDRESS, "203.0.113.31")
     yield ["-g", lab.endpoint("t")]
     lab.kill("t")
+
+
+def restart(lab):
+    lab.processes["t"].terminate()
+    lab.processes["t"].wait(TIMEOUT_S)
+    lab.start("t")
 
 
 def spools(lab):
@@ -37,9 +43,7 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     for each in messages:
         peer.send(association, each)
     eventually(lambda: lab.status("t")["counters"]["sctp"]["messages_received"] == 1 + len(messages))
-    lab.processes["t"].terminate()
-    lab.processes["t"].wait(TIMEOUT_S)
-    lab.start("t")
+    restart(lab)
     eventually(lambda: spools(lab))
 
     second = run(READER)
@@ -48,3 +52,27 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     peer.connect(port)
     aside.command("feed", "--all")
     assert [each.encode() for each in second.await_saying("read", len(messages))] == messages
+
+
+def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, peer, port, aside):
+    first = run(READER)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.stop()
+    second = run(READER)
+    aside.await_payloads(1)
+    items = aside.items()
+    second.stop()
+    restart(lab)
+    eventually(lambda: spools(lab) and lab.status("t").get("role") == "primary")
+    aside.command(
+        "import",
+        input=lab.command(
+            "t",
+            "spool",
+            "export",
+            "--id",
+            next(each["id"] for each in spools(lab) if each["application"].endswith("/aside")),
+        ),
+    )
+    assert aside.items() == items

@@ -36,6 +36,7 @@ _TROUBLES = {
     "HitlessDroppingPackets": {"b hitless_packets_shed_total": rising(20)},
     "HitlessApplicationDetached": {"a hitless_application_attached": later(1, 0)},
     "HitlessApplicationBehind": {"a hitless_application_uncommitted": later(0, 60000)},
+    "HitlessMessagesSetAside": {"a hitless_application_set_aside": later(0, 1)},
     "HitlessApplicationStalled": {"a hitless_application_oldest_unconsumed_seconds": later(0, 20)},
     "HitlessAssociationsFailing": {"a hitless_sctp_associations_failed_total": later(0, 10)},
     "HitlessRetransmitting": {

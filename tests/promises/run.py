@@ -129,20 +129,28 @@ def play(site, scenario, rng):
         time.sleep(scenario.linger)
     site.reap()
     json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status), open(f"{site.dir}/watched.json", "w"))
+    held = set_aside_with_the_pair(site) if scenario.sockets else []
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
     write_exact_spools(site)
     if scenario.sockets:
-        write_reports_of_exec(site)
+        write_reports_of_exec(site, held)
 
 
-def write_reports_of_exec(site):
+def set_aside_with_the_pair(site):
+    export = site.command("a", "mailbox", "export", "-a", "check").communicate()[0]
+    return [line for line in export.splitlines() if line.startswith("{")]
+
+
+def write_reports_of_exec(site, lines):
     """What an operator is told: each message that is set aside."""
     with open(f"{site.dir}/aside.txt", "w") as f:
         for name in site.applications():
             if os.path.exists(site.aside(name)):
-                export = [site.hitless(name), "exec", "aside", "export", "--aside", site.aside(name)]
-                for item in map(json.loads, subprocess.check_output(export).splitlines()):
-                    print(item["payload_protocol"], item["payload"], file=f)
+                lines += subprocess.check_output(
+                    [site.hitless(name), "exec", "aside", "--aside", site.aside(name)], text=True
+                ).splitlines()
+        for item in {each["name"]: each for each in map(json.loads, lines)}.values():
+            print(item["payload_protocol"], item["payload"], file=f)
 
 
 def write_exact_spools(site):

@@ -78,6 +78,11 @@ class Client {
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are
   // accepted and the pair has recorded that. After the spool's end it removes the spool, and the next one is announced.
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
+
+  // For `hitless exec`. Has the pair keep messages for `hitless mailbox`, or withdraws them, ahead of any later commit.
+  // docs/application-protocol.md has the format. Returns a number, or zero if no gateway can be asked now.
+  virtual uint64_t SetAside(std::span<const uint8_t> change) = 0;
+  virtual Status SetAsideOutcome(uint64_t number) = 0;  // kTimedOut while it is open; kQueueFull if there was no room
 };
 
 const char* Describe(Status status);

@@ -351,6 +351,9 @@ void ReadApplications(Section& file, Config& config) {
     if (Duration deadline{}; section.Read("stuck_after_ms", deadline, 200ms, 24h)) {
       config.node.sctp.stuck_after[application.name] = deadline;
     }
+    if (uint32_t limit = 0; section.Read("max_deliveries", limit, 2, 1000)) {
+      config.node.sctp.max_deliveries[application.name] = limit;
+    }
     config.applications.push_back(std::move(application));
   });
   file.Table("application_tls", [&](Section& section) {

@@ -127,6 +127,8 @@ void AddLoad(const node::Status& status, Scrape& scrape) {
     const prometheus::Labels labels = {{"application", application.name}};
     scrape.Gauge("application_attached", "Whether this node serves the application", application.attached, labels);
     scrape.Gauge("application_uncommitted", "Deliveries that it has not committed", application.uncommitted, labels);
+    scrape.Gauge("application_set_aside", "Messages that wait for the operator's decision", application.set_aside,
+                 labels);
     scrape.Gauge("application_oldest_unconsumed_seconds", "The age of the oldest message that it has not committed",
                  Milliseconds(application.oldest_unconsumed) / 1000, labels);
   }

@@ -88,6 +88,7 @@ Json Applications(const node::Status& status) {
                             {"uncommitted", each.uncommitted},
                             {"oldest_unconsumed_ms", each.oldest_unconsumed / 1ms},
                             {"stalled", each.is_stalled()},
+                            {"set_aside", each.set_aside},
                             {"not_yet_offered", each.not_yet_offered},
                             {"checkpoint_size", each.checkpoint_size}});
   }

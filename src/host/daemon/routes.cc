@@ -7,6 +7,7 @@
 
 #include "host/config/settings.h"
 #include "host/daemon/associations.h"
+#include "host/daemon/mailbox_commands.h"
 #include "host/daemon/maintenance.h"
 #include "host/daemon/metrics.h"
 #include "host/daemon/reload.h"
@@ -205,6 +206,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/settings", &Routes::PostSettings);
   server.AddCommand("/blocks", [&daemon](const AdminRequest&) { return TellBlocks(daemon); });
   server.AddCommand("/blocks/fetch", [&daemon](const AdminRequest&) { return FetchBlocks(daemon); });
+  AddMailboxCommands(server, daemon);
   using enum sctp::Directive;
   for (const auto& [path, directive] : {std::pair("/block", kBlock), {"/unblock", kUnblock}, {"/reset", kReset}}) {
     server.AddCommand(path, [&daemon, directive = directive](const AdminRequest& request) {

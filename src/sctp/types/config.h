@@ -126,6 +126,10 @@ struct Config {
   // That ends the outage of a hung instance after this time. Off because only the application's makers know how long it
   // may rightly take. Set it wherever twins or workers run. See journal/stuck-applications.md.
   std::map<std::string, Duration> stuck_after;
+  // By application: so many instances in a row may end over one message, before it is set aside. That ends a crash loop
+  // unattended. Off because instances that crash for another reason, such as a bad configuration, would have good
+  // messages taken out of their streams. Set it where that is the lesser harm. See journal/pair-holds-set-aside.md.
+  std::map<std::string, uint32_t> max_deliveries;
   // A broken invariant in one association's volatile state ends that association, and not both machines. That gain has
   // no figure. Off because tests would rather crash; the daemon always turns it on. See
   // journal/bug-one-packet-crashes-both.md.

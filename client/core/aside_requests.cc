@@ -1,0 +1,43 @@
+#include "core/aside_requests.h"
+
+namespace hitless::client {
+
+uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
+  constexpr size_t kMostBytes = 64 * kMiB;
+  const auto can_take_it = [](const Link& link) { return link.role().serving && link.role().revision > 0; };
+  const auto is_earlier = [](const Link& link) { return link.has_answered() && link.role().revision == 0; };
+  frame::SetAside request{answered_ + frames_.size() + 1};
+  Decoder decoder(change);
+  decoder(request.change);
+  if (!decoder.ok() || change.size() > frame::kMaxSize / 2 || bytes_ > kMostBytes ||
+      std::ranges::none_of(links, can_take_it) || std::ranges::any_of(links, is_earlier)) {
+    return 0;
+  }
+  AppendRecord(frames_.emplace_back(), request);
+  bytes_ += frames_.back().size();
+  return request.number;
+}
+
+void AsideRequests::Flush(std::span<Link> links, const Lineage& lineage) {
+  for (Link& link : links) {
+    if (frames_.empty() || !link.Serves(lineage) || link.role().revision == 0) continue;
+    Written& written = written_[&link];
+    const uint64_t through = written.generation == link.generation() ? std::max(written.through, answered_) : answered_;
+    for (size_t index = through - answered_; index < frames_.size(); ++index) Append(link.output(), frames_[index]);
+    written = {link.generation(), answered_ + frames_.size()};
+  }
+}
+
+void AsideRequests::OnOutcome(const frame::SetAsideOutcome& outcome) {
+  if (outcome.number != answered_ + 1 || frames_.empty()) return;
+  answered_ = outcome.number;
+  if (!outcome.has_all) last_refused_ = answered_;
+  bytes_ -= frames_.front().size();
+  frames_.pop_front();
+}
+
+Status AsideRequests::StatusOf(uint64_t number) const {
+  return number > answered_ ? Status::kTimedOut : number <= last_refused_ ? Status::kQueueFull : Status::kOk;
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "base/codec.h"
+
+namespace hitless::mailbox {
+
+// A message that can be neither given to its application nor dropped, and is kept for the operator to decide on.
+struct AsideItem {
+  // The values are stored.
+  enum class Reason : uint8_t {
+    kInDoubt = 0,     // A program has read it and has died. It may have had an effect.
+    kDeadly = 1,      // Successive instances have died of it.
+    kUnread = 2,      // Its socket went with a process that died.
+    kStateLost = 3,   // The pair has lost its state, and this may be the last copy.
+    kUnsent = 4,      // likewise, of a message that was on its way to the peer
+    kUnanswered = 5,  // A program has read it, and has ended with answers owed.
+    kSkipped = 6,     // by the operator
+  };
+
+  std::string name;  // the same in every copy of the message
+  Reason reason = Reason::kInDoubt;
+  int64_t time = 0;  // when it was set aside, in seconds since 1970; zero if that is not known
+  std::string peer_address;
+  uint16_t peer_port = 0;
+  uint16_t local_port = 0;
+  uint16_t stream = 0;
+  uint32_t payload_protocol = 0;
+  bool unordered = false;
+  Bytes payload;
+
+  friend bool operator==(const AsideItem&, const AsideItem&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.name, self.reason, self.time, self.peer_address, self.peer_port, self.local_port, self.stream,
+          self.payload_protocol, self.unordered, self.payload);
+  }
+};
+
+// What an instance asks. To carry it out twice changes nothing more.
+struct AsideChange {
+  static constexpr size_t kMostItems = 512;
+
+  std::vector<AsideItem> added;
+  bool are_parked = false;             // It may still finish those, so they count only once it is no longer the owner.
+  std::vector<std::string> withdrawn;  // It has finished those.
+
+  static void Fields(auto& self, auto&& visit) { visit(self.added, self.are_parked, self.withdrawn); }
+};
+
+// An unsent message that is fed back reaches the application as a failed send with this context.
+inline constexpr uint64_t kFedBackContext = UINT64_MAX;
+
+inline std::string NameOfMessage(uint64_t lineage, uint64_t tags, uint64_t tsn) {
+  return fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage, tags >> 32, tags & UINT32_MAX, tsn);
+}
+
+}  // namespace hitless::mailbox

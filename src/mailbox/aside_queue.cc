@@ -1,0 +1,218 @@
+#include "mailbox/aside_queue.h"
+
+#include "base/overloaded.h"
+#include "sctp/engine.h"
+#include "sctp/state/store.h"
+
+namespace hitless::mailbox {
+namespace {
+
+constexpr size_t kItemsOnPage = 256, kBytesOnPage = 256 * kKiB;
+
+template <typename Content>
+const Content* ContentOf(const Delivery* delivery) {
+  const Content* content = nullptr;
+  if (delivery) delivery->Visit(Overloaded{[&](const Content& each) { content = &each; }, [](const auto&) {}});
+  return content;
+}
+
+uint64_t DigestOfName(std::string_view name) { return DigestOfSend({}, {}, 0, AsBytes(name)).value; }
+uint32_t TagOf(InstanceId instance) { return instance == InstanceId{} ? 0 : instance.value >> 32 | 1; }
+
+}  // namespace
+
+std::optional<AsideItem> AsideQueue::ItemIn(const sctp::Send& send) {
+  const Payload payload = send.message.payload.Flat();
+  Decoder decoder(payload.view());
+  AsideItem item;
+  decoder(item);
+  return decoder.ok() ? std::optional(std::move(item)) : std::nullopt;
+}
+
+AsideQueue::AsideQueue(const Service& service, std::string application)
+    : service_(service), application_(std::move(application)), mailbox_(application_ + std::string(kSuffix)) {
+  const Mailbox* const mailbox = service_.store.Find(mailbox_);
+  if (!mailbox) return;
+  places_.reserve(mailbox->aside().size());
+  for (const auto& [number, delivery] : mailbox->aside()) {
+    if (const auto* const failed = ContentOf<SendFailed>(&delivery)) Enter(number, failed->send);
+  }
+}
+
+void AsideQueue::Enter(DeliveryNumber number, const sctp::Send& send) {
+  places_[send.context] = {number, send.message.payload_protocol};
+  ++parked_[send.message.payload_protocol];
+}
+
+void AsideQueue::Commit(const std::string& mailbox, DeliveryNumber through, Selection selection) {
+  Recorder& log = service_.recorder;
+  if (through > service_.store.PositionOf(mailbox).offered) log.Record(Offered{mailbox, through});
+  log.Record(Committed{mailbox, through, std::nullopt, std::move(selection), log.unreplicated_commits()});
+}
+
+// The cursor passes each at once, so that any one can be removed by itself.
+bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
+  for (const AsideItem& item : items) {
+    const uint64_t digest = DigestOfName(item.name);
+    const Mailbox* const mailbox = service_.store.Find(mailbox_);
+    if (const auto place = places_.find(digest); place != places_.end()) {
+      if (place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by)) continue;
+      Remove({&item.name, 1});
+    } else if (places_.size() >= kMostItems || (mailbox && mailbox->failed_send_bytes() >= most_bytes)) {
+      return false;
+    }
+    if (!mailbox) service_.recorder.Record(Regrouped{mailbox_});  // It makes the mailbox, with no owner.
+    Bytes encoded;
+    Encoder{encoded}(item);
+    const DeliveryNumber number = service_.store.PositionOf(mailbox_).last.next();
+    const sctp::Send send{{number.value}, digest, {Payload(encoded), TagOf(parked_by)}};
+    service_.recorder.Record(Returned{mailbox_, {}, send});
+    Commit(mailbox_, number, {.set_aside = {number}});
+    Enter(number, send);
+  }
+  return true;
+}
+
+void AsideQueue::Remove(std::span<const std::string> names) {
+  Selection selection;
+  for (const std::string& name : names) {
+    const auto place = places_.extract(DigestOfName(name));
+    if (!place) continue;
+    selection.released.push_back(place.mapped().number);
+    if (--parked_[place.mapped().parked_by] == 0) parked_.erase(place.mapped().parked_by);
+  }
+  std::ranges::sort(selection.released);
+  if (!selection.empty()) Commit(mailbox_, {}, std::move(selection));
+}
+
+// The one that it came on, or else the only one that the same peer has made since. A peer dials from a new port.
+std::optional<AssociationId> AsideQueue::AssociationFor(const AsideItem& item) {
+  const sctp::Store& associations = service_.associations;
+  const std::optional<IpAddress> peer = IpAddress::Parse(item.peer_address);
+  const auto ports_shared = [&](const sctp::Tcb* tcb) {
+    if (!tcb || !peer || !tcb->is_up() || std::ranges::count(tcb->addresses.list, *peer, &sctp::PeerAddress::ip) == 0 ||
+        tcb->application != application_) {
+      return 0;
+    }
+    const sctp::AssociationInfo info = associations.InfoOf(tcb->id);
+    if (info.peer_addresses.front() != *peer) return 0;  // Any peer can list an address.
+    return (info.local_port == item.local_port ? 1 : 0) + (info.peer_port == item.peer_port ? 1 : 0);
+  };
+  const Route route{item.peer_address, item.peer_port, item.local_port, associations.next_id()};
+  if (route == last_route_ && ports_shared(associations.table().Find(last_fed_)) != 0) return last_fed_;
+  std::array<std::vector<AssociationId>, 3> by_ports_shared;
+  for (const sctp::Tcb* tcb = associations.table().After({}); tcb; tcb = associations.table().After(tcb->id)) {
+    if (const int shared = ports_shared(tcb); shared != 0) by_ports_shared[shared].push_back(tcb->id);
+  }
+  const std::vector<AssociationId>& best = by_ports_shared[by_ports_shared[2].empty() ? 1 : 2];
+  if (best.size() != 1) return std::nullopt;
+  last_route_ = route;
+  return last_fed_ = best.front();
+}
+
+// No real TSN is as low as a number of this queue, so the message gets a name that no other has.
+AsideQueue::Objection AsideQueue::FeedBack(const std::string& name) {
+  if (!service_.recorder.takes_new_facts()) return "the mate may be of an earlier version";
+  const auto place = places_.find(DigestOfName(name));
+  if (place == places_.end()) return fmt::format("no message named {} is set aside", name);
+  const DeliveryNumber number = place->second.number;
+  const std::optional<AsideItem> item =
+      ItemIn(ContentOf<SendFailed>(service_.store.Find(mailbox_)->Find(number))->send);
+  if (!item) return fmt::format("{} cannot be read", name);
+  const std::optional<AssociationId> id = AssociationFor(*item);
+  if (!id) {
+    return fmt::format("{} is of {} port {}, which has no association now, or several", name, item->peer_address,
+                       item->peer_port);
+  }
+  const sctp::Message message{Payload(item->payload), item->payload_protocol, item->stream, item->unordered};
+  if (item->reason == AsideItem::Reason::kUnsent) {
+    service_.recorder.Record(Returned{application_, *id, {{}, kFedBackContext, message}, /*may_have_left=*/true});
+  } else {
+    service_.recorder.Record(FedBack{application_, {*id, message, {{number.value}, {number.value}}}});
+  }
+  Remove({&name, 1});
+  return std::nullopt;
+}
+
+bool AsideQueue::Skip(Entry waiting, size_t most_bytes) {
+  if (!Add({&waiting.item, 1}, most_bytes)) return false;
+  const Mailbox& mailbox = *service_.store.Find(application_);
+  if (!mailbox.Find(waiting.number)) return true;
+  const AssociationId association = mailbox.Find(waiting.number)->association();
+  Selection selection;
+  if (waiting.number <= mailbox.position().committed) selection.released.push_back(waiting.number);
+  for (DeliveryNumber each = mailbox.position().committed.next(); each < waiting.number; each = each.next()) {
+    selection.set_aside.push_back(each);
+  }
+  Commit(application_, waiting.number, std::move(selection));
+  service_.engine.OnWindowOpened(association);
+  return true;
+}
+
+uint32_t AsideQueue::OwnersTag() const {
+  constexpr uint32_t kNobody = 2;  // Every tag is odd.
+  const InstanceId owner = service_.store.PositionOf(application_).owner;
+  return owner == InstanceId{} ? kNobody : TagOf(owner);
+}
+
+size_t AsideQueue::size() const {
+  const auto parked = parked_.find(OwnersTag());
+  return places_.size() - (parked == parked_.end() ? 0 : parked->second);
+}
+
+std::vector<AsideQueue::Entry> AsideQueue::List(DeliveryNumber& after) const {
+  std::vector<Entry> page;
+  const Mailbox* const mailbox = service_.store.Find(mailbox_);
+  if (!mailbox) return page;
+  auto each = mailbox->aside().upper_bound(after);
+  for (size_t looks = 0, bytes = 0; each != mailbox->aside().end() && looks < kItemsOnPage && bytes < kBytesOnPage;
+       ++each, ++looks) {
+    after = each->first;
+    const auto* const failed = ContentOf<SendFailed>(&each->second);
+    if (!failed || failed->send.message.payload_protocol == OwnersTag()) continue;
+    bytes += each->second.charge();
+    if (std::optional<AsideItem> item = ItemIn(failed->send)) page.push_back({after, *std::move(item)});
+  }
+  return page;
+}
+
+std::optional<AsideQueue::Entry> AsideQueue::FindWaiting(DeliveryNumber number) const {
+  const Mailbox* const mailbox = service_.store.Find(application_);
+  if (!mailbox || number > mailbox->position().committed + frame::kMaxUncommitted) return std::nullopt;
+  const auto* const received = ContentOf<Received>(mailbox->Find(number));
+  if (!received) return std::nullopt;
+  const AssociationId id = received->association;
+  const sctp::AssociationInfo info = mailbox->IsClosing(id) ? mailbox->NextClosingAfter({id.value - 1})->info
+                                     : service_.associations.SendingOf(id) ? service_.associations.InfoOf(id)
+                                                                           : sctp::AssociationInfo{};
+  const sctp::Message& message = received->message;
+  Entry entry{number,
+              {.name = NameOfMessage(service_.lineage.number(), info.tags(), received->tsns.first.value),
+               .reason = AsideItem::Reason::kSkipped,
+               .peer_address = info.peer_addresses.empty() ? "" : info.peer_addresses.front().ToString(),
+               .peer_port = info.peer_port,
+               .local_port = info.local_port,
+               .stream = message.stream,
+               .payload_protocol = message.payload_protocol,
+               .unordered = message.unordered}};
+  Append(entry.item.payload, message.payload.Flat().view());
+  return entry;
+}
+
+std::vector<AsideQueue::Entry> AsideQueue::ListWaiting(DeliveryNumber& after) const {
+  std::vector<Entry> page;
+  const Mailbox* const mailbox = service_.store.Find(application_);
+  if (!mailbox) return page;
+  const Position& position = mailbox->position();
+  for (size_t looks = 0, bytes = 0; looks < kItemsOnPage && bytes < kBytesOnPage; ++looks) {
+    const auto passed = mailbox->aside().upper_bound(after);
+    const DeliveryNumber next =
+        passed != mailbox->aside().end() ? passed->first : std::max(after, position.committed).next();
+    if (next > std::min(position.last, position.committed + frame::kMaxUncommitted)) break;
+    std::optional<Entry> entry = FindWaiting(after = next);
+    if (entry) bytes += page.emplace_back(*std::move(entry)).item.payload.size();
+  }
+  return page;
+}
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "mailbox/aside_item.h"
+#include "mailbox/service.h"
+
+namespace hitless::mailbox {
+
+// The messages that are set aside for one application: its dead-letter queue, as the primary works on it.
+//
+// They lie in a second mailbox, which nobody attaches to, each as a failed send whose payload is the encoded item. So
+// they are replicated, logged and spooled like any delivery, by facts that every version reads. The send's context is a
+// digest of the name, and its payload protocol says which instance has parked it. This object only indexes them.
+class AsideQueue {
+ public:
+  struct Entry {
+    DeliveryNumber number;
+    AsideItem item;
+  };
+  using Objection = std::optional<std::string>;
+
+  static constexpr std::string_view kSuffix = "/aside";
+  static constexpr size_t kMostItems = 65536;
+
+  static bool IsMailboxOfOne(std::string_view name) { return name.ends_with(kSuffix); }
+  static std::optional<AsideItem> ItemIn(const sctp::Send& send);
+
+  AsideQueue(const Service& service, std::string application);
+
+  // One whose name is there changes nothing, unless that is parked. Returns false if there is no room for all.
+  bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
+  void Remove(std::span<const std::string> names);
+  // Puts it at the end of the application's mailbox, on its peer's present association.
+  Objection FeedBack(const std::string& name);
+  // Takes a message out of the application's mailbox. No instance may be attached, or be able to resume.
+  bool Skip(Entry waiting, size_t most_bytes);
+
+  size_t size() const;  // without what the owner has parked
+  // Each of these gives a page, and moves `after` past it. It stays as it was at the end.
+  std::vector<Entry> List(DeliveryNumber& after) const;
+  std::vector<Entry> ListWaiting(DeliveryNumber& after) const;  // in the application's mailbox, as far as it is offered
+  std::optional<Entry> FindWaiting(DeliveryNumber number) const;
+
+ private:
+  struct Place {
+    DeliveryNumber number;
+    uint32_t parked_by = 0;
+  };
+
+  using Route = std::tuple<std::string, uint16_t, uint16_t, AssociationId>;  // with the next id at the time
+
+  void Enter(DeliveryNumber number, const sctp::Send& send);
+  void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
+  std::optional<AssociationId> AssociationFor(const AsideItem& item);
+  uint32_t OwnersTag() const;
+
+  Service service_;
+  std::string application_;
+  std::string mailbox_;
+  absl::flat_hash_map<uint64_t, Place> places_;   // by the digest of the name
+  absl::flat_hash_map<uint32_t, size_t> parked_;  // how many, by whom
+  Route last_route_;  // These two spare a search of all associations for each message of one peer.
+  AssociationId last_fed_;
+};
+
+}  // namespace hitless::mailbox

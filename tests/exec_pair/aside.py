@@ -1,0 +1,32 @@
+"""The messages that are set aside for one application."""
+
+import json
+import subprocess
+
+from lab import BIN, TIMEOUT_S, eventually
+
+
+def hitless(*words, **more):
+    command = [BIN / "hitless", *words]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=TIMEOUT_S, **more).stdout
+
+
+class Aside:
+    def __init__(self, application, configuration, file):
+        self._options, self.file = ["-a", application, "--config", configuration], file
+
+    def command(self, *arguments, **more):
+        return hitless("mailbox", *arguments, *self._options, **more)
+
+    def on_file(self):
+        return hitless("exec", "aside", "--aside", self.file)
+
+    def items(self):
+        return [json.loads(line) for line in self.command("export").splitlines()]
+
+    def payloads(self, reason=None):
+        return [bytes.fromhex(each["payload"]) for each in self.items() if reason in (None, each["reason"])]
+
+    def await_payloads(self, count, reason=None):
+        eventually(lambda: len(self.payloads(reason)) >= count)
+        return self.payloads(reason)

@@ -10,7 +10,7 @@ One that must leave the receive window before that is parked with the pair, and 
 
 ## Which reads are unanswered
 
-The count of missing writes says how many, and not which. Only the last of these rules was built. The others failed on paper, each for a program that is now a case of `test_unanswered.py`.
+The count of missing writes says how many, and not which. The last two of these rules were built. The others failed on paper, each for a program that is now a case of `test_unanswered.py`.
 
 | keep | what is wrong with it |
 | --- | --- |
@@ -18,18 +18,22 @@ The count of missing writes says how many, and not which. Only the last of these
 | the reads of each step that lacked a write | With a timer for every request, most steps have one read and one write, though for different messages. |
 | both | If every tenth request waits for a timer, a late answer cancels the wrong step. |
 | all since the program last owed nothing | It is safe. But after one unroutable message, an STP would have every later one set aside. |
-| **each batch until it is answered under all three orders, and then for three times its wait** | It sets aside more than was held. |
+| each batch until it is answered under all three orders, and then for three times its wait (f8fff9f5) | An independent test lost 2 to 8 requests at each kill behind a backend with random delays: just the slow ones. |
+| **all since it last owed nothing, for up to 30 s or 16,384 reads; the three orders beyond that, and for a program that has shown that it answers at once** | It sets aside far more than was held. |
 
 These are single kills at about 400 messages a second, after 300 messages.
 
 | program | unanswered, and all listed | set aside |
 | --- | --- | --- |
-| four workers that sleep for 20 ms, overloaded | 151 | 275 |
-| the same with ten writes for each message | 155 | 300 |
-| a timer of 200 ms for each | 81 | 299 |
-| timers of 0 to 330 ms | 63 | 291 |
-| a timer for every tenth | 12 | 57 |
-| one request put by; and the same beside a process that spins | 1; 1 | 21; 55 |
+| four workers that sleep for 20 ms, overloaded | 155 | 299 |
+| a timer of 200 ms for each | 74 | 300 |
+| a timer for every tenth | 19 | 299 |
+| one request put by, beside a process that spins | 1 | 298 |
+
+We first took any batch with as many writes as reads for one that was answered at once. But timers of 20 ms kept in step with messages that came every 2 ms, and a slow request was lost. A program must now first show the habit.
+
+A server whose every write has gone to a peer that was owed one is also counted for each association. The library notes the step of each read, so a thread that answers and then reads again is known to have answered.
+Three such threads that always slept over a message had 9 set aside at a kill, where it had been about 65.
 
 osmo-stp with 60 associations at 20,000 uneven messages a second had none set aside in 25 kills, 8 restarts and 2 power cuts. M3UA's upkeep counts neither as a read nor as a write.
 

@@ -9,7 +9,7 @@ namespace hitless::exec {
 namespace {
 
 // A sleeper may be missed while it runs. It holds the batch that woke it, and so many reads may queue behind it.
-constexpr Duration kSleeperLasts = 250ms;
+constexpr Duration kSleeperLasts = 3s;
 constexpr uint64_t kMostQueued = 1024;
 constexpr uint64_t kAnswersThatShowAHabit = 16;
 // A timer may keep in step with the reads for a while, so that each batch has one write for each.

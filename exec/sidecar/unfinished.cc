@@ -69,12 +69,12 @@ bool Unfinished::Tick(Instant last_read) {
     const std::vector<pid_t> threads = context_.threads.Ids();
     threads_ = threads.size();
     const Finding finding = sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
-    const bool is_quiet = context_.commits.cadence().is_clear() && context_.commits.IsAccepted(context_.commons.steps);
-    if (finding == Finding::kSleeper) {
-      balance_.OnSleeper(context_.now);
-    } else if (finding == Finding::kIdle && is_quiet && context_.threads.Look() == Activity::kAtRest) {
-      balance_.OnIdle();
-    }
+    if (finding == Finding::kSleeper) balance_.OnSleeper(context_.now);
+    // A sleeper that has just woken, and waits for us, looks idle once.
+    const bool is_idle = finding == Finding::kIdle && context_.commits.cadence().is_clear() &&
+                         context_.threads.Look() == Activity::kAtRest;
+    if (is_idle && idle_at_ > context_.commits.last_stir()) balance_.OnIdle();
+    idle_at_ = is_idle ? context_.now : kLongAgo;
   }
   const size_t parked = parked_.size();
   const bool gives_up = balance_.Review(context_.now);

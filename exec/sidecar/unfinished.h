@@ -57,6 +57,7 @@ class Unfinished {
   bool answers_by_link_ = true;  // Each write so far has gone to a peer that was owed one, so it is no relay.
   bool has_had_traffic_ = false;
   Balance::Rest rest_ = Balance::Rest::kWhole;
+  Instant idle_at_ = kLongAgo;
   size_t threads_ = 1;
   std::vector<AssociationRef> read_since_rest_;
   std::deque<Parked> parked_;

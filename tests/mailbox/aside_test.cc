@@ -27,6 +27,11 @@ class SettingAside : public Site {
     return application.core.SetAside(encoded);
   }
 
+  static Lines Bare(Lines lines) {
+    for (std::string& line : lines) line = line.substr(0, line.find(" (seen?)"));
+    return lines;
+  }
+
   // Runs one instance, which dies of "bad". Returns the messages that it has committed.
   Lines Live(client::Options options = {}) {
     options.auto_commit = false;
@@ -34,7 +39,7 @@ class SettingAside : public Site {
     Lines committed;
     for (int round = 0; round < 300; ++round) {
       Run();
-      const Lines batch = instance.Receive();
+      const Lines batch = Bare(instance.Receive());
       if (std::ranges::count(batch, "bad") != 0) break;
       std::ranges::copy_if(batch, std::back_inserter(committed), [](const auto& line) { return line.size() == 1; });
       if (!batch.empty()) instance.Commit({}, "");
@@ -55,11 +60,11 @@ TEST_F(SettingAside, ASkippedMessageReachesNoInstanceUntilItIsFedBack) {
   ASSERT_EQ(a().server.Skip("app", bad.number, bad.item.name, 0), std::nullopt);
   EXPECT_THAT(TextsOf(Waiting()), ElementsAre("1", "2"));
   Run(500ms);
-  const Lines lines = owner.Drain();
+  const Lines lines = Bare(owner.Drain());
   EXPECT_THAT(lines, ::testing::IsSupersetOf({"1", "2"}));
   EXPECT_EQ(std::ranges::count(lines, "bad"), 0);
   owner.Commit({}, "");
-  ASSERT_EQ(a().server.Describe().size(), 1U);
+  EXPECT_EQ(std::ranges::count(a().server.Describe(), "app/aside", &ApplicationStatus::name), 0);
   EXPECT_EQ(a().server.Describe().front().set_aside, 1U);
 
   Run();
@@ -124,7 +129,7 @@ TEST_F(SettingAside, AnInstanceThatOutlivesAMessageWithoutCommittingGetsTheRest)
   Live();
   Application& patient = StartOwner({.auto_commit = false});
   Run(1500ms);
-  EXPECT_EQ(patient.Drain().back(), "1");
+  EXPECT_EQ(Bare(patient.Drain()).back(), "1");
   Kill(patient);
   StartOwner();
   EXPECT_THAT(Listed(a()), IsEmpty());

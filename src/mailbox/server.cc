@@ -541,6 +541,14 @@ uint64_t Server::HeardSince(Instant since) const {
   return bits;
 }
 
+std::set<std::string> Server::NamesHeardSince(Instant since) const {
+  std::set<std::string> names;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->greeted && connection->last_heard >= since) names.insert(connection->application);
+  }
+  return names;
+}
+
 std::vector<ApplicationStatus> Server::Describe() const {
   std::map<std::string, ApplicationStatus> by_name;
   for (const std::string& name : ApplicationsOf(config_)) by_name[name] = {};

@@ -76,6 +76,7 @@ class Server {
   std::vector<ApplicationStatus> Describe() const;
   // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
   uint64_t HeardSince(Instant since) const;
+  std::set<std::string> NamesHeardSince(Instant since) const;
   // Tests the way to every application and back.
   void AskAll(Instant now);
   // When the latest Role was sent that any of them has answered.

@@ -45,6 +45,7 @@ void Node::FinishRecovery(Joining& joining) {
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
+  if (primary()) primary()->ingress().cut_off().Step(server_);
   primary() ? primary()->engine().Expect(datagrams) : sctp::Expect(replica_->associations, datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
     if (self_test_.Takes(replica_->associations, datagram)) continue;

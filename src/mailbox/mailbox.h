@@ -39,6 +39,7 @@ class Mailbox {
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
   // Moves what it consumes to `consumed`.
   [[nodiscard]] bool Commit(const Committed& commit, std::vector<Delivery>& consumed);
+  void RestoreCheckpoint(Bytes checkpoint) { position_.checkpoint = std::move(checkpoint); }
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
   bool Fits(DeliveryNumber through, const Selection& selection) const;

@@ -15,8 +15,11 @@ class Store : public sctp::User {
   using Mailboxes = std::map<std::string, Mailbox, std::less<>>;
   using ConfirmationWatcher = std::function<void(const std::string& application, AssociationId, RequestNumber)>;
   struct Consumed {
-    const Mailbox* mailbox;
+    Mailbox* mailbox;
     std::vector<Delivery> deliveries;
+    uint64_t index = UINT64_MAX;  // in the log, once its turn has ended
+    std::optional<Bytes> checkpoint_before;
+    std::vector<AssociationCheckpoint> checkpoints_before;
   };
 
   // Called once, straight after both stores are constructed.
@@ -34,6 +37,11 @@ class Store : public sctp::User {
   // its messages again, of which this is the second copy. So they are freed only by a later commit, which says that
   // this one is replicated.
   const std::deque<Consumed>& consumed() const { return consumed_; }
+  // At the end of each batch of the log.
+  void StampCommits(uint64_t index);
+  // For a whole copy that is to be spooled, whose successor had the log up to `index`. Of each commit in doubt it keeps
+  // either the checkpoints, if that took effect, or else the messages.
+  void SettleCommits(uint64_t index);
   const Releases& releases() const { return releases_; }
   void RestateReleases(Releases releases) { releases_ = std::move(releases); }  // at the end of a snapshot
   const Mailbox* Find(std::string_view application) const;

@@ -24,7 +24,8 @@ bool CutOff::IsForAbsentApplication(const sctp::Store& store, const sctp::Datagr
   const auto port = static_cast<uint16_t>(datagram.packet[2] << 8 | datagram.packet[3]);
   const auto is_absent = [&](const auto& owner) { return !heard_->contains(owner.application); };
   const sctp::Config& config = context_.config.sctp;
-  return std::ranges::any_of(config.listeners, [&](const auto& each) { return each.port == port && is_absent(each); }) ||
+  return std::ranges::any_of(config.listeners,
+                             [&](const auto& each) { return each.port == port && is_absent(each); }) ||
          std::ranges::any_of(config.permits, [&](const auto& each) { return each.Covers(port) && is_absent(each); });
 }
 

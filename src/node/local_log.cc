@@ -7,9 +7,9 @@ LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEn
 
 // A primary of version 1 tells no index, so its batches are only counted. No other log can be compared with that.
 bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
-  const bool has_index = batch.index != replication::LogIndex{};
-  comparable_ = comparable_ && has_index;
-  if (log_.Follow(batch.facts, has_index ? batch.index : log_.latest().next(), earlier)) return true;
+  has_index_ = batch.index != replication::LogIndex{};
+  comparable_ = comparable_ && has_index_;
+  if (log_.Follow(batch.facts, has_index_ ? batch.index : log_.latest().next(), earlier)) return true;
   wal_.reset();
   return false;
 }
@@ -59,8 +59,8 @@ link::OnDisk LocalLog::Report() const {
           .needs_witness = needs_witness_};
 }
 
-std::optional<pair::LogStamp> LocalLog::reach() const {
-  if (!log_.replica().whole || !comparable_) return std::nullopt;
+std::optional<pair::LogStamp> LocalLog::stamp() const {
+  if (!log_.replica().whole || !has_index_) return std::nullopt;
   return pair::LogStamp{log_.replica().epoch, log_.latest().value};
 }
 

@@ -47,7 +47,9 @@ class LocalLog {
   // For the mate.
   link::OnDisk Report() const;
   // Of the copy in memory, which has at least what the disk has.
-  std::optional<pair::LogStamp> reach() const;
+  std::optional<pair::LogStamp> stamp() const;
+  // The same, if that copy could be resumed.
+  std::optional<pair::LogStamp> reach() const { return comparable_ ? stamp() : std::nullopt; }
 
  private:
   Context& context_;
@@ -55,6 +57,7 @@ class LocalLog {
   std::optional<WalEnd> recovered_;  // until the copy is resumed
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;
+  bool has_index_ = true;  // the primary's
   bool comparable_ = false;
   replication::LogIndex needs_witness_;
 };

@@ -22,7 +22,7 @@ bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earl
   const bool restates = std::ranges::any_of(followers_, &Follower::is_restating);
   for (Follower* follower : followers_) follower->AddEncoded(restates ? ByteView{} : facts);
   const bool fits = restates ? TakeEach(facts) : replica_.Apply(facts, earlier);
-  turn_has_facts_ = false;
+  EndTurn();
   return fits;
 }
 
@@ -60,6 +60,7 @@ void Log::NoteFact() {
 }
 
 replication::LogIndex Log::EndTurn() {
+  replica_.mailboxes.StampCommits(latest_.value);
   turn_has_facts_ = false;
   return latest_;
 }

@@ -262,6 +262,7 @@ pair::Progress Node::GatherProgress() const {
   progress.whole = replica_->whole;
   progress.revealed = context_.revealed.note();
   progress.reach = local_->reach();
+  progress.stamp = local_->stamp();
   progress.sharing = {context_.mate_reached};
   progress.is_quiet = context_.watch.now() >= context_.booted_at + sctp::kLongestPacketLife;
   progress.testimony = self_test_.testimony();

@@ -162,6 +162,10 @@ void Node::SpoolCopies(pair::LineageEnd end) {
   const bool exact = end.exact && !replica_->associations.was_resumed();  // It lacks whatever that WAL had lost.
   const bool recovered = local_->is_as_recovered();
   ended.push_back({ReplaceCopy(std::make_unique<Replica>()), exact, end.lineage_lives, end.no_successor});
+  for (const Spooler::Ended& each : ended) {
+    if (const auto index = end.epoch_ends.Of(each.copy->epoch); index && each.copy->whole)
+      each.copy->mailboxes.SettleCommits(*index);
+  }
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
   spooler_.Keep(std::move(ended), context_.next_segment, recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);
 }

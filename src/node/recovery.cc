@@ -45,6 +45,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   found.remains.reach.reset();
   if (!batch.has_stamp()) return;
   found.remains.epoch = found.replica->epoch = batch.epoch;
+  found.replica->mailboxes.StampCommits(batch.index.value);
   found.remains.reach = {batch.epoch, batch.index.value};
   found.remains.sharing.reset();
   if (batch.comparable) found.remains.sharing = {{batch.mate.epoch, batch.mate.index}, batch.sole != 0};

@@ -60,6 +60,7 @@ struct Progress {
   Revealed revealed;                         // this machine's note
   std::optional<LogStamp> reach;             // of the copy in memory, if that is whole
   std::optional<Sharing> sharing;            // likewise
+  std::optional<LogStamp> stamp;             // likewise, and with memory alone too
   bool is_quiet = true;                      // see Vote
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "base/names.h"
 #include "pair/holders.h"
@@ -31,6 +33,28 @@ struct FormerLineage {
   static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.wal); }
 };
 
+// Where the log of each of the latest epochs ended, for the successor that went on from it. A stale copy of such an
+// epoch can tell by that which of its last commits took effect.
+//
+// It decides no role, version 1 drops it, and heartbeats leave it out. So records that differ only in this are equal.
+struct EpochEnds {
+  static constexpr size_t kMostKept = 16;
+
+  std::vector<LogStamp> stamps;  // the oldest first
+
+  // A machine that stays away through many resumptions needs the oldest, so that goes only once the pair has been
+  // whole.
+  void Add(LogStamp end, bool had_standby) {
+    if (stamps.size() >= kMostKept) stamps.erase(had_standby ? stamps.begin() : stamps.end() - 1);
+    stamps.push_back(end);
+  }
+  std::optional<uint64_t> Of(Epoch epoch) const {
+    const auto found = std::ranges::find(stamps, epoch, &LogStamp::epoch);
+    return found == stamps.end() ? std::nullopt : std::optional(found->index);
+  }
+  friend bool operator==(const EpochEnds&, const EpochEnds&) { return true; }
+};
+
 // What the arbiter holds for a pair.
 struct Record {
   uint64_t sequence = 0;  // grows with every swap, and unlike a revision outlives the arbiter's store
@@ -45,6 +69,7 @@ struct Record {
   Holders holders;
   // A node that is joining has written the record again, to find out whether its primary lives: see Knock.
   bool knocked = false;
+  EpochEnds epoch_ends;
 
   // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
   // unheard, so `former` then names that lineage itself. In place of a WAL's mark it holds the sequence number of the

@@ -13,6 +13,7 @@ struct LineageEnd {
   bool exact = false;  // the latest of them is that lineage's last whole state
   bool lineage_lives = false;
   bool no_successor = false;  // nobody went on from the latest of them
+  EpochEnds epoch_ends;
 };
 
 // What has gone wrong with the primary's log. A follower keeps it when it is admitted or demoted.

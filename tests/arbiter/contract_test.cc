@@ -83,6 +83,13 @@ TEST_P(ArbiterTest, KeepsRecordAndIdentityThroughARestart) {
   EXPECT_EQ(Swap(before, 2).record, RecordOfEpoch(2));
 }
 
+TEST_P(ArbiterTest, KeepsWhereEachEpochEnded) {
+  pair::Record record = RecordOfEpoch(3);
+  record.epoch_ends.stamps = {{{1}, 7}, {{2}, uint64_t{1} << 40}};
+  Must(TrySwap(*arbiter_, empty_, record));
+  EXPECT_EQ(Must(Client("pair")->Read()).record.value().epoch_ends.stamps, record.epoch_ends.stamps);
+}
+
 TEST_P(ArbiterTest, WipedItHasANewIdentityAndRefusesTheOldOnesSwaps) {
   server_->Kill();
   server_->Wipe();

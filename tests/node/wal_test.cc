@@ -162,20 +162,32 @@ TEST_F(WalOnDisk, OfTheLastPrimaryLeavesASpoolWithoutWhatItsLastCommitConsumed) 
   EXPECT_EQ(pair.spooled_messages, 1u);
 }
 
-// The successor may have gone on without that commit, and then owed the message again.
-TEST_F(WalOnDisk, OfAnEarlierPrimaryLeavesASpoolWithWhatItsLastCommitConsumed) {
+// The successor is lost with its disk. The parameter is whether it had the last commit.
+class WalOfAnEarlierPrimary : public WalOnDisk, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Replicated, WalOfAnEarlierPrimary, testing::Bool());
+
+TEST_P(WalOfAnEarlierPrimary, LeavesASpoolWithEitherItsLastCheckpointOrWhatThatCovers) {
   pair.wal_always = true;
   pair.Form();
   ReceiveTwoMessages();
-  pair.paused = Side::kB;
-  CommitOneAndDie();
-  pair.paused.reset();
+  if (!GetParam()) pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  mailbox::frame::Commit commit;
+  commit.first = {1};
+  commit.through = {2};  // The first delivery is the Up.
+  commit.checkpoint = Bytes{1};
+  pair.FromApplication(Side::kA, commit);
+  pair.RunFor(2 * pair.tick);
+  pair.Kill(Side::kA);
+  pair.on_link = [](Bytes&) {};
   pair.RunFor(1s);
   ASSERT_EQ(pair.node(Side::kB).status().reading.record->primary.side, Side::kB);
+  ASSERT_EQ(pair.node(Side::kB).copies().front()->mailboxes.PositionOf("echo").committed.value, GetParam() ? 2u : 0u);
   pair.Kill(Side::kB);
   pair.wal(Side::kB).clear();
   SpoolAfterColdStart();
-  EXPECT_EQ(pair.spooled_messages, 2u);
+  EXPECT_EQ(pair.spooled_messages, GetParam() ? 1u : 2u);
+  EXPECT_EQ(pair.spooled_checkpoint, GetParam() ? Bytes{1} : Bytes{});
 }
 
 // Nothing tells a WAL that has lost its last moments from one that has not.

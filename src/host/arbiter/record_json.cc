@@ -62,6 +62,8 @@ NamedRecord Decode(const Json& json) {
   }
   record.holders.vacant = json.value("vacant", false);
   record.knocked = json.value("knocked", false);
+  for (const Json& end : json.value("epoch_ends", Json::array()))
+    record.epoch_ends.stamps.push_back({Epoch{end.at(0).get<uint32_t>()}, end.at(1).get<uint64_t>()});
   if (json.contains("former")) {
     record.former = {LineageFromJson(json["former"].at("lineage")), WalFromJson(json["former"].at("journal"))};
   }
@@ -91,6 +93,8 @@ std::string ToJson(const NamedRecord& named) {
   }
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
+  for (const pair::LogStamp& end : record.epoch_ends.stamps)
+    json["epoch_ends"].push_back(Json::array({end.epoch.value, end.index}));
   if (const auto& former = record.former) {
     json["former"] = {{"lineage", former->lineage.number()}, {"journal", WalToJson(former->wal)}};
   }

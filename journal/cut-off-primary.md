@@ -6,3 +6,17 @@ So it SACKs nothing for an application that has moved on, and stops no call that
 ## The problem
 
 Such a primary SACKed messages after the application had been told `Lost`. They waited in its mailbox until it was heard again, and were lost without a further notice if its disk was lost first.
+
+## The options
+
+Only the last was built. The others break a promise outright, so there was nothing to measure.
+
+| rule | if the mate and the arbiter are dead | if the primary is only cut off |
+| --- | --- | --- |
+| Go on | Calls stay up. | It takes messages for an application that has left. |
+| Stop when a lease runs out | Every call drops after 15 s, and none can be made until somebody mends the arbiter. | It takes nothing. |
+| Never end a lineage unattended | Calls stay up. | Nothing has ended. But if that primary is dead, nobody serves until an operator comes. |
+| **Stop for each application that is not heard** | Calls stay up, unless their application is down too. | It takes messages only for an instance that is cut off with it, which is [a limit](limits.md). |
+
+It ignores packets, and neither aborts nor closes a window. So if the application or the arbiter is back within the peers' timers, the calls go on.
+The rule begins one knock before the mate may give up, and is checked before packets are read, because a primary that wakes from a pause finds them waiting.

@@ -27,7 +27,7 @@ The primary, some peers and one instance of the application hear each other, and
 2. Both are alive. They give the lineage up, and tell a twin `Lost`. Later the primary is lost with its disk and its instance.
 
 The primary receives the same in both. The standby receives the same in the second as in a third, in which the primary is dead for good.
-The brief demands that the first stops nothing, and that the standby starts afresh in the third. So in the second, messages are SACKed after the only `Lost`, and nobody is left who could give another.
+Version 1 promises that the first stops nothing, and that the standby starts afresh in the third (P22 and P35 of docs/promises.md). So in the second, messages are SACKed after the only `Lost`, and nobody is left who could give another.
 A lease would stop every lone primary of a fleet 15 s after it has lost a site and etcd's quorum, until somebody mends that.
 
 **What a design could improve, and has.** Without its application the primary serves no call, so it then takes nothing ([the options](cut-off-primary.md)). A sole instance therefore gets its `Lost` after the last message was taken.
@@ -40,25 +40,28 @@ Both machines of a pair lose power, and both return with a whole log that ends a
 2. It failed a moment later. Both disks have lost their last syncs or were put back; or one was, and the other was late.
 
 The disks, the arbiter and the empty memories are the same. A site that loses power must keep its associations, so the log is resumed in both. In the second, a commit of that moment is undone,
-and a send that stays in the network until 4 s after the boot can take a new one's TSN. The application gets `WalResumed`, and each peer or application that knows better ends what it knows of.
+and a send that stays in the network until 4 s after the boot can take a new one's TSN, unnoticed if the SACK that lists the duplicate is lost too. The application gets `WalResumed`, and each peer or application that knows better ends what it knows of.
 
 - This is a limit only given that demand. Never to resume after a boot is exact, and [was built](resumption.md).
 - To wait for both disks leaves two that forget together, as two of one model do. To write to the arbiter before each release stops the traffic whenever that is away.
-- A WAL of version 1 has the same two histories at its upgrade, since that version left nothing else.
+- A WAL of version 1 has the same two histories at its upgrade, since that version left nothing else. So has its backup, whenever that is put back after a boot. A copy made with `cp` has the file times of a live WAL, and stored data must open wherever it is moved.
+- A duplicate that the network made draws the same SACK as a forgotten send, so for two minutes it ends the call.
+- With the arbiter away and only one disk working, the end of an association is on that disk alone. The second history would revive its backlog, so that is called *unknown*.
 - A closing peer that answers only with SHUTDOWN does so alike if it has no gap, and if it holds a forgotten send and its SACKs are lost. So its waiting sends come back.
 
 ## Every witness is put back
 
-A lone primary is paused, or its process is down. Its machine does not boot.
+A lone primary is paused or cut off, and keeps its process.
 
 1. Nothing else happens.
 2. Its mate ends the lineage and dies, and the arbiter is put back under its old identity. Or a single gateway's machine is restored with its memory.
 
-The primary finds the same in both, and must go on in the first. An application that was told of the end says so, and the lineage then ends again.
+The primary finds the same in both, and must go on in the first. One whose process was down for as long is not in this limit: it needs its mate's vote. An application that was told of the end says so, and the lineage then ends again.
 
-## A stale copy repeats its last commits
+## A stale copy repeats its last commits, if the record is lost too
 
 The primary writes a commit to its disk and dies. The standby takes over, and is then lost with its disk. The application's process dies too.
+The swap of the takeover has noted where the standby's log ended, and the spool then has [either the checkpoint or the messages](resumption.md#where-an-epoch-ended). But the arbiter is wiped as well.
 
 1. The standby had the commit, and said `Accepted`. The application has acted on the messages.
 2. It had not. An application that acts on accepted commits has not acted.

@@ -36,15 +36,22 @@ A successor goes on naming its predecessor until its first commit. We first mean
 ## What went, and what it costs
 
 - **The quiet time.** A comparison now waits until both machines have been up for 4 s, which a real boot has taken anyway.
-- **The rule on duplicates.** It caught some packets that lived longer than that, and ended honest calls on a network that duplicates.
 - **A mate's later disproof of a WAL,** and the round trip after each sync that fed it. No log is resumed without the mate's word any more, unless it is proved.
-- ***Unknown* for a backlog.** No log that lacks a revealed end is resumed, outside the limit. While the record names a standby and the arbiter answers, the notice still waits for both disks or the mark.
+- ***Unknown* for a backlog.** No log that lacks a revealed end is resumed, outside the limit. While the record names a standby, the notice still waits for both disks or the mark, and says *unknown* if it can have neither.
 
 A lone primary or a single gateway that boots now drops its calls, even after a clean stop. Its messages and its checkpoint come as a spool, which leaves out what was committed.
 Only peers with RFC 9260's timers outwait a boot. The same holds if a site's two machines lose power so far apart that one has gone on alone.
-A primary whose standby could still have taken over needs that machine back too. Version 1 left no note, so its WAL is resumed once by its own rule; otherwise each upgrade of a single gateway would make a spool.
+A primary whose standby could still have taken over needs that machine back too. Version 1 left no note, so its WAL is resumed by its own rule; otherwise each upgrade of a single gateway would make a spool.
+
+## Where an epoch ended
+
+A takeover or a proved resumption notes in the record the stamp from which it goes on. Each copy knows the index of its commits in doubt, and the checkpoints that they replaced.
+So its spool drops the messages of a commit that the successor had, and takes back the checkpoints of one that it lacked. An earlier try took back every checkpoint in doubt, and so lost accepted ones.
+The record keeps 16 such stamps. Version 1 drops them, so they are left out of heartbeats and of the comparison of two records.
 
 ## Wrong guesses
 
 - That the run folder is always in memory. In containers and in most tests it is not, so the page then lies in /dev/shm, behind a link.
 - That a copy in memory is as good as a WAL. With memory alone, a primary that had given up on a reset arbiter resumed from its memory, and confirmed messages that had no second copy (4 of 300 seeds of `resets`).
+- That the rule on duplicates could go with the quiet time. It ends honest calls, but without it a send is dropped silently, so it is back for comparisons.
+- That a lone primary's note is enough at any age. After `cold_start_after_ms` its mate may have ended the lineage, in a store that was then put back.

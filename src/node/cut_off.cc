@@ -19,7 +19,8 @@ void CutOff::Step(const mailbox::Server& server) {
 
 // A COOKIE ECHO may have DATA behind it.
 bool CutOff::IsForAbsentApplication(const sctp::Store& store, const sctp::Datagram& datagram) const {
-  if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram)) return !heard_->contains(tcb->application);
+  if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram))
+    return tcb->state != sctp::State::kCookieWait && !heard_->contains(tcb->application);
   if (datagram.packet.size() < wire::CommonHeader::kSize) return false;
   const auto port = static_cast<uint16_t>(datagram.packet[2] << 8 | datagram.packet[3]);
   const auto is_absent = [&](const auto& owner) { return !heard_->contains(owner.application); };

@@ -96,14 +96,22 @@ void Durability::TellMateOfDisk() {
   mate_->OnOwnDisk(report, /*whole=*/wal() && wal()->state() == WalState::kComplete);
 }
 
+bool Durability::MayBeCompared() const {
+  return wal() && context_.config.pair.wal_always && context_.arbiter.record()->standby;
+}
+
+bool Durability::lacks_witness() const {
+  return MayBeCompared() && context_.arbiter.lost() &&
+         !(MatesDiskWorksAndCounts() && wal()->is_whole() && wal()->keeps_up());
+}
+
 // A WAL that is put back can win a comparison with a late one, unless the record's mark forbids that. Logs are compared
 // only while the record names a standby.
 void Durability::SeekWitness() {
   const LogIndex needed = local_.needs_witness();
   const uint64_t mark = context_.arbiter.record()->wal.position;
   const bool on_both = wal() && std::min(wal()->whole_through(), local_.mates_disk().holds) >= needed;
-  const bool mark_helps = context_.arbiter.record()->standby && !context_.arbiter.lost();
-  if (!wal() || mark >= needed.value || on_both || !mark_helps) {
+  if (!wal() || mark >= needed.value || on_both || !MayBeCompared()) {
     local_.OnWitnessed();
     unwitnessed_from_ = {};
   } else if (unwitnessed_from_ == LogIndex{}) {

@@ -46,6 +46,8 @@ class Durability {
 
   replication::LogIndex Committed() const;
   replication::LogIndex inherited() const { return inherited_; }
+  // Neither a second disk nor the record could show that a log without the next fact is old.
+  bool lacks_witness() const;
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   bool is_sole() const { return claim_ != Claim::kShared; }
   // This machine's disk has all that was revealed, and will have all that is.
@@ -76,6 +78,7 @@ class Durability {
   void VoidWalIfItCannotMove();
   void TrackUnsynced(size_t turn_bytes);
   Instant WeighDisks();
+  bool MayBeCompared() const;
   void SeekWitness();
   bool HasAllRevealed() const;
   bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }

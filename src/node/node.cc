@@ -239,8 +239,9 @@ Instant Node::SetTick() {
 
 // The death notice changes before any output can leave that has not waited for the standby.
 bool Node::StepMembership() {
-  if (primary() && server_.saw_later_state()) context_.revealed.OnEnded(replica_->lineage);
-  const bool role_changed = context_.membership.Step(GatherProgress());
+  const pair::Progress progress = GatherProgress();
+  if (primary() && progress.proven_stale) context_.revealed.OnEnded(replica_->lineage);
+  const bool role_changed = context_.membership.Step(progress);
   const pair::Incarnation standby = context_.membership.standby_waited_for();
   if (std::exchange(waits_for_, standby) != standby) context_.environment.RenewDeathNotice();
   return role_changed;
@@ -267,7 +268,7 @@ pair::Progress Node::GatherProgress() const {
   progress.is_quiet = context_.watch.now() >= context_.booted_at + sctp::kLongestPacketLife;
   progress.testimony = self_test_.testimony();
   progress.later_lineage_began = server_.later_lineage_began();
-  progress.proven_stale = server_.saw_later_state();
+  progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());
   return progress;
 }
 

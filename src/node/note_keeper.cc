@@ -34,7 +34,8 @@ void NoteKeeper::Write(pair::Incarnation mate, pair::LogStamp stamp) {
                             .home = arbiter_.record().value().home(),
                             .self = membership_.self().incarnation,
                             .mate = mate,
-                            .stamp = stamp};
+                            .stamp = stamp,
+                            .last_turn = watch_.now()};
   if (std::exchange(note_, note) != note) environment_.NoteRevealed(note);
 }
 

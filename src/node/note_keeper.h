@@ -9,8 +9,9 @@ namespace hitless::node {
 // before it can have an effect outside.
 class NoteKeeper {
  public:
-  NoteKeeper(const pair::Membership& membership, const pair::Arbiter& arbiter, Environment& environment)
-      : membership_(membership), arbiter_(arbiter), environment_(environment) {}
+  NoteKeeper(const pair::Membership& membership, const pair::Arbiter& arbiter, const pair::Watch& watch,
+             Environment& environment)
+      : membership_(membership), arbiter_(arbiter), watch_(watch), environment_(environment) {}
 
   // What an earlier process has left. It stands until this one follows or reveals.
   void Recall(const pair::Revealed& note) { note_ = note; }
@@ -32,6 +33,7 @@ class NoteKeeper {
 
   const pair::Membership& membership_;
   const pair::Arbiter& arbiter_;
+  const pair::Watch& watch_;
   Environment& environment_;
   pair::Revealed note_;
 };

@@ -66,6 +66,7 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
                   StartupFor(term_.reason, context_, legacy));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
+  engine_->SetMayBeRevived(durability_.lacks_witness());
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
                    [this] { ReportLoad(); });
 }
@@ -162,6 +163,7 @@ Instant Primary::EndTurn() {
   if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.MatchWalToRules();
   DropDismissedMate();
+  engine_->SetMayBeRevived(durability_.lacks_witness());
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 

@@ -53,11 +53,15 @@ std::optional<Choice> Choose(const Vote& primarys, const Vote& mates, const Reco
 
 // After the record's primary has stopped serving. Nothing if this node has no part in a resumption.
 std::optional<Prospect> WeighResumption(const Config& config, const Arbiter& arbiter, const Mate& mate,
-                                        const Vote& ours, Duration joining_for) {
+                                        const Vote& ours, Instant joined_at, Duration joining_for) {
   const Record& record = *arbiter.record();
   const bool was_primary = IsOfLastPrimary(ours.revealed, record);
-  if (was_primary && ours.revealed.was_alone())
-    return ours.reach >= ours.revealed.stamp ? std::optional(Prospect::kResume) : std::nullopt;
+  if (was_primary && ours.revealed.was_alone()) {
+    if (ours.reach < ours.revealed.stamp) return std::nullopt;
+    // After so long the mate may have ended the lineage, in a store that has since been put back.
+    const bool was_long_away = !config.single && joined_at - ours.revealed.last_turn >= mate.cold_start_after();
+    if (!was_long_away || VoteOfMate(arbiter, mate)) return Prospect::kResume;
+  }
   const bool may_prove = was_primary || ours.revealed.mate == record.primary.incarnation;
   if (config.single || !(may_prove || (ours.sharing && record.standby))) return std::nullopt;
 
@@ -159,7 +163,7 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
       return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait
                                                                           : Prospect::kResumeOnProbation;
     if (const std::optional<Vote> ours = VoteOf(config, progress, remains, *record)) {
-      if (const auto prospect = WeighResumption(config, arbiter, mate, *ours, joining_for)) return *prospect;
+      if (const auto prospect = WeighResumption(config, arbiter, mate, *ours, joined_at, joining_for)) return *prospect;
     }
   }
   if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for)) {

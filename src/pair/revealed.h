@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "pair/record.h"
 
 // A disk cannot show that it is the latest: one that was put back, or that lied about a sync, looks like one whose
@@ -20,6 +21,7 @@ struct Revealed {
   Incarnation self;
   Incarnation mate;  // the only other that may have revealed more; zero if none may
   LogStamp stamp;
+  Instant last_turn;  // by this machine's clock, so the mate is not told
 
   bool was_alone() const { return mate == Incarnation{}; }
   friend bool operator==(const Revealed&, const Revealed&) = default;

@@ -182,6 +182,8 @@ void Engine::SetFollowersAreCurrent(bool are_current) { parts_->context.follower
 
 void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
 
+void Engine::SetMayBeRevived(bool may) { parts_->context.may_be_revived = may; }
+
 bool Engine::PollIrrevocableEnd() { return std::exchange(parts_->context.has_irrevocable_end, false); }
 
 void Engine::SetMateServes(Instant now, bool serves) {

@@ -7,6 +7,7 @@ class CutOffPrimary : public WalOnDisk {
  protected:
   CutOffPrimary() {
     pair.wal_always = true;
+    pair.configure = [](pair::Config& config) { config.cold_start_after = pair::Config().cold_start_after; };
     pair.Form();
     tag = pair.Open(Side::kA).value();
     pair.Kill(Side::kB);

@@ -316,7 +316,7 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
   EXPECT_EQ(pair.never_sent, 1u);
 }
 
-TEST_F(SendBehindABacklog, IsCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
+TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
   pair.wal_always = true;
   Queue();
   pair.sound_disk = Side::kB;
@@ -326,7 +326,7 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIs
   SendWhole(pair, tag, 1);
   pair.RunFor(100ms);
   ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFailed);
-  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
+  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
 }
 
 TEST_F(SendBehindABacklog, IsCalledNeverSentByALonePrimaryWithoutItsArbiter) {
@@ -337,6 +337,18 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentByALonePrimaryWithoutItsArbiter) {
   pair.arbiter_away = true;
   pair.RunFor(2s);
   EXPECT_TRUE(IsCalledNeverSentAfterAReset());
+}
+
+TEST_F(SendBehindABacklog, IsCalledNeverSentByAPairWithoutItsArbiterOnceBothDisksHaveTheEnd) {
+  pair.wal_always = true;
+  Queue();
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.disk_stalls = Side::kB;
+  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
+  pair.disk_stalls.reset();
+  pair.RunFor(100ms);
+  EXPECT_GT(pair.never_sent, 0u);
 }
 
 TEST_F(SendBehindABacklog, IsCalledNeverSentByASingleGateway) {

@@ -132,6 +132,29 @@ TEST_F(AfterARestart, AFormerRecordHidesNoStandbyThatWasAdmittedSince) {
   EXPECT_EQ(reason(), pair::Reason::kColdStart);
 }
 
+TEST_F(AfterARestart, LongAfterItsLastTurnALonePrimaryNeedsItsMatesWord) {
+  Serve(/*single=*/false);
+  for (const bool with_mate : {true, false}) {
+    for (const Side side : {Side::kB, Side::kA}) {
+      pair.Kill(side);
+      pair.RunFor(2s);
+    }
+    with_mate ? Restart({Side::kA, Side::kB}) : Restart({Side::kA});
+    pair.RunFor(5s);
+    EXPECT_EQ(reason(), with_mate ? pair::Reason::kResumed : pair::Reason::kColdStart);
+  }
+}
+
+TEST_F(AfterARestart, OfBothMachinesTheOnlyPeerCanShowThatTheLogIsOld) {
+  Serve(/*single=*/false);
+  for (const Side side : kSides) pair.PowerOff(side);
+  Restart({Side::kA, Side::kB});
+  ASSERT_EQ(reason(), pair::Reason::kResumed);
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // The log knows of no SHUTDOWN.
+  pair.RunFor(3s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+}
+
 TEST_F(AfterARestart, OfASingleGatewaysProcessItsWalIsResumed) {
   Serve(/*single=*/true);
   Restart({Side::kA});

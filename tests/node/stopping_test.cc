@@ -273,6 +273,7 @@ class Waking : public Stopping {
     pair.Kill(Side::kB);  // with its heartbeats, which would give the news away
     pair.paused.reset();
     pair.on_packet = [this](Side, const sim::Packet&) { ++packets; };
+    pair.Greet(Side::kA, "echo");
     Send();
     Send();
   }

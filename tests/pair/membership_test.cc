@@ -642,7 +642,11 @@ TEST_F(Pair, RestartedLonePrimaryResumesOnlyAWalThatItsNoteProves) {
   const auto restart_with = [&](std::optional<LogStamp> reach, Incarnation noted) {
     world_.store = alone;
     a_ = std::make_unique<Machine>(world_, Side::kA);
-    a_->revealed = {.lineage = record.lineage, .home = record.home(), .self = noted, .stamp = {record.epoch, 10}};
+    a_->revealed = {.lineage = record.lineage,
+                    .home = record.home(),
+                    .self = noted,
+                    .stamp = {record.epoch, 10},
+                    .last_turn = world_.now};
     a_->membership.Inherit({.lineage = record.lineage, .epoch = record.epoch, .from_wal = true, .reach = reach});
     Run(50ms);
     if (world_.store.record->knocked) Run(kUnansweredKnock);

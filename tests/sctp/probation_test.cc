@@ -119,6 +119,58 @@ TEST_F(OnProbation, PeerThatClosesBeforeItHasAnsweredIsNotAborted) {
   EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
+// A forgotten send has outlived the boot in the network, and reaches the peer just before the new one.
+class AfterProbation : public OnProbation {
+ protected:
+  AfterProbation() {
+    ResumeWithSendsProven();
+    question = peer.gateway_initial_tsn;  // Answers now list the first new send as a duplicate.
+  }
+};
+
+TEST_F(AfterProbation, SendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  Send(1);
+  Answer(1);
+  EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
+  EXPECT_FALSE(condemned());
+}
+
+TEST_F(AfterProbation, DuplicateOfWhatWasResentEndsNothing) {
+  Send(1);
+  peer.Take();
+  gateway.Advance(3s);
+  ASSERT_FALSE(peer.Take(kData).empty());
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterProbation, DuplicateOfWhatAPredecessorSentEndsNothing) {
+  Send(1);
+  gateway.HandOver();
+  peer.route.local = kSideB;
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterProbation, DuplicateEndsNothingAfterAChangeOfRoles) {
+  gateway.HandOver();
+  peer.route.local = kSideB;
+  Send(1);
+  ASSERT_EQ(std::ranges::count(peer.Take(kData), "DATA 1"), 1);
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_F(AfterProbation, DuplicateEndsNothingOnceNoForgottenPacketCanLive) {
+  for (int seconds = 0; seconds < 120; ++seconds) {
+    gateway.Advance(1s);
+    peer.AnswerEveryHeartbeat();
+  }
+  Send(1);
+  Answer(1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
 TEST_F(OnProbation, PeerThatListsNoDuplicatesIsBelievedAfterManySacks) {
   Resume();
   Send(1);

@@ -202,8 +202,10 @@ void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
   const bool has_unsent = tcb.outbound.position().horizon < tcb.outbound.position().next;
-  context_.has_irrevocable_end |= has_unsent && !ending.peer_has_ended_it();
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed);
+  const bool may_be_undone = context_.may_be_revived && !ending.peer_has_ended_it();
+  context_.has_irrevocable_end |= has_unsent && !may_be_undone && !ending.peer_has_ended_it();
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed,
+              may_be_undone);
   on_closed_(id);
 }
 

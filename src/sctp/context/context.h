@@ -64,6 +64,7 @@ struct Context {
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
+  bool may_be_revived = false;                   // see Engine::SetMayBeRevived
   bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};

@@ -171,11 +171,13 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   const size_t index = path.destination;
   Destination& destination = paths_.DestinationOf(path);
   if (tsn == outstanding_.horizon()) {
+    if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
     if (!timed_) {
       timed_ = Timed{tsn, context_.now};
       timed_destination_ = static_cast<uint8_t>(index);
     }
   } else {
+    sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;
     ++tcb_.account->counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)

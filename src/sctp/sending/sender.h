@@ -98,6 +98,7 @@ class Sender {
   // Returns whether the acknowledgement fits what we remember.
   Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
   Outcome HearBareShutdown();
+  Outcome CheckDuplicates(const wire::Sack& sack) const;
   wire::Tsn Question() const;
   bool MayUseNewTsn() const { return !tcb_.probation.outbound; }
 
@@ -108,6 +109,7 @@ class Sender {
   uint32_t peer_window_;
   ClosingPeer closing_;
   uint8_t bare_shutdowns_ = 0;  // since the last SACK
+  uint16_t sent_once_ = 0;      // so many TSNs before the horizon have been sent once, and by us
   GateMark cleared_in_;         // the turn, if any, that has provided for all that is under the durable horizon
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;

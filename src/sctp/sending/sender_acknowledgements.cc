@@ -10,7 +10,10 @@ bool Has(uint8_t destinations, size_t index) { return (destinations >> index & 1
 
 }  // namespace
 
-Outcome Sender::OnSack(const wire::Sack& sack) { return Acknowledge(sack.cumulative, &sack); }
+Outcome Sender::OnSack(const wire::Sack& sack) {
+  if (Outcome outcome = CheckDuplicates(sack)) return outcome;
+  return Acknowledge(sack.cumulative, &sack);
+}
 
 // Where nothing is amiss, only these steps of Acknowledge are left.
 Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {

@@ -9,6 +9,7 @@ namespace {
 // So far back that no packet under this TSN can still be about, and so it never has two contents.
 constexpr uint32_t kQuestionBehind = 1 << 24;
 constexpr uint8_t kMostQuestions = 16;
+constexpr Duration kMaximumSegmentLifetime = 120s;  // RFC 9293, 3.4.2
 
 }  // namespace
 
@@ -67,6 +68,24 @@ Outcome Sender::HearBareShutdown() {
   return Ending{.reason = CloseReason::kGatewayFailed,
                 .why = "the peer closes, and does not show which TSNs it has",
                 .lets_peer_close = true};
+}
+
+// A packet may outlive a boot. If the peer has had twice what we sent once, the other may have been a forgotten send.
+// A network that duplicates looks the same, so this accuses no WAL, and no successor does it: a change of roles must
+// show the peer no ABORT.
+Outcome Sender::CheckDuplicates(const wire::Sack& sack) const {
+  const bool was_resumed = context_.startup.from_wal && tcb_.id < context_.store.first_since_wal();
+  if (!was_resumed || context_.now >= context_.started + kMaximumSegmentLifetime) return std::nullopt;
+  const auto was_sent_once = [&](wire::Tsn wrapped) {
+    const Tsn tsn = Unwrap(wrapped, outstanding_.horizon());
+    return tsn < outstanding_.horizon() && outstanding_.horizon() <= tsn + sent_once_;
+  };
+  if (std::ranges::none_of(sack.duplicates, was_sent_once)) return std::nullopt;
+  constexpr std::string_view kWhy = "a forgotten send may have taken the TSN of a new one";
+  return Ending{.reason = CloseReason::kGatewayFailed,
+                .why = kWhy,
+                .objection = Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)},
+                .state_in_doubt = true};
 }
 
 }  // namespace hitless::sctp

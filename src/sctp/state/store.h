@@ -153,6 +153,6 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb);
 // because the peer has been told that we have it.
 // `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {},
-                 bool unconfirmed = false);
+                 bool unconfirmed = false, bool may_be_undone = false);
 
 }  // namespace hitless::sctp

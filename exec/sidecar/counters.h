@@ -27,6 +27,7 @@ struct Counters {
   uint64_t answers_maybe_cut = 0;
   uint64_t reads_presumed_answered = 0;
   uint64_t reads_written_off = 0;
+  uint64_t reads_maybe_lost = 0;
   uint64_t reads_maybe_repeated = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
@@ -57,6 +58,8 @@ struct Counters {
     visit("reads_presumed_answered", "Old reads taken as finished while other answers were owed",
           self.reads_presumed_answered);
     visit("reads_written_off", "Unanswered reads that were too many to keep", self.reads_written_off);
+    visit("reads_maybe_lost", "Reads of a predecessor that were written off or presumed answered",
+          self.reads_maybe_lost);
     visit("reads_maybe_repeated", "Reads that a predecessor of 1.0.0 may have made before it vanished",
           self.reads_maybe_repeated);
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",

@@ -22,7 +22,11 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   context_.counters.associations_inherited += resumed.associations.size();
   Log("This program is the owner, and inherits {} associations.{}", resumed.associations.size(),
       predecessors.settled ? "" : " Its predecessor vanished.");
-  if (predecessors.maybe_lost != 0) Log("Its predecessor may have lost {} reads.", predecessors.maybe_lost);
+  context_.counters.reads_maybe_lost += predecessors.maybe_lost;
+  if (predecessors.maybe_lost != 0) {
+    Log("{} of its predecessor's reads were taken as finished with no sign of an answer. Any that it held are lost.",
+        predecessors.maybe_lost);
+  }
 
   context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports, .marks_reads = true};
   stale_ports_end_ = kNever;

@@ -95,6 +95,8 @@ bool Unfinished::Tick(Instant last_read) {
   std::erase_if(read_since_rest_,
                 [](const AssociationRef& each) { return !(each->is_read_since_rest = each->reads.has_fresh()); });
   KeepWithinLimits();
+  const uint64_t unproven = context_.counters.reads_written_off + context_.counters.reads_presumed_answered;
+  context_.uplink->checkpoint().maybe_lost = std::min<uint64_t>(unproven, UINT32_MAX);
   return is_due;
 }
 
@@ -171,11 +173,6 @@ void Unfinished::FinishAll() {
 
 void Unfinished::Abandon() {
   for (const AssociationRef& association : std::exchange(read_since_rest_, {})) association->is_read_since_rest = false;
-  if (balance_.owed() != 0 && context_.counters.reads_presumed_answered != 0) {
-    Log("The program still owed {} answers. Any of those requests that it had held for long may have been presumed "
-        "answered, and is then lost.",
-        balance_.owed());
-  }
   balance_ = Balance(context_.settings.one_way);
   parked_.clear();
   parked_requests_.clear();

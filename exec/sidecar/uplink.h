@@ -12,7 +12,7 @@ namespace hitless::exec {
 // What one sidecar leaves to the next.
 struct ApplicationCheckpoint {
   bool settled = true;          // it has left in good order
-  uint32_t maybe_lost = 0;      // reads, as a sidecar of 1.0.0 counts them
+  uint32_t maybe_lost = 0;      // reads that were taken as finished with no sign of an answer
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
   bool marks_reads = false;     // so no unmarked one has had an effect. A sidecar of 1.0.0 does not.
 

@@ -96,7 +96,7 @@ class Load(threading.Thread):
                     self.answers.append(int(event.payload) - 1_000_000)
 
 
-@pytest.mark.parametrize("way, how", [*((way, "crash") for way in WAYS), ("mapping", "kill")])
+@pytest.mark.parametrize("way, how", [*((way, "crash") for way in WAYS), ("write", "kill"), ("mapping", "kill")])
 def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(
     run, peer, port, aside, tmp_path, way, how
 ):
@@ -136,4 +136,4 @@ def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(
     assert [each for each in entered - answered if each % 2 == 0] == []
     assert [each for each in answered - entered if each % 2 == 1] == []
     assert set(range(load.sent)) - (answered & entered) <= listed
-    assert len(listed) <= (0 if way == "output" else (3 if how == "crash" else 200) * KILLS)
+    assert len(listed) <= (0 if way == "output" else (200 if (way, how) == ("mapping", "kill") else 3) * KILLS)

@@ -145,3 +145,6 @@ def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_
     peer.send(association, b"the end")
     program.await_saying("read all")
     eventually(lambda: "more messages unanswered than can be kept" in program.log())
+    program.crash()
+    successor = run(ECHO % "")
+    eventually(lambda: "Any that it held are lost" in successor.log())

@@ -194,6 +194,11 @@ struct SocketSlot {
   std::atomic<uint64_t> last_read_began;   // in that step; it is stored only after `last_read`
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
+  // The socket holds at least so many records. Each is a message of at most that size, unless the size is kMixed.
+  static constexpr uint32_t kMixed = UINT32_MAX;
+  std::atomic<int32_t> records;
+  std::atomic<uint32_t> largest;
+  std::atomic<uint64_t> marked_through;    // Those up to this serial are in doubt already, so to read one is no step.
   std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun
   std::atomic<bool> cut_short;  // a message has been kept from the program, so its end of file would be a lie
   std::atomic<Trim> trim;

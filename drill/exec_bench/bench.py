@@ -7,10 +7,12 @@ It needs root, and runs in namespaces of its own. A step is one of
     power:RATE:TIMES    its machine's ports go down, and its gateway, sidecar and program are killed
     restart:RATE:TIMES  planned restarts
 
-Each prints a line of JSON. The exit status is 1 if a message was lost unlisted, repeated unmarked or entered twice.
+Each prints a line of JSON. The exit status is 1 if a message was lost unlisted, repeated unmarked or entered twice,
+or if osmo-stp had one reordered or set aside.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -165,13 +167,16 @@ class Bench:
 
     def strike(self, fault: str, rate: int, times: int) -> Result:
         self.tell(f"run {rate} 0 1e6 {self.options.patience}")
-        successions = []
+        successions, listed = [], []
         for _ in range(times):
             time.sleep(self.options.between * random.uniform(1, 1.5))
+            listed.append(self.pair.count_listed())
             successions.append(round(1e3 * self.strike_once(fault)))
         time.sleep(self.options.between)
         self.tell("stop")
         result: Result = json.loads(self.hear())
+        listed.append(self.pair.count_listed())
+        result["most_set_aside"] = max(after - before for before, after in itertools.pairwise(listed))
         return result | {"succession_p50_ms": sorted(successions)[times // 2], "succession_max_ms": max(successions)}
 
     def run(self, step: str) -> bool:
@@ -190,7 +195,9 @@ class Bench:
             entries = self.ledger.read_text().split()
             result["entered_twice"] = len(entries) - len(set(entries))
         print(json.dumps({"step": step} | result), flush=True)
-        return not any(result.get(fault) for fault in ("lost", "repeated", "rejected", "ends", "entered_twice"))
+        faults = ["lost", "repeated", "rejected", "ends", "entered_twice"]
+        faults += ["reordered", "set_aside"] * (self.options.program == "m3ua")
+        return not any(result.get(fault) for fault in faults)
 
 
 def main() -> int:

@@ -137,6 +137,9 @@ class Pair:
         lines = subprocess.run(command, capture_output=True, check=True).stdout.splitlines()
         return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
 
+    def count_listed(self) -> int:
+        return sum(log.read_bytes().count(b"Set aside (") for log in self.folder.glob("exec-*.log"))
+
     def cut_power(self, host: str) -> None:
         sidecar = self.twins[host].pid
         processes = [sidecar, child_of(sidecar), self.gateways[host].pid]

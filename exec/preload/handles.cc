@@ -188,7 +188,7 @@ Answer Ask(const Handle& handle, const Question& question) {
   enclosure.Enclose(asked, question.brings_socket ? connection.get() : -1, question.enclosure);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
   if (commons) ++TheCommons().waits;
-  if (question.is_news) return {.enclosure = std::move(connection)};
+  if (question.is_news) return {.enclosure = question.call == Call::kAwaitInput ? std::move(connection) : Owned()};
 
   Answer answer;
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};

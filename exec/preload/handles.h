@@ -39,7 +39,7 @@ struct Question {
   std::span<std::byte> room;  // for the answer's bytes
   int enclosure = -1;
   bool brings_socket = false;  // Then the connection itself is enclosed first, and becomes that socket.
-  bool is_news = false;        // It needs no answer. The connection is given back instead.
+  bool is_news = false;        // It needs no answer. Call::kAwaitInput gets the connection instead.
   bool interruptible = false;  // it waits for the peer, so signals, cancellation and SO_SNDTIMEO apply
 };
 

@@ -111,7 +111,7 @@ Hold::Hold(const Handle& handle) {
   Release(own_holds.back());
   depth_ = std::min(Depth(), own_holds.size() - 1);
   OwnHold& own = own_holds[depth_];
-  const pid_t thread = own.thread = gettid();
+  const pid_t thread = own.thread = ThreadId();
   own.frame = frame;
   const Holding ours = Holding::Of(thread, /*is_copy=*/false, handle.descriptor, handle.cookie);
   for (size_t step = 0; step < holdings.size(); ++step) {

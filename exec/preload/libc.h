@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -51,6 +52,12 @@ long CallUnfenced(long number, int descriptor, const void* second, size_t third,
                   const void* fifth = nullptr, size_t sixth = 0);
 inline ssize_t CancellableSend(int descriptor, const msghdr* message, int flags) {
   return CallUnfenced(SYS_sendmsg, descriptor, message, flags);
+}
+
+// As gettid, without a system call: the number is in that of the thread's clock. A child of vfork gets its parent's.
+inline pid_t ThreadId() {
+  clockid_t clock = 0;
+  return pthread_getcpuclockid(pthread_self(), &clock) == 0 ? ~(clock >> 3) : gettid();
 }
 
 // A descriptor of the library's own.

@@ -89,11 +89,12 @@ class Selection {
   if (const int ready = selection.Poll(0); ready != 0 || timeout_ms == 0) return ready;
   // A loop that only its timers wake must not keep the sidecar from finding the program quiet.
   if (const uint64_t steps = commons.steps; std::exchange(steps_at_last_sleep, steps) == steps) return 0;
+  const DeferredSignals deferred;
   const Answer answer = Ask({}, {.call = Call::kAwaitInput, .first = static_cast<int>(feeds), .is_news = true});
   const int connection = answer.enclosure.get();
   if (connection < 0) return 0;
-  const IfLeft if_left([](uint64_t number) { Owned{static_cast<long>(number)}; }, connection);
-  if (const int ready = selection.Poll(std::min<unsigned>(timeout_ms, kLongestSleepMs), connection)) return ready;
+  const auto sleep = [&] { return selection.Poll(std::min<unsigned>(timeout_ms, kLongestSleepMs), connection); };
+  if (const Result ready = deferred.AdmitDuring(sleep, connection)) return static_cast<int>(ready);
   return selection.Choose() ? selection.Poll(0) : 0;
 }
 

@@ -57,14 +57,27 @@ Result PeekHeader(int descriptor, Inbound& header) {
   return RawReceive(descriptor, &peek, MSG_PEEK | MSG_DONTWAIT);
 }
 
-void Discard(const Handle& handle) {
-  msghdr nowhere{};
-  if (RawReceive(handle.descriptor, &nowhere, MSG_DONTWAIT | MSG_TRUNC) <= 0) return;
-  if (handle.slot().cookie == handle.cookie) TheCommons().backlogs[handle.index].Remove();
+Result TakeRecord(const Handle& handle, msghdr& into) {
+  SocketSlot& slot = handle.slot();
+  --slot.records;
+  const Result size = RawReceive(handle.descriptor, &into, MSG_DONTWAIT | MSG_TRUNC);
+  if (size > 0 && slot.cookie == handle.cookie) TheCommons().backlogs[handle.index].Remove();
+  return size;
 }
 
-void Remove(const Handle& handle, const Inbound& header) {
-  Discard(handle);
+void Discard(const Handle& handle) {
+  msghdr nowhere{};
+  TakeRecord(handle, nowhere);
+}
+
+// The first record is a message that the caller will have whole, so it needs no peek.
+bool SurelyFits(const SocketSlot& slot, const msghdr& message, int flags) {
+  if ((flags & MSG_PEEK) != 0 || slot.offset != 0 || message.msg_iovlen != 1 || slot.records <= 0) return false;
+  return message.msg_iov->iov_base && slot.largest <= std::min(message.msg_iov->iov_len, kMaxInline);
+}
+
+void Remove(const Handle& handle, const Inbound& header, bool is_taken = false) {
+  if (!is_taken) Discard(handle);
   handle.slot().last_read = header.serial;
   handle.slot().offset = 0;
   handle.slot().peeked = false;
@@ -77,7 +90,7 @@ void TrimIfAsked(const Handle& handle) {
 }
 
 // Copies the first record's message, from `offset` on, into the caller's buffers. Returns how much; zero at the end.
-Result Peek(const Handle& handle, const msghdr& message, size_t offset, Inbound& header) {
+Result Peek(const Handle& handle, const msghdr& message, size_t offset, Inbound& header, bool takes) {
   const std::span<const iovec> buffers(message.msg_iov, message.msg_iovlen);
   const size_t room = Pieces::SizeOf(buffers);
   std::vector<char> had(std::min(offset, kMaxInline));
@@ -89,7 +102,8 @@ Result Peek(const Handle& handle, const msghdr& message, size_t offset, Inbound&
   msghdr peek{.msg_iov = pieces.list(), .msg_iovlen = pieces.count()};
   Enclosure enclosure;
   enclosure.Expect(peek);
-  const Result peeked = RawReceive(handle.descriptor, &peek, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const Result peeked = takes ? TakeRecord(handle, peek)
+                              : RawReceive(handle.descriptor, &peek, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (peeked <= 0) return peeked;
 
   const Owned file(Enclosure::Of(peek));
@@ -131,14 +145,15 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
   for (;;) {
     Inbound header{.serial = 0};
     const size_t offset = slot.offset;
-    const Result size = Peek(handle, message, offset, header);
+    const bool takes = SurelyFits(slot, message, flags);
+    const Result size = Peek(handle, message, offset, header, takes);
     if (size < 0) return size;
     if (header.serial == 0) return -ESHUTDOWN;
     const bool is_message = header.kind == Inbound::Kind::kMessage;
     if (offset == 0 && header.serial <= slot.withheld_through &&
         (is_message || header.ends_gracefully || TheCommons().paused)) {
       if (is_message) slot.cut_short = true;
-      Discard(handle);
+      if (!takes) Discard(handle);
       continue;
     }
     if (header.kind == Inbound::Kind::kWake) {
@@ -151,13 +166,13 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) {
       const uint64_t step = TheCommons().steps;
-      Remove(handle, header);
+      Remove(handle, header, takes);
       slot.last_read_began.store(step, std::memory_order_release);
       TrimIfAsked(handle);
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
     if ((flags & MSG_PEEK) != 0) slot.peeked = true;
-    if (is_message) ++TheCommons().steps;
+    if (is_message && header.serial > slot.marked_through) ++TheCommons().steps;
     message.msg_flags = (whole ? MSG_EOR : 0) | (header.kind == Inbound::Kind::kNotification ? MSG_NOTIFICATION : 0);
     CopyAddress(header.from, message.msg_name, &message.msg_namelen);
     Describe(handle, header, whole && (flags & MSG_PEEK) == 0, message);

@@ -44,7 +44,7 @@ void Join() {
 
 void BeginWork(uint32_t socket) {
   if (work_entry) return work_entry->store({working_thread, socket});
-  working_thread = gettid();
+  working_thread = ThreadId();
   Commons& commons = TheCommons();
   for (uint32_t index = 0; index < commons.at_work.size(); ++index) {
     if (commons.at_work[index].load().thread != 0) continue;

@@ -19,6 +19,7 @@ class Observer {
 
   virtual Activity Look() = 0;  // It costs some microseconds for each thread.
   virtual bool HasThreadAtWork() = 0;
+  virtual bool HasJustRun() = 0;  // since this was last asked. It is cheap, and may miss that.
 };
 
 }  // namespace hitless::exec

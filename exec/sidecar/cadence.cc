@@ -93,6 +93,7 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
   if (state_ == State::kRestless && now >= entered_ + kRestlessFor) Enter(State::kHolding, now);
   const bool commits = is_overdue || (pending.has_output && (was_restless_ || pending.awaits_pair));
   if (commits || pending.awaits_pair) {
+    if (pending.is_pair_stalled && state_ == State::kHolding) entered_ = now;  // More input would only wait too.
     // No look is made while output cannot wait. A thread may go on so for ever, and must not starve the readers.
     const bool has_finished_batch = now >= entered_ + kForSleepers && !pending.has_unread && !program.HasThreadAtWork();
     if (state_ == State::kHolding && (has_finished_batch || IsOutOfPatience(now, Activity::kRunning))) {
@@ -108,7 +109,8 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
   const Duration quiet = now - stirred_;
   const bool is_early = quiet < kForSleepers;
   const bool is_busy = (pending.has_unread && quiet < kToBeginReading) ||
-                       ((is_early || was_restless_) && (!pending.may_rest || program.HasThreadAtWork()));
+                       ((is_early || was_restless_) && (!pending.may_rest || program.HasThreadAtWork())) ||
+                       (is_early && program.HasJustRun());
   const Activity activity = is_busy ? Activity::kRunning : program.Look();
   if (activity == Activity::kAtRest && pending.may_rest) {
     rest_seen_ = true;

@@ -22,10 +22,11 @@ class Cadence {
   enum class Commit { kNone, kDoubtful, kClean };
 
   struct Pending {
-    bool has_output = false;    // writes, endings or orders that are not committed
-    bool has_unread = false;    // input in the program's sockets
-    bool may_rest = true;       // If not, the program holds messages though it sleeps, as for a full peer.
-    bool awaits_pair = false;   // A thread waits for a commit to be accepted.
+    bool has_output = false;   // writes, endings or orders that are not committed
+    bool has_unread = false;   // input in the program's sockets
+    bool may_rest = true;      // If not, the program holds messages though it sleeps, as for a full peer.
+    bool awaits_pair = false;  // A thread waits for a commit to be accepted.
+    bool is_pair_stalled = false;
     Instant deadline = kNever;  // for the next commit, of either kind
   };
   struct Decision {
@@ -39,6 +40,7 @@ class Cadence {
   void OnFed(Instant now, size_t messages, bool more_waits);
   // A thread begins to wait for the pair, and then so many do.
   void OnWait(size_t waiters);
+  void OnAboutToSleep(Instant now) { next_look_ = now; }
   void Hold(Instant now);  // It is given nothing more in this step.
 
   size_t Allowance(Instant now) const;  // messages that it may be given now

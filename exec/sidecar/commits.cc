@@ -44,7 +44,12 @@ Commits::Commits(Context& context)
 
 Commits::Mark Commits::Await(Urgency urgency) {
   is_effect_due_ |= urgency == Urgency::kEffect;
-  if (urgency == Urgency::kEffect) return Hurry();
+  if (urgency == Urgency::kEffect) {
+    const bool waits_for_reads_alone = has_had_effect_ && sees_effects_ && !HasOpenSends();
+    const Mark mark = Hurry();
+    if (waits_for_reads_alone && context_.succession.Is<Serving>()) context_.inflow.MarkUnread();
+    return mark;
+  }
   const Mark mark = context_.commons.steps;
   if (mark > committed_) output_since_ = std::min(output_since_, context_.now);
   return mark;
@@ -180,6 +185,7 @@ Instant Commits::Turn() {
                                    .has_unread = !context_.sockets.unread.empty(),
                                    .may_rest = !is_over && MayRest(),
                                    .awaits_pair = awaits_pair,
+                                   .is_pair_stalled = is_pair_stalled(),
                                    .deadline = deadline};
     const Cadence::Decision decision = cadence_.Decide(now, pending, context_.threads);
     due = decision.commit == Kind::kNone ? decision.due : now;
@@ -226,12 +232,19 @@ void Commits::Commit(Kind kind) {
   const bool has_rested = kind == Kind::kClean && !cadence_.is_clear();
   has_had_effect_ |= is_effect_due_ && !cadence_.is_clear();
   context_.aside.Save();  // before those messages are consumed
-  bool is_exposed = true;
+  bool is_exposed = true, has_moved_on = false;
   if (context_.can_commit()) {
     Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
     context_.unfinished.BeforeCommit(has_rested);
+    // The program need not wait while the commit is made. What it does meanwhile is collected only afterwards.
+    if (has_rested && context_.succession.Is<Serving>()) {
+      cadence_.OnCommitted(kind);
+      context_.inflow.Feed();
+      has_moved_on = true;
+    }
     const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
+    if (has_moved_on && outcome != Uplink::Outcome::kAsAsked) cadence_.OnRead(context_.now);  // They need another rest.
     if (outcome == Uplink::Outcome::kJammed) {
       retry_at_ = context_.now + kRetryAfter;
       return cadence_.OnStir(context_.now);
@@ -245,7 +258,7 @@ void Commits::Commit(Kind kind) {
   deadline_ = awaited_ > committed_ ? context_.now : kNever;
   dues_since_ = output_since_ = kNever;
   is_effect_due_ = has_uncommitted_reads_ = false;
-  cadence_.OnCommitted(kind);
+  if (!has_moved_on) cadence_.OnCommitted(kind);
   if (kind == Kind::kClean) {
     // A program that leaves messages unanswered for good is not waited for, until it has answered a whole step again.
     if (has_had_effect_) expects_answers_ = balance_ <= 0;

@@ -1,5 +1,7 @@
 #include "sidecar/inflow.h"
 
+#include <ranges>
+
 #include "sidecar/context.h"
 
 namespace hitless::exec {
@@ -173,6 +175,20 @@ void Inflow::FeedNow(Socket& socket, size_t most_messages) {
   context_.commits.OnStir();
   if (const size_t fed = context_.sockets.Feed(socket, most_messages); fed != 0) {
     context_.commits.cadence().OnFed(context_.now, fed, /*more_waits=*/false);
+  }
+}
+
+// A Diameter request is repeated unless the sidecar has seen an effect while it was open.
+void Inflow::MarkUnread() {
+  for (Socket* const socket : context_.sockets.unread) {
+    for (const Record& record : std::views::take(socket->pipe.records(), socket->pipe.written())) {
+      if (!record.is_message()) continue;
+      Association& association = *record.association;
+      if (record.sequence == 0 || association.carries_diameter || association.forgotten || association.lost) break;
+      association.reads.OnOffered(record.sequence);
+      context_.uplink->Note(association);
+      socket->slot.marked_through = record.header.serial;
+    }
   }
 }
 

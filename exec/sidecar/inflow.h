@@ -19,6 +19,9 @@ class Inflow {
   // For a call whose outcome must be in the socket when it returns.
   void FeedNow(Socket& socket, size_t most_messages = SIZE_MAX);
 
+  // Has the next commit put the messages in the sockets in doubt, so that their effects need no commit each.
+  void MarkUnread();
+
   void CollectReads();
   void CollectReads(Socket& socket);
   void Drop(Record& record);  // of a socket that has gone

@@ -150,11 +150,16 @@ bool Pipe::Transmit(Record& record) {
     if (write(file.get(), &record.payload[inline_size], rest) != rest) return false;
     enclosure.Enclose(message, file.get());
   }
+  const bool is_plain = record.header.kind == Inbound::Kind::kMessage && !file;
+  const uint32_t largest = slot_->last_read == last_serial_ ? 0 : slot_->largest.load();
+  slot_->largest.store(std::max(largest, is_plain ? record.header.size : SocketSlot::kMixed),
+                       std::memory_order_release);
   AddToBacklog();
   if (sendmsg(ours_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
     backlog_->Remove();
     return false;
   }
+  ++slot_->records;
   ++last_serial_;
   return true;
 }
@@ -171,6 +176,7 @@ std::optional<Record> Pipe::TakeRead() {
 }
 
 std::deque<Record> Pipe::Recall(int programs_end) {
+  slot_->records = 0;
   Discard(programs_end);
   return TakeAll();
 }

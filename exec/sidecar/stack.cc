@@ -27,7 +27,10 @@ Context& Stack::AtPresent() {
 
 void Stack::OnVisit(Visit visit) {
   if (visit.request.call == Call::kAttach) return visit.caller.Give({}, {}, commons_file_);
-  if (visit.request.call == Call::kAwaitInput) return context_.sockets.AwaitInput(visit);
+  if (visit.request.call == Call::kAwaitInput) {
+    commits().cadence().OnAboutToSleep(context_.now);
+    return context_.sockets.AwaitInput(visit);
+  }
   AtPresent().calls.OnVisit(std::move(visit));
 }
 

@@ -15,6 +15,7 @@ namespace {
 // A process that starts another by a way that the library does not see is found by the next list, which is made at
 // least this long after the last, and seldom enough to take a hundredth of our time.
 constexpr Duration kListEvery = 200ms;
+constexpr size_t kManyThreads = 16;  // A look at so many takes longer than the wait for the next.
 constexpr unsigned long kExiting = 0x4, kSignaled = 0x400;  // PF_EXITING, PF_SIGNALED
 
 struct Stat {
@@ -48,6 +49,14 @@ std::vector<pid_t> ThreadsOf(pid_t process) {
     threads.push_back(std::stoi(each->path().filename()));
   }
   return threads;
+}
+
+// A thread may end without coming back to wait.
+std::optional<Work> WorkIn(std::atomic<Work>& entry) {
+  Work work = entry;
+  if (work.thread == 0) return std::nullopt;
+  if (kill(work.thread, 0) != 0 && errno == ESRCH && entry.compare_exchange_strong(work, {})) return std::nullopt;
+  return work;
 }
 
 }  // namespace
@@ -151,14 +160,21 @@ Activity Threads::Look() {
   return at_work == 0 ? Activity::kAtRest : at_work < alive ? Activity::kSomeAtWork : Activity::kAllAtWork;
 }
 
-// A thread may end without coming back to wait.
+bool Threads::HasJustRun() {
+  if (threads_.size() < kManyThreads) return false;
+  const int64_t time = CpuTime();
+  return std::exchange(time_seen_, time) != time;
+}
+
+bool Threads::HasThreadAtWork() {
+  return std::ranges::any_of(std::span(commons_.at_work).first(commons_.at_work_used),
+                             [](std::atomic<Work>& entry) { return WorkIn(entry).has_value(); });
+}
+
 std::vector<uint32_t> Threads::SocketsAtWork() {
   std::vector<uint32_t> sockets;
   for (std::atomic<Work>& entry : std::span(commons_.at_work).first(commons_.at_work_used)) {
-    Work work = entry;
-    if (work.thread == 0) continue;
-    if (kill(work.thread, 0) != 0 && errno == ESRCH && entry.compare_exchange_strong(work, {})) continue;
-    sockets.push_back(work.socket);
+    if (const std::optional<Work> work = WorkIn(entry)) sockets.push_back(work->socket);
   }
   return sockets;
 }

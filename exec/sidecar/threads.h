@@ -15,7 +15,8 @@ class Threads final : public Observer {
   Threads(Commons& commons, Poller& poller) : commons_(commons), poller_(poller) {}
 
   Activity Look() override;
-  bool HasThreadAtWork() override { return !SocketsAtWork().empty(); }
+  bool HasThreadAtWork() override;
+  bool HasJustRun() override;
   // For each thread that is at work, the slot of the socket from which it has read.
   std::vector<uint32_t> SocketsAtWork();
   std::vector<pid_t> Ids() const;  // as of the last look
@@ -43,6 +44,7 @@ class Threads final : public Observer {
   std::map<pid_t, size_t> processes_;    // with the number of threads
   std::map<pid_t, Thread> threads_;
   pid_t last_busy_ = 0;
+  int64_t time_seen_ = 0;
   uint32_t forks_seen_ = 0;
   uint32_t waits_seen_ = 0;
   Instant list_due_ = kLongAgo;

@@ -164,6 +164,14 @@ TEST_F(CadenceTest, AReaderThatWaitsForThePairIsGivenNoBacklog) {
   EXPECT_EQ(cadence.Allowance(now), 0U);
 }
 
+TEST_F(CadenceTest, AStallOfThePairPutsNoMoreInDoubt) {
+  FeedBatch();
+  program.activity = Activity::kAllAtWork;
+  pending.awaits_pair = pending.is_pair_stalled = true;
+  RunFor(1s);
+  EXPECT_EQ(cadence.Allowance(now), 0U);
+}
+
 TEST_F(CadenceTest, AThreadThatHasOneEffectAfterAnotherStarvesNoReader) {
   FeedBatch();
   pending.awaits_pair = true;

@@ -6,6 +6,7 @@ namespace hitless::exec {
 
 struct FakeProgram final : Observer {
   Activity Look() override { return activity; }
+  bool HasJustRun() override { return false; }
   bool HasThreadAtWork() override { return activity == Activity::kSomeAtWork || activity == Activity::kAllAtWork; }
 
   Activity activity = Activity::kAtRest;

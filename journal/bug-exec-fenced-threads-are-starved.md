@@ -1,6 +1,6 @@
 # A program whose sends all wait is fed too slowly, however many threads it has
 
-Found by an independent test of `hitless exec`. Status: open. It is a regression.
+Found by an independent test of `hitless exec`. Status: fixed. It was a regression.
 
 **To reproduce.** `tests/promises/run.py . OUT exec-mapped --set seconds=0 --set 'faults=["wait 4"]'`. The program has a shared mapping, as Java's have, and a thread for each of 400 associations. It is sent 6,000 messages/s, and nothing fails.
 
@@ -11,3 +11,6 @@ The whole of `exec-mapped` with that seed carried about 1,900 messages/s, stalle
 So the limit of about 2,000 sends a second that docs/exec.md states for a thread holds for the whole program.
 
 **Tried, and not kept.** Not halving the batch while every send waits took the stall of `exec-mapped`, seed 9202, from 14 s to 7.8 s in one run, and an association still ended. The batch grows only after a step of under 20 ms.
+
+**The fix.** The batch is at least three for each thread that has waited for the pair at one time, and such a send waits in shared memory. An echo with 400 threads and a mapping now carries 39,000 to 46,000 messages/s,
+and d15bcc54 45,000 to 48,000. The test is `CadenceTest.ThreadsThatWaitForThePairTogetherAreEachGivenABatch`. See [the rated load](exec-at-the-rated-load.md).

@@ -71,3 +71,10 @@ That cannot see behind a wrapper script, so the filter also stops each `socket` 
 The ledger by standard output failed once in a full run of the tests, with one message set aside where none should be. With twenty such tests side by side, 18 kills of 2,000 did that.
 We first took it for a late sidecar that committed too soon. But each doubtful commit was its program's last, so it came with the kill.
 The sidecar cannot read the descriptors or the memory of a caller that has just died, and took its write for an outside effect. It now asks the kernel whether the call still waits. None of 4,000 kills set a message aside after that.
+
+## Holes that an independent test found
+
+- Standard output was held like the log. A program that stored its messages there never learned of a broken pipe or a full disk, and its answers ran 4 MiB ahead of a slow reader. It is now an effect, unless it is the log's file. A log that has failed is no longer held.
+- The sidecar's descendants all counted as the program's. After `server & exec hitless exec` one is not, and a write to it was repeated. A process must now bear the filter, and not descend from a child that the sidecar had at its start.
+- To take input was thought to tell nothing. But a pipe that outlives the program shows how far it had come, and a relay lost 98 orders. Reads of inherited descriptors now wait for the earlier sends.
+  The filter knows only their numbers, so a copy of one, or a named pipe, makes every send wait.

@@ -4,7 +4,7 @@
 
 #include "preload/handles.h"
 
-extern "C" int __open_2(const char* path, int flags);
+extern "C" int __open_2(const char* path, int flags);  // NOLINT(bugprone-reserved-identifier): libc's
 
 namespace {
 
@@ -49,6 +49,7 @@ FILE* fopen64(const char* path, const char* mode) { return Opened(HITLESS_NEXT(f
 
 // What _FORTIFY_SOURCE makes of open.
 int __open_2(const char* path, int flags) { return Opened(HITLESS_NEXT(__open_2)(path, flags)); }
+// NOLINTNEXTLINE(bugprone-reserved-identifier): libc's
 int __open64_2(const char* path, int flags) { return __open_2(path, flags | O_LARGEFILE); }
 
 }  // extern "C"

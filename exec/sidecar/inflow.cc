@@ -1,7 +1,5 @@
 #include "sidecar/inflow.h"
 
-#include <ranges>
-
 #include "sidecar/context.h"
 
 namespace hitless::exec {
@@ -181,7 +179,8 @@ void Inflow::FeedNow(Socket& socket, size_t most_messages) {
 // A Diameter request is repeated unless the sidecar has seen an effect while it was open.
 void Inflow::MarkUnread() {
   for (Socket* const socket : context_.sockets.unread) {
-    for (const Record& record : std::views::take(socket->pipe.records(), socket->pipe.written())) {
+    for (size_t i = 0; i < socket->pipe.written(); ++i) {
+      const Record& record = socket->pipe.records()[i];
       if (!record.is_message()) continue;
       Association& association = *record.association;
       if (record.sequence == 0 || association.carries_diameter || association.forgotten || association.lost) break;

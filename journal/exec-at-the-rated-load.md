@@ -1,0 +1,45 @@
+# `hitless exec` at the rated load
+
+**The problem.** With [output commit](exec-output-commit.md) osmo-stp relayed 70,000 to 86,000 messages a second on 60 associations, against an aim of 100,000. On 2,000 associations it fell behind at 30,000.
+A threaded program whose sends all wait [was starved](bug-exec-fenced-threads-are-starved.md).
+
+## The roofline
+
+The test machine's kernel has no SCTP, so osmo-stp's own cost comes from `perf`, as the time outside the kernel and our library.
+
+| | its own µs a message | so at most | with our sockets, before |
+| --- | --- | --- | --- |
+| 60 associations | about 2 | 500,000 a second | 11.8 µs |
+| 2,000 associations | 17, of which 12 are `osmo_fd_get_by_fd` walking a list | 59,000 | 36.4 µs |
+
+A program that makes an entry and then answers, one message after another, needs one round trip to the pair for each: the next entry would show that the last send has returned.
+That took 1.0 ms with the WAL on a disk, for 1.0.0 too. No batch helps, so 2,000 a second needs a quicker pair.
+
+## What was changed
+
+Each figure is one run on seven or eight cores of a busy machine, with the WALs in memory. Changes in one row were not measured apart. The last two rows differ by less than the machine's load makes them.
+
+| change | 60 associations, a second | 2,000 associations at 30,000 a second |
+| --- | --- | --- |
+| before | 68,800 | carried 24,500 |
+| Small writes go through [shared memory](../exec/outbox.h), and [`poll`](../exec/preload/polls.cc) leaves out the empty sockets. | 99,900 | p99 122 ms under `perf`, and 20 ms without |
+| The next batch is fed before the commit is encoded. A poll that is about to sleep prompts the look. | 124,500 | not run |
+| A receive that surely fits needs no peek, and the thread's number no system call. | 108,100 | p99 77 and 111 ms |
+
+- **The wake-up cost more than the copy.** Each send woke the sidecar, which on a virtual machine is an interrupt between cores. A send now wakes it only if it would sleep for over 100 µs.
+- **Cells, and no ring.** A sender may be stopped, killed or jumped out of at any instruction, and in a ring that would block all others.
+- **Input stays in the sockets,** so `epoll`, `select` and raw calls need no imitation. That still costs the program about 5 µs a message.
+- **A selective `poll` sleeps on a connection to the sidecar.** A futex would be cheaper, but it misses the program's other descriptors, and the program would seem at rest with work in its own pipe.
+- **A step may take three round trips,** and threads that wait together share theirs. So a ledger keeps its batch of 3, and 400 threads get 1,200.
+- **A collector,** which has an effect for each read and sends nothing, paid a round trip for each. Its second wait in a step now puts the whole batch in doubt. The price is that a kill sets that batch aside.
+
+[Performance](../docs/performance.md) has the figures from a quiet machine.
+
+## What failed, or was left
+
+- We guessed that a quiet machine would be much quicker. It was not: the program's one thread is the limit.
+- With 2,000 associations that thread is 80% busy, so each pause takes four times as long to make up. The p99 stays over 10 ms.
+- freeDiameterd carries as much as under 1.0.0, but takes twice as long. A look reads `/proc` for 198 threads, and a request and its answer each wait for a step.
+  To put the look off while the process's CPU time still grows gained nothing that we could measure.
+- Linux 6.6's synchronous wake-up was not tried. A stopped call is 50 µs of a round trip of 1,000.
+- A run that killed osmo-stp 3 to 4.5 s after each succession, on six cores, never caught up. After 52 kills 9 million messages waited, and the next successor did not serve within a minute. It must first receive the whole backlog.

@@ -475,11 +475,14 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
   });
 }
 
-// Only a primary notes an index of its own epoch.
+// Only a primary notes an index of its own epoch. A process that is struck earlier in the turn never gets this far.
 void Gateway::NoteRevealed(const pair::Revealed& note) {
-  machine_.revealed = note;
   const bool reveals = role() == node::Role::kPrimary && note.stamp > pair::LogStamp{note.epoch};
-  if (reveals) machine_.around.copies.OnRevealed(*this, note.lineage, note.stamp);
+  Action write = [this, note, reveals] {
+    machine_.revealed = note;
+    if (reveals) machine_.around.copies.OnRevealed(*this, note.lineage, note.stamp);
+  };
+  holding_ ? held_.push_back(std::move(write)) : write();
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -86,3 +86,5 @@ A larger stock gains little, and only until the first segment has been recycled,
 `O_DIRECT` may gain another half millisecond, but the runs overlap. It is the next thing to try, once the drill's power cut can lose a direct write.
 
 The writer still has the process's niceness of -10. If neighbours starve it all the same, that looks like a late disk, and the mate's disk carries the commits.
+
+`O_DIRECT` was adopted later: see [the floor of a commit](floor-of-a-commit.md).

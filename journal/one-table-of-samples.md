@@ -45,7 +45,8 @@ A passed-on answer crosses both machines' ports. So it counts towards loss only 
 - A NAT's rejection of one probe ended the association if the answer to the next had overtaken it: 1 of 1,500 `walls` seeds, and an older bug.
 - Three of the next 10,000 seeds failed. Three peers that restarted in turn ended a trial, so its losses must now come close together. Associations of 0.1 s were too short to show a wall, so the count now outlives them.
   The third is open: with one of two networks cut and no adoption, a crash stalled a peer for 3,008 ms.
-- A peer that came back got new time for a first proof, though its stateless probes were failing (`churn`, seed 95).
+- A machine that may not be blamed was probed too slowly to come into doubt amid churn. And a doubt lapsed if its peer restarted just in a trial: 1 of 3,000 `churn` seeds.
+- An association's first probe can overtake our COOKIE ACK, and counted as loss. So a mended port cleared late in 3 of 8,000 seeds. The next 5,000 all passed.
 - In a unit test, twenty short cuts added up to light loss, because the last probes of each look scattered. The long windows begin anew at each cut.
 
 The class now has walls that pass one address, and demands its 5 s after every fault, with no help from an operator. It times a whole network's cut too.
@@ -60,5 +61,5 @@ On a routed site each machine has both addresses in its kernel, so the two canno
 
 ## The size
 
-The files that measure and judge health, with the prober, had 3,013 lines at d15bcc54 and 3,422 before this. They have 3,260 now, and the aim was about a third less.
+The files that measure and judge health, with the prober, had 3,013 lines at d15bcc54 and 3,422 before this. They have about 3,280 now, and the aim was about a third less.
 **Our wrong guess**, again, was that the bulk lay in having three schemes. It lies in the cases that tests demand of each: a cut found in 0.1 s, heavy loss in 1 s without tripping a rate limit, churn, and a mate of d15bcc54.

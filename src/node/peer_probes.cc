@@ -299,8 +299,8 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   if (std::exchange(peer.probed_at, watch.awake()) == watch.awake()) return;  // An answer names its round by that.
   const sctp::Config& config = context_.config.sctp;
   const sctp::Tcb* const tcb = FindEstablished(store, peer.association, peer.name);
-  if (peer.probed_on != AssociationId{} && FindEstablished(store, peer.probed_on, peer.name) == nullptr) {
-    for (Way& way : peer.ways) way.rows[0].tally.OnAssociationEnded(watch);
+  if (FindEstablished(store, peer.probed_on, peer.name) == nullptr) {
+    for (Way& way : peer.ways) way.rows[0].tally.OnAssociationChanged(watch);
     if (peer.wall == Wall::kAbsent) peer.wall = Wall::kUnknown;
   }
   peer.probed_on = tcb != nullptr ? tcb->id : AssociationId{};

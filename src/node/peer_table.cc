@@ -142,7 +142,10 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     Survey::OfMachine& machine = survey_.machines[Index(side)];
     const std::optional<Outcome> latest = row.latest(side);
     const bool is_blamed = row.Blames(side, now);
-    const bool stands = row.latest(Other(side)) == Outcome::kAnswered || !MayBlame(peer, side);
+    // A machine that is coming back is not sound until every doubt is settled, or its verdict would go back and forth.
+    const pair::PeerReach& before = found_.machines[Index(side)];
+    const bool had_flaw = before.is_in_doubt || before.misses_peers || anybody.Blames(side, now);
+    const bool stands = had_flaw || row.latest(Other(side)) == Outcome::kAnswered || !MayBlame(peer, side);
     const bool is_doubted = is_blamed || (row.Doubts(side, now) && stands);
     const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
     machine.misses_peers |= is_blamed;
@@ -150,9 +153,6 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     machine.fails_by_size |= is_blamed && takes_only_small;
     machine.is_answered |= is_required && latest == Outcome::kAnswered && !peer.Shuns(side);
     machine.may_be_walled_off = machine.may_be_walled_off.value_or(true) && !MayBlame(peer, side);
-    // A machine that is coming back is not sound until every doubt is settled, or its verdict would go back and forth.
-    const pair::PeerReach& before = found_.machines[Index(side)];
-    const bool had_flaw = before.is_in_doubt || before.misses_peers || anybody.Blames(side, now);
     // A new association gives no more time to a machine that the peer had already stopped answering without one.
     const Row& stateless = peer.any.rows[1];
     const bool failed_before = stateless.failures(side) > 1 && stateless.failures(Other(side)) == 0;

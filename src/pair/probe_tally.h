@@ -55,8 +55,8 @@ class ProbeTally {
     return std::nullopt;
   }
 
-  // The peer may have ignored the last probes for that.
-  void OnAssociationEnded(const Watch& watch) { ended_at_ = watch.now() - 1ns; }
+  // The peer may have ignored the last probes for that, and one that leaves now may overtake our COOKIE ACK.
+  void OnAssociationChanged(const Watch& watch) { ended_at_ = watch.now(); }
 
   bool was_excused() const { return was_excused_; }  // the last round
   bool has_answered() const { return proven_at_ != kLongAgo; }

@@ -13,8 +13,6 @@ It ran the simulator's tests and those that it restored. It did not run the outs
 | --- | --- | --- |
 | `choked-link` | It passed, and is now an expected failure. | It had met its 3 s only by dropping the standby, which load must not cost. The known issues list it. |
 | `Pair.LargeBatchThatMoves*` | The standby is awaited for 1 s, not 0.55. | A raised limit, beyond the 0.7 s of a carrier's peer. It now rests on the signs of life, which this test does not have. |
-| `AfterTheQuietTime.*` (7) | Removed with the rule on duplicates. One passed, and demanded that a send is not dropped silently. | [That loss can be avoided](limits-challenged.md). |
-| `SendBehindABacklog.*OnlyOneDiskWorks*` | Reversed. | It pins [a notice that can be wrong](limits-challenged.md). |
 | `resume.toml`; the rig's `resume`, `lone-power`, `block`, `moved-arbiter`; four of `TwoDisks` | A lone primary is killed where it lost power, or its power cut excuses a restart. | The price of [exact resumption](resumption.md): such a boot now drops calls. A loss is still a finding. |
 | `Stopping.*` (5), `BesideVersionOne.ThePrimarysWal*`, `upgrade-resume` | The mate must return too, or have been dropped first. The last also has 90 s to recover, not 15. | The same price. In the middle of a roll, a crash of both processes now ends the associations. |
 | the rig's checker of set-aside messages | A message that is set aside counts as accounted for. | It finds one that is invented, damaged or listed twice. It has no bound, so a sidecar that set everything aside would pass. `test_ledger.py` has the bound. |
@@ -24,7 +22,10 @@ It ran the simulator's tests and those that it restored. It did not run the outs
 | `test_a_spool_is_set_aside*`, `test_all_that_was_unread*` | Their programs have `--one-way`. | They no longer run the default mode, which would also set aside what was finished. |
 | simulator, `verdicts` | Behind a peer that takes one address, no cut is inbound only, and the port of the dialled machine is never harmed. | Each leaves out a case that the product misses, with no expected failure. Five other exclusions are gone. |
 | simulator, `rollback` | The arbiter is put back only while the lineage lasts and both gateways are down. | New ground, but it leaves out R116's rest. |
-| the rig's slow disks | They turn direct writes off. | So they do not run the WAL's default way of writing. |
+| the rig's slow and full disks | A slow one turns direct writes off. A full one no longer fails a WAL with a small backlog. | The first does not run the default way of writing. Scenarios with the second may no longer reach a failed WAL. |
+| `test_each_answer_is_read_once*` | Removed with the passing of answers. | A checkpoint of 1.0.0 can still name answers that were read early, and that now has no test. |
+| `test_a_daemon_that_fails_before_its_first_call*` | It demanded an exit, and now demands only that a twin takes over. | The exit ended programs that were merely slow. Without a twin, a supervisor no longer hears of the failure. |
+| `Probes.AreStatelessOnlyUntil*` | Removed. | Stateless probes now go on until a peer has carried data. |
 | the rig's `export` | It waits for protection between the switchovers and the crash. | Its own poll was at fault, but the history is no longer tested straight after a switchover. |
 
 ### Looser, and restored
@@ -33,6 +34,9 @@ It ran the simulator's tests and those that it restored. It did not run the outs
 | --- | --- | --- |
 | simulator, a WAL that was put back | One that fell short of the record's mark had to be noticed. Any that won a comparison was now excused, in every class. | It is excused only if it reaches the mark. |
 | `OldWal.ThatWasResumed*`, `OldWal.HasWhatItForgot*` | Removed, though their rules still hold after a comparison. | Back as `ForgetfulDisks.*`. |
+| `Probing.*` (6) | A new file of the same name replaced theirs, unnoticed. | Back in `probing_test.cc`. |
+| `AfterTheQuietTime.*` | Removed with the rule on duplicates, though one passed and demanded that no send is dropped silently. | The rule is back, with `AfterProbation.*`. |
+| `SendBehindABacklog.*OnlyOneDiskWorks*` | Reversed, so that it pinned a notice that could be wrong. | The rule and the test are back. |
 | `OldWal.MakesNoExactSpool` | Its kill had come to keep the note, which gives the WAL away. | The machine boots. |
 | `test_ledger.py`, `output` | Moved to standard error. | Standard output has a case again, as an effect. |
 | `TwoWalsInOneFolderAreRefusedAndLeftAlone` | Its second WAL became one of this version, rightly. It had never checked that they are left alone. | It does. |
@@ -51,6 +55,8 @@ It ran the simulator's tests and those that it restored. It did not run the outs
 | `Refusals.KnownBugOnePeerHolds*` | It asserts the wider limit. | Its proof holds, given that the reserve of 1.0.0 must keep working. |
 | `Spools.DamageToAnEarlierCopy*` | Both copies are damaged. | One alone is now mended, which another test shows. |
 | `NoPacketIsLostToABriefLapse*` | A clock that stands still judges the lapse. | The same packets must arrive. |
+| `RealUsrsctp.StarvedPeerKeeps*` (new) | Its peer got longer timers after it had failed by chance. | They are those of the run that it imitates. The abort was the peer's own. |
+| `Sharing.InitOvertakes*`, `WalOfAnEarlierPrimary.*`, `BalanceTest.*`, `tests/aside` | Rewritten for new rules. | They demand exact outcomes. The file's cases have moved to `test_mailbox.py`. |
 | `middleboxes*.toml` (new) | The switchover moved from 1 s to 5 s after failures. | That is the time which a sound pair has. |
 | the rig: excuses, reigns and ids | A pair cannot earn its own excuse, and no read may die in memory. A reign ends at a takeover that only the log shows. No id looks like an M3UA error. | The first two are stricter, and the others mend the oracle. |
 | the drill's application and judge | It reads and queues in proportion. The judge says more. | The schedule and the limits are unchanged, but figures of overload are not comparable with earlier ones. |

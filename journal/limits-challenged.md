@@ -12,16 +12,16 @@ They are the promises and invariants, the stated targets, unmodified peers and p
 
 | id | verdict | the proof leans on | the attempt that failed, or the design that would mend it |
 | --- | --- | --- | --- |
-| R106: a program holds a message and shows no sign | stands | Unmodified programs, and that an STP's death sets nothing aside. Both are demanded. | To list the last seconds at every death breaks the second, and still misses an older message. An image of the process is of no use to another version. |
+| R106: a program holds a message and shows no sign | stands | Unmodified programs, and that an STP's death sets nothing aside. Both are demanded. | To list the last seconds at every death breaks the second, and still misses an older message. An image of the process is of no use to another version. A successor reports reads that were only presumed finished, but nothing can report one whose answer a heartbeat made up for. |
 | R106: a stream without end | stands | Unmodified programs, and a restart that ends. | To wait for a pause may be to wait for ever. Either outcome is logged. |
 | R112, K65: two logs that have both forgotten | stands | Two machines that have died compare their logs, and one resumes. Output waits for one disk only, with or without the arbiter. Both are demanded. | Never to resume after a boot breaks the first, and a third witness of each commit the second. To skip TSNs needs FORWARD TSN, which a peer may lack. |
-| R112: the same, though the peer lists the new send as a duplicate | refuted | A duplicated packet ends no call. That is not demanded after two failures. | The proof leaves that SACK out. Return the send and end the association, as b1e299d2 did, but only after a comparison. |
-| N7: a WAL of version 1 is resumed "once" | refuted | An upgrade keeps a single gateway's calls. That needs no boot. | Only the note bars a second time, so a backup and a boot serve the ended lineage again. Resume such a WAL only if it was written in this boot. |
-| R116: every witness is put back | refuted for a primary that was down or paused | A lone primary goes on. It is demanded only of one that is back at once, or has served throughout. | A mate ends a lineage only after `cold_start_after_ms`. Note the time of the last turn, and after a longer gap resume only on the mate's word. |
+| R112: the same, though the peer lists the new send as a duplicate | refuted, and then mended | A duplicated packet ends no call. That is not demanded after two failures. | The proof leaves that SACK out. Return the send and end the association, as b1e299d2 did, but only after a comparison. |
+| N7: a WAL of version 1 is resumed "once" | refuted | An upgrade keeps a single gateway's calls. That needs no boot. | Only the note bars a second time, so a backup and a boot serve the ended lineage again. Resume such a WAL only if it was written in this boot, and spool any other, which still opens it whole. The limit does stand for a copy that `cp` has made in this boot. |
+| R116: every witness is put back | refuted, and then mended for a primary that was down. It stands for one that was cut off or frozen with its clock. | A lone primary goes on. It is demanded only of one that is back at once, or has served throughout. | A mate ends a lineage only after `cold_start_after_ms`. Note the time of the last turn, and after a longer gap resume only on the mate's word. The same would serve a process that was paused for as long, and is not built. |
 | N8: a lone primary is cut off with its application | stands | Calls outlive the arbiter and then the standby. The brief does not say so, but 1.0.0 promises it (P22, P35). | A lease breaks that promise. The standby's undertaking cannot serve as a lease without end, since the same promise has it spool once the primary is gone. This is an exception to the invariant that only the record's primary serves. |
-| N2: *never sent* while the arbiter is away | refuted | Nothing. The notice is demanded only once no older WAL can revive the send. | It then waits for nothing, not even a sound second disk. Wait for both disks, and say *unknown* if one does not count. |
+| N2: *never sent* while the arbiter is away | refuted, and then mended | Nothing. The notice is demanded only once no older WAL can revive the send. | It then waited for nothing, not even a sound second disk. Wait for both disks, and say *unknown* if one does not count. |
 | R118 a: a release is forgotten | refuted as proved | Bounded memory, which is demanded. | An absent machine can hold only lineages from before it left, and those are evicted first. Evict first what no absent machine can hold. Also, one lineage's sends beyond 262,144 get no name, and nothing is logged. |
-| R118 b: a stale copy repeats its last commits | still refuted | | The proof is unchanged. |
+| R118 b: a stale copy repeats its last commits | stands, if the record is lost too | A SACKed message reaches the application if a copy survives. That is demanded. | The first challenge's design was built. With the successor's disk, the arbiter and the application gone, nothing is left that knew. |
 | N10: an application names no pair | stands | A program that was built against the C library of 1.0.0 works with the new one. That is demanded without exception. | The first challenge's design refuses such a program. To remember the first pair on disk leaves the first start. |
 | R126: a filter hides while there is no association | stands | A sound pair says "protected" within 5 s behind firewalls. That is demanded. | To withhold the word until a peer comes breaks that. With no association a failure is hitless, so the word is true. |
 | R127: light loss | stands | A fault that both share is blamed on neither. That is demanded. | More probes shorten the time, and no number makes it zero. The measured rate is shown. |

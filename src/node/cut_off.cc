@@ -3,6 +3,15 @@
 #include "sctp/standby.h"
 
 namespace hitless::node {
+namespace {
+
+bool HasChunksBehindCookieAck(ByteView packet) {
+  constexpr size_t kCookieAckSize = 4;
+  return packet.size() > wire::CommonHeader::kSize + kCookieAckSize &&
+         packet[wire::CommonHeader::kSize] == static_cast<uint8_t>(wire::ChunkType::kCookieAck);
+}
+
+}  // namespace
 
 void CutOff::Step(const mailbox::Server& server) {
   if (!context_.membership.is_cut_off()) {
@@ -17,10 +26,10 @@ void CutOff::Step(const mailbox::Server& server) {
   heard_ = server.NamesHeardSince(context_.watch.now() - context_.config.pair.knock_timeout());
 }
 
-// A COOKIE ECHO may have DATA behind it.
+// A COOKIE ECHO or a COOKIE ACK may have DATA behind it. The rest of a dial takes no message.
 bool CutOff::IsForAbsentApplication(const sctp::Store& store, const sctp::Datagram& datagram) const {
   if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store, datagram))
-    return tcb->state != sctp::State::kCookieWait && !heard_->contains(tcb->application);
+    return (tcb->is_up() || HasChunksBehindCookieAck(datagram.packet)) && !heard_->contains(tcb->application);
   if (datagram.packet.size() < wire::CommonHeader::kSize) return false;
   const auto port = static_cast<uint16_t>(datagram.packet[2] << 8 | datagram.packet[3]);
   const auto is_absent = [&](const auto& owner) { return !heard_->contains(owner.application); };

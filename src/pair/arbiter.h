@@ -74,6 +74,10 @@ class Arbiter {
 
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
+  // It holds a later record of our cluster, which others have restored. The next read is believed.
+  bool is_restored_by_others() const {
+    return after_reset_ && after_reset_->record && !restored_in_ && IsLater(*after_reset_);
+  }
   Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
   Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that
   bool awaits_answer() const { return swap_ || read_; }

@@ -155,6 +155,14 @@ TEST_F(AfterARestart, OfBothMachinesTheOnlyPeerCanShowThatTheLogIsOld) {
   EXPECT_EQ(reason(), pair::Reason::kColdStart);
 }
 
+TEST_F(AfterARestart, OfASingleGatewaysMachineItsSpoolLacksWhatItsLastCommitConsumed) {
+  Serve(/*single=*/true);
+  CommitOneAndDie();
+  pair.PowerOff(Side::kA);
+  Restart({Side::kA});
+  EXPECT_EQ(pair.spooled_messages, 1u);
+}
+
 TEST_F(AfterARestart, OfASingleGatewaysProcessItsWalIsResumed) {
   Serve(/*single=*/true);
   Restart({Side::kA});

@@ -611,6 +611,23 @@ TEST_F(Pair, EmptyNodeColdStartsOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly)
   EXPECT_EQ(RoleOf(a_), Role::kStandby);
 }
 
+// While it was away, its mate took over, and restored the record together with a spare.
+TEST_F(Pair, FormerPrimaryDoesNotOverwriteARecordThatOthersHaveRestored) {
+  b_->running = false;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  Run(100ms);
+  Record restored = *world_.store.record;
+  restored.sequence += 10;
+  restored.epoch = restored.epoch.next();
+  restored.primary = *std::exchange(restored.standby, std::nullopt);
+  restored.arbiter = 2;
+  restored.CountRestoration();
+  world_.store = {.arbiter = 2, .revision = 1, .record = restored};
+  Run(1500ms);
+  EXPECT_EQ(world_.store.record->lineage, restored.lineage);
+  EXPECT_EQ(a_->arbiter.record().value_or(Record{}).primary, restored.primary);
+}
+
 TEST_F(Pair, UpgradedLonePrimaryResumesOnlyTheWalThatTheRecordNames) {
   b_->running = false;
   Run(100ms);

@@ -28,6 +28,9 @@ No library can send what it is not given, nor reorder commits. So the applicatio
 
 It had two more faults of that kind. It read 1,024 events for up to 65,536 sends, so messages lay in its own library for a second after a takeover. And it queued its schedule no faster than it sent, so at a skew of 1.2 it offered nothing for a quiet association for 6 s; now the gap is 545 ms.
 
+Equal turns then failed three seeds of ten in another way: the busiest association waited for the whole drain, up to 31.7 s against 30. With turns in proportion to each queue's length, all ten pass, with stalls of 16 to 26 s.
+For a minute at twice and at five times the capacity, one core carried 130,000 to 140,000 messages/s. On another machine it kept up with 160,000, so that is about 85%, and short runs there carried from 145,000 to 239,000. A profile shows no waste; nearly every message has a packet and a SACK of its own.
+
 An application that calls `Send` needs no queues of its own to be fair. The library refuses an association that holds more than four times what is free of the window, and keeps the last eighth for those that hold nothing. Before, one busy association made it refuse all the others.
 
 - **The window follows the mean of four intervals.** By the last one alone it collapsed between two spurts of reading. By the recent peak it let in two large commits at once.

@@ -43,3 +43,4 @@ Each figure is one run on seven or eight cores of a busy machine, with the WALs 
   To put the look off while the process's CPU time still grows gained nothing that we could measure.
 - Linux 6.6's synchronous wake-up was not tried. A stopped call is 50 µs of a round trip of 1,000.
 - A run that killed osmo-stp 3 to 4.5 s after each succession, on six cores, never caught up. After 52 kills 9 million messages waited, and the next successor did not serve within a minute. It must first receive the whole backlog.
+- freeDiameterd, killed every second at 3,000 to 4,500 messages a second, stalled for 15 s, before these changes too. Its backlog had become suspect, and a successor got through only 100 of those, one in each step.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "host/loop/common_rest.h"
 #include "host/loop/headroom.h"
 #include "host/loop/starvation.h"
 
@@ -38,6 +39,24 @@ TEST(Starvation, LastsUntilTheNeighboursLeaveSomeTime) {
   EXPECT_EQ(After(starvation, 1, crowded), kStarved);
   EXPECT_EQ(After(starvation, 50, {.cores = 2, .others = 0.9}), kStarved);
   EXPECT_EQ(After(starvation, 10, idle), kFree);
+}
+
+TEST(CommonRest, LoopsThatFillOneCoreWakeAtTheSameMoment) {
+  const Instant now = Instant() + 1h;
+  CommonRest first, second;
+  first.Note(now - 7ms, 100ms, 70ms, 20ms);
+  second.Note(now - 40ms, 100ms, 20ms, 67ms);
+  EXPECT_GT(second.RestAt(now + 2ms), 0ms);
+  EXPECT_EQ(first.RestAt(now), 2ms + second.RestAt(now + 2ms));
+  EXPECT_EQ(first.RestAt(now + 3s), 0ms);
+}
+
+TEST(CommonRest, IsNotForALoopWithoutARivalOrOnACoreWithTimeToSpare) {
+  const Instant now = Instant() + 1h;
+  CommonRest rest;
+  rest.Note(now, 100ms, 93ms, 2ms);
+  rest.Note(now, 100ms, 30ms, 30ms);
+  EXPECT_EQ(rest.RestAt(now), 0ms);
 }
 
 // Each turn costs 50 us, and each packet or message 2 us.

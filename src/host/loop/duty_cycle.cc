@@ -1,9 +1,12 @@
 #include "host/loop/duty_cycle.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <array>
+#include <sstream>
 #include <thread>
 #include <utility>
 
@@ -34,7 +37,8 @@ DutyCycle::DutyCycle(int realtime_priority, Duration lease, EventLog& log)
       log_(log),
       last_turn_(Now()),
       reckoned_at_(last_turn_),
-      cpu_time_(ThreadCpuTime()) {
+      cpu_time_(ThreadCpuTime()),
+      schedstat_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {
   prctl(PR_SET_TIMERSLACK, Duration(1us).count());
   if (priority_ == 0 || (SetRealtimePriority(pthread_self(), priority_) && SetRealtimePriority(pthread_self(), 0))) {
     return;
@@ -57,6 +61,11 @@ void DutyCycle::EndTurn(Instant due, Instant woke, Headroom::Work work) {
   counters_.busy += worked;
   counters_.headroom.OnTurn(now, worked, work);
   NoteDelay(overslept, worked);
+  if (realtime_) WatchRivals(now);
+  if (const Duration rest = common_rest_.RestAt(now); rest > 0s) {
+    std::this_thread::sleep_for(rest);
+    last_turn_ += rest;
+  }
   if (priority_ == 0 || now - reckoned_at_ < kReckonEvery) return;
 
   const Duration passed = now - std::exchange(reckoned_at_, now);
@@ -64,6 +73,18 @@ void DutyCycle::EndTurn(Instant due, Instant woke, Headroom::Work work) {
   const Duration ran = cpu_time_ - before;
   Reschedule(now, overslept + std::max(worked - ran, 0ns));
   if (realtime_) Rest(passed, ran);
+}
+
+// Only another real-time thread can keep this one waiting.
+void DutyCycle::WatchRivals(Instant now) {
+  if (now < sample_.at + CommonRest::kInterval) return;
+  std::array<char, 128> text{};
+  int64_t ran_ns = 0, waited_ns = 0;
+  if (pread(schedstat_.get(), text.data(), text.size() - 1, 0) > 0)
+    std::istringstream(text.data()) >> ran_ns >> waited_ns;
+  const Sample before = std::exchange(sample_, {now, ran_ns * 1ns, waited_ns * 1ns});
+  if (now > before.at + 2 * CommonRest::kInterval) return;
+  common_rest_.Note(now, now - before.at, sample_.ran - before.ran, sample_.waited - before.waited);
 }
 
 void DutyCycle::NoteDelay(Duration overslept, Duration worked) {

@@ -2,7 +2,9 @@
 
 #include "base/event_log.h"
 #include "base/time.h"
+#include "host/loop/common_rest.h"
 #include "host/loop/headroom.h"
+#include "host/system/file_descriptor.h"
 
 namespace hitless::host {
 
@@ -37,6 +39,7 @@ class DutyCycle {
   void NoteDelay(Duration overslept, Duration worked);
   void Reschedule(Instant now, Duration held_up);
   void Rest(Duration passed, Duration ran);
+  void WatchRivals(Instant now);
 
   int priority_;  // zero if real time is not wanted, or not permitted
   const Duration lease_;
@@ -47,6 +50,13 @@ class DutyCycle {
   Instant reckoned_at_;
   Duration cpu_time_{};  // by then
   Duration rest_owed_{};
+  FileDescriptor schedstat_;
+  struct Sample {
+    Instant at = kLongAgo;
+    Duration ran{};
+    Duration waited{};
+  } sample_;  // the last one in real time
+  CommonRest common_rest_;
   Counters counters_;
 };
 

@@ -13,13 +13,8 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
-// A COOKIE ACK waits for its commit, and an INIT ACK too, so more of those would only make a later burst of cookies.
+// INIT ACKs wait in the gate, so more of them would only make a later burst of cookies.
 constexpr Duration kLongCommit = 50ms;
-
-// Of the DATA that Triage holds. It takes less of a turn than reading may, so that the reading stays ahead.
-constexpr size_t kSortedPacketsPerTurn = 256;
-constexpr Duration kPromptAnswer = 4ms;
-constexpr Duration kLongestWithoutNewData = 10ms;
 
 }  // namespace
 
@@ -41,28 +36,6 @@ void Ingress::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
     // Its SACK is in the gate, or is yet to be made. Thousands more would only hold up that one.
     if (answer == KeepAlive::Answer::kCookieAck && !wants_input() && sctp::IsStale(store_, datagram)) return;
   }
-  const Triage::Verdict verdict = triage_.Sort(context_.watch.awake(), datagram, arrival);
-  if (verdict == Triage::Verdict::kGoes) return Admit(datagram, arrival);
-  context_.counters.sctp.duplicate_chunks += verdict == Triage::Verdict::kIsCopy;
-  context_.counters.packets_shed += verdict == Triage::Verdict::kFindsNoRoom;
-}
-
-bool Ingress::HasFinishedEarlierWork() const {
-  return context_.load.host().threads_wait + engine_.output_wait() < kPromptAnswer;
-}
-
-void Ingress::AdmitSorted() {
-  const Instant now = context_.watch.now();
-  if (triage_.empty() || (!HasFinishedEarlierWork() && now < admitted_sorted_at_ + kLongestWithoutNewData)) return;
-  admitted_sorted_at_ = now;
-  for (size_t count = 0; count < kSortedPacketsPerTurn && !triage_.empty(); ++count, triage_.Pop()) {
-    if (count % sctp::kLookAhead == 0) engine_.Expect(triage_.waiting().Upcoming());
-    const PacketQueue::Entry& entry = triage_.waiting().front();
-    Admit({entry.route, entry.packet}, entry.arrival);
-  }
-}
-
-void Ingress::Admit(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
   ++queued_this_turn_;
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
@@ -116,7 +89,6 @@ void Ingress::ReceiveRelayed() {
 Instant Ingress::ProcessQueued() {
   report_load_();
   ReceiveRelayed();
-  AdmitSorted();
   took_queued_ = false;
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   const uint64_t& processed = context_.counters.sctp.packets_received;
@@ -136,16 +108,11 @@ Instant Ingress::ProcessQueued() {
 Instant Ingress::EndTurn(Duration gate_shut_for) {
   keep_alive_.OnGateShutFor(gate_shut_for);
   assembled_this_turn_ = 0;
-  LoadController& load = context_.load;
-  triage_.OnInputWait(load.unread_wait());
-  load.OnSortedWait(triage_.empty() ? 0s : context_.watch.AwakeSince(triage_.waiting().front().arrived_at));
-  engine_.OnLateness(context_.watch.now(), PacketsWait() + load.host().threads_wait + gate_shut_for);
-  shares_.SetBehind(load.pace().defers_inits || gate_shut_for >= kLongCommit);
+  engine_.OnLateness(context_.watch.now(), PacketsWait() + context_.load.host().threads_wait + gate_shut_for);
+  shares_.SetBehind(context_.load.pace().defers_inits || gate_shut_for >= kLongCommit);
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
-  const Instant now = context_.watch.now();
-  const Instant sorted_due = triage_.empty() ? kNever : HasFinishedEarlierWork() ? now : now + kPromptAnswer / 10;
-  if (!wants_input()) return sorted_due;
-  return queued_.empty() ? std::min(deferred_due, sorted_due) : now;
+  if (!wants_input()) return kNever;
+  return queued_.empty() ? deferred_due : context_.watch.now();
 }
 
 Duration Ingress::PacketsWait() const {

@@ -7,13 +7,12 @@
 #include "node/fair_queue.h"
 #include "node/input_queue.h"
 #include "node/keep_alive.h"
-#include "node/triage.h"
 #include "sctp/engine.h"
 
 namespace hitless::node {
 
 // Brings the peers' packets to the primary's engine, whether they came directly or through the mate. It holds them
-// back while the primary has no time (Triage) or no room (InputQueue), and shares each turn among the peers.
+// back while the primary has no room, and shares each turn among the peers.
 class Ingress {
  public:
   // `report_load` is called whenever packets may have added to what waits to be committed.
@@ -50,10 +49,6 @@ class Ingress {
 
  private:
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
-  void Admit(const sctp::Datagram& datagram, sctp::Arrival arrival);
-  void AdmitSorted();
-  // Whether the answers to earlier packets have all but left the machine.
-  bool HasFinishedEarlierWork() const;
   // Returns the work that it took.
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   // It has done all the reassembly that one turn may. The next turn goes on.
@@ -69,8 +64,6 @@ class Ingress {
   CutOff cut_off_{context_};
   KeepAlive keep_alive_;
   std::function<void()> report_load_;
-  Triage triage_{store_};
-  Instant admitted_sorted_at_ = kLongAgo;
   InputQueue queued_;  // while nobody's packets can be taken
   size_t queued_this_turn_ = 0;
   size_t queued_per_turn_ = 0;  // that are processed, on top of those

@@ -60,7 +60,6 @@ constexpr size_t kRationOnFullLink = 2 * kKiB;
 
 Instant LoadController::BeginTurn(Instant now) {
   MeasureRate(now);
-  sorted_wait_ = std::exchange(next_sorted_wait_, 0s);
   if (is_late()) late_at_ = now;
   linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
   pace_.uses_threads = !is_starved();

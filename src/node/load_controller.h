@@ -89,8 +89,6 @@ class LoadController {
   void OnDeliveriesWait(Duration wait) { deliveries_wait_ = wait; }
   void OnApplicationsWait(Duration wait) { applications_wait_ = wait; }
   void OnEngineWait(Duration wait) { engine_wait_ = wait; }
-  // How long the oldest packet has waited that Triage holds. It counts for one turn.
-  void OnSortedWait(Duration wait) { next_sorted_wait_ = wait; }
   void OnRequestsRead(size_t bytes) { request_bytes_ += bytes; }
   void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
   // A primary that is saving its state before it stops takes nothing more, from the next turn on.
@@ -121,8 +119,7 @@ class LoadController {
   // The part of it that may keep the mate's acknowledgements from being read.
   Duration link_lateness() const { return host_.link_wait >= kLate ? host_.link_wait : 0s; }
   // The link carries the packets that the standby relays.
-  Duration unread_wait() const { return std::max(host_.packets_wait, host_.link_wait); }
-  Duration packets_wait() const { return unread_wait() + sorted_wait_; }
+  Duration packets_wait() const { return std::max(host_.packets_wait, host_.link_wait); }
   Duration input_wait() const { return std::max(packets_wait(), host_.requests_wait); }
   // What the peers' windows must answer for: packets that wait, and messages that were taken and are not finished.
   Duration work_wait() const { return std::max(AnswersWait(), deliveries_wait_); }
@@ -140,8 +137,6 @@ class LoadController {
   CommitLoad commit_;
   Duration deliveries_wait_{};
   Duration engine_wait_{};
-  Duration sorted_wait_{};
-  Duration next_sorted_wait_{};
   double request_bytes_ = 0;  // these two lately
   double packet_bytes_ = 0;
   Duration applications_wait_{};

@@ -1,7 +1,7 @@
 # Sorting packets by urgency
 
 **Decision.** The packets of established associations are served in the order of their arrival. We built a stage that let SACKs, heartbeats and closes overtake DATA, and dropped copies of DATA that was still waiting.
-It carried less and saved no association, so it is gone. Its commit is "Try sorting packets by urgency under overload".
+It carried less and saved no association, so it is gone. Its commit is 0a195208.
 
 ## The problem
 

@@ -151,6 +151,8 @@ This proof therefore has one more premise: a program that follows the guide of 1
 
 ## A release is forgotten
 
+This proof was [refuted](limits-challenged.md): the pair need not keep the later releases.
+
 A machine is away with a spool. Meanwhile the application releases those messages from another copy, and then ever more of later lineages.
 The pair's storage is finite, and one application may take only a bounded part of it. So after enough releases, two histories that differ in whether one message was released leave the pair in the same state.
 When the machine returns, that message must be given in one of them, so it is given in both, flagged and under its name.

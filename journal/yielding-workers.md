@@ -32,6 +32,9 @@ The library cannot know which event caused a send, so a worker that always has s
 - The library holds deliveries back only while the application still consumes. One that needs a later message to finish gets it after a second.
 - The waiting share shows in the age of the oldest unconsumed message, and `stuck_after_ms` replaces a worker that hangs.
 
+The simulator's worker never consumes a `PathChanged` by itself, and so held a newcomer up for good (`disks` seed 168 at c20f3c45). Real programs may do the same.
+So after the second, a notice no longer counts as a cause once the program has gone on to receive. That leaves a repeat for a program which works on a notice in the background for longer.
+
 We also considered letting a worker that has yielded hold several seats. All workers run the same program, so where one never yields, none does. Not built.
 The library of 1.0.0 cannot yield, and is deposed as before.
 

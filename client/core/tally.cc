@@ -25,8 +25,11 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
       {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr});
 }
 
-bool Tally::HoldsAnyThrough(mailbox::DeliveryNumber number) const {
-  const auto holds = [&](const auto& entry) { return entry.first != 0 && !entry.second.UpTo(number.value).empty(); };
+bool Tally::HoldsAnyThrough(mailbox::DeliveryNumber number, bool only_messages) const {
+  const auto counts = [&](const Taken& event) { return !only_messages || event.name != MessageName{}; };
+  const auto holds = [&](const auto& entry) {
+    return entry.first != 0 && std::ranges::any_of(entry.second.UpTo(number.value), counts);
+  };
   return std::ranges::any_of(queues_, holds);
 }
 

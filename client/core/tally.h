@@ -30,7 +30,7 @@ class Tally {
   void OnTaken(const Event& event, uint64_t last_tsn);
 
   // Whether an event of some association, up to that one, has been taken and not consumed.
-  bool HoldsAnyThrough(mailbox::DeliveryNumber number) const;
+  bool HoldsAnyThrough(mailbox::DeliveryNumber number, bool only_messages) const;
   std::vector<Progress> Everything() const;
   size_t CountReleased(std::span<const Progress> progress) const;
   Step Consume(Ticket ticket, std::span<const Progress> progress);

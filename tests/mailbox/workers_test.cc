@@ -459,6 +459,21 @@ TEST_F(PlainWorker, ThatNeedsALaterMessageToFinishGetsItAfterOneSecond) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("answer"));
 }
 
+TEST_F(Workers, OneThatNeverConsumesANoticeHoldsUpAChangeOnlyUntilItReceivesAgain) {
+  Staff(1, 0);
+  Application& greeter = *workers.front().application;
+  const AssociationId id = a().replica->Open();
+  Run();
+  greeter.Receive();
+  ASSERT_EQ(greeter.Send(id, "hello"), Status::kOk);
+  Hire();
+  Run(3s);
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 1);
+  greeter.Receive();
+  Run(100ms);
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 2);
+}
+
 TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {
   Counter& newcomer = Hire();
   Run();

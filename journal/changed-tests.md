@@ -48,6 +48,7 @@ It ran the simulator's tests and those that it restored. It did not run the outs
 | `LeftoversAreLimited`, `FileIsCutDown*` | They count each leftover's cursor too. | Still exact. |
 | `Stopping.*DiskTakesNothing*`, `PlainWorker.*` | They had demanded the loss and the repeat. | Stricter. The simulator's excuse is gone. |
 | simulator, a notice in a spool's checkpoint | It settles a send even if the writer lives. | Right: the application was given a checkpoint that has consumed the notice. |
+| simulator, the note of a process that is struck in mid-turn | It is held back with that turn's later effects. | Right: neither the note nor the output behind it has happened. |
 | simulator, both machines boot | They get 4 s more to resume. | The quiet time has moved before the resumption. A crash still gets 3 s. |
 | `WalThatWasPutBack.*`, `ProvisionalSpool.*`, the quiet time, and their mutants and model runs | Gone with their code. | Such a WAL is no longer resumed. `notes.pml` and `AfterARollback.*` take their place. |
 | `Probing.*` | They run two real nodes. Two demand the flaw and not the giving way, one in 250 ms and not 200. | A third still demands the giving way in 110 ms. |

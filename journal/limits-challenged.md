@@ -10,6 +10,8 @@ Both worked by reading, so a design below is an argument until its row says that
 After the first, most of each refuted item was mended, and only a narrow rest was claimed again. This time a design refutes a claim only if it also meets the requirements, so each row says which of those its proof leans on.
 They are the promises and invariants, the stated targets, unmodified peers and programs, the workloads, and that a program which follows the guide of 1.0.0 keeps working.
 
+Of the 23 items that were open, 9 are mended, 10 end in a limit that stands, and 4 are still open: N7, R118 a, R127 and K221.
+
 | id | verdict | the proof leans on | the attempt that failed, or the design that would mend it |
 | --- | --- | --- | --- |
 | R106: a program holds a message and shows no sign | stands | Unmodified programs, and that an STP's death sets nothing aside. Both are demanded. | To list the last seconds at every death breaks the second, and still misses an older message. An image of the process is of no use to another version. A successor reports reads that were only presumed finished, but nothing can report one whose answer a heartbeat made up for. |
@@ -30,7 +32,7 @@ They are the promises and invariants, the stated targets, unmodified peers and p
 | K70: a missed peer falls silent | stands | Unmodified peers. | To abort the association makes "protected" true by dropping a call. The code takes one history's side for 10 s, and then the other's. |
 
 K58, K221, K115, R108, K74, K90, K137 and K258 claim no limit. Each has a test whose assertion the earlier code contradicts; that was read, and not run.
-K221's repeat stays for a worker with the library of 1.0.0. For K90 and K258, the cause that was found is only inferred to be that of the first report.
+K221 is still open for a send that answers a notice, and for a worker with the library of 1.0.0. For K90 and K258, the cause that was found is only inferred to be that of the first report.
 
 ## The first challenge
 

@@ -48,7 +48,9 @@ void Peers::OnPacket(Instant now, const sctp::Datagram& datagram) {
   HITLESS_ASSERT(wire::HasValidChecksum(datagram.packet));
   const wire::Packet packet = wire::Packet::Parse(datagram.packet).value();
   const uint32_t index = packet.header.destination_port - kFirstPeerPort;
-  Association& association = associations_.at(index);
+  // The gateways probe each other too.
+  if (index >= associations_.size() || datagram.route.remote != associations_[index].route.remote) return;
+  Association& association = associations_[index];
   bool has_data = false;
   for (const wire::Chunk& chunk : packet.chunks) {
     OnChunk(index, datagram.route, chunk);

@@ -191,7 +191,7 @@ void PeerTable::FollowBlame(const Peer& peer, Way& way) {
 bool PeerTable::SuspectsWall(const Peer& peer) const {
   const Row& row = peer.any.rows[0];
   return peer.is_required && peer.unheard && peer.wall == Wall::kUnknown && row.failures(*peer.unheard) > 1 &&
-         row.latest(Other(*peer.unheard)) == Outcome::kAnswered;
+         row.latest(Other(*peer.unheard)).value_or(Outcome::kSilent) != Outcome::kSilent;  // Its path may be narrow.
 }
 
 pair::PeerReach PeerTable::of(Side side) const {

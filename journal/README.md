@@ -5,99 +5,114 @@ come first. Figures and settings are those of the day on which an entry was writ
 Older entries say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
+- [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
+- [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
+- [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
+- [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
+- [bad-cable](bad-cable.md): Why loss cost the standby, and how the link now tells a bad cable from a full queue.
+- [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
+- [baseline](baseline.md): The commit that speed work is measured against.
+- [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [changed-tests](changed-tests.md): Tests that changed with the redesigns.
+- [client-library](client-library.md): The client library's threads.
+- [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
+- [cookies](cookies.md): Cookies that work on either machine, and only once.
+- [cut-off-primary](cut-off-primary.md): A cut-off primary takes messages only for applications that it hears.
+- [death-watch](death-watch.md): Telling the mate at once when only the process has died.
+- [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
+- [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
+- [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
+- [early-retransmit](early-retransmit.md): Losses behind a peer's narrow window, which added up to long waits.
+- [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
+- [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
+- [exec-at-the-rated-load](exec-at-the-rated-load.md): `hitless exec`: the roofline, writes through shared memory, and a selective poll.
+- [exec-diameter-forwards](exec-diameter-forwards.md): A relay's forwards pass to its successor.
 - [exec-fence](exec-fence.md): Keeping a program's effects behind its sends.
 - [exec-output-commit](exec-output-commit.md): `hitless exec`: commit when the whole program rests.
 - [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped.
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
+- [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer.
+- [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
+- [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
+- [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [files-and-settings](files-and-settings.md): What `check` calls good must work.
+- [floor-of-a-commit](floor-of-a-commit.md): The disks' floor, a dozen variants, and where the CPU went.
+- [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
+- [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.
+- [half-working-ports](half-working-ports.md): A port that loses packets or drops large ones, and a standby that reaches only some peers.
+- [handshakes-last](handshakes-last.md): Why 128,000 dials failed and stalled.
+- [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
+- [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender.
+- [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
+- [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
+- [judge](judge.md): Judging 100 million messages in seconds.
+- [late-bids](late-bids.md): Each bid for a mailbox has its own name, because a late one revived an ownership; and what else workers met in several faults.
+- [late-standby](late-standby.md): Why the log was late on separate machines, and how long a standby is waited for.
+- [late-wal](late-wal.md): A late WAL catches up, and a new one first writes what no disk has.
+- [latency-and-cpu](latency-and-cpu.md): The p99 against processor time at the rated load, spinning, and what an idle pair spends.
+- [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.
 - [limits-challenged](limits-challenged.md): The claimed limits, challenged.
 - [limits](limits.md): What no design can remove.
-- [nats-and-firewalls](nats-and-firewalls.md): NATs, firewalls and paths that drop large packets.
-- [one-verdict](one-verdict.md): One verdict on health.
-- [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools.
-- [payload-checksums](payload-checksums.md): A held message keeps a checksum.
-- [python-batches](python-batches.md): What a Python program has received.
-- [recycled-wal-files](recycled-wal-files.md): The WAL lies in recycled files.
-- [request-window](request-window.md): Few sends wait ahead of a commit.
-- [revealed](revealed.md): A machine remembers how much it has revealed.
-- [signs-of-life](signs-of-life.md): Signs of life while output is held.
-- [sixty-six](sixty-six.md): The 66 items that lost data or answered wrongly.
-- [starved-or-overloaded](starved-or-overloaded.md): Starved or overloaded.
-- [stuck-applications](stuck-applications.md): An application that hangs.
-- [taking-no-more](taking-no-more.md): A node takes on no more than it can finish.
-- [two-disks](two-disks.md): Two disks, one log.
-- [yielding-workers](yielding-workers.md): Workers yield before their shares change.
-- [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
-- [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
-- [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
-- [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
-- [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender.
-- [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
-- [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
-- [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
-- [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
-- [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.
-- [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
-- [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
-- [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
-- [simulator](simulator.md): The simulator and the model, and the bugs that they found.
-- [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
-- [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
-- [late-bids](late-bids.md): Each bid for a mailbox has its own name, because a late one revived an ownership; and what else workers met in several faults.
-- [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
-- [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
-- [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
+- [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer.
+- [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
+- [m3ua](m3ua.md): A real signaling program through a failover.
+- [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
+- [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
+- [mutants](mutants.md): Planting bugs to find out what the tests miss.
+- [nats-and-firewalls](nats-and-firewalls.md): NATs, firewalls and paths that drop large packets.
+- [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
+- [one-table-of-samples](one-table-of-samples.md): One prober and one table; telling a NAT from a broken port.
+- [one-verdict](one-verdict.md): One verdict on health.
+- [operator-commands](operator-commands.md): Commands that never hold up the loop.
+- [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
+- [own-lateness](own-lateness.md): Timers that allow for the gateway's own lateness.
+- [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default.
-- [latency-and-cpu](latency-and-cpu.md): The p99 against processor time at the rated load, spinning, and what an idle pair spends.
-- [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer.
-- [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
-- [death-watch](death-watch.md): Telling the mate at once when only the process has died.
+- [pair-holds-set-aside](pair-holds-set-aside.md): A second mailbox holds what is set aside.
+- [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools.
 - [paths](paths.md): Two signaling networks, and paths that run through the standby: what has a timer, which way a SACK goes, and how the judge still knows a stale primary.
-- [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
-- [late-standby](late-standby.md): Why the log was late on separate machines, and how long a standby is waited for.
-- [switchover](switchover.md): Swap the roles first, and hand over afterwards.
-- [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
-- [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
-- [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
-- [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
-- [bad-cable](bad-cable.md): Why loss cost the standby, and how the link now tells a bad cable from a full queue.
-- [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
-- [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
-- [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
-- [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.
-- [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
-- [half-working-ports](half-working-ports.md): A port that loses packets or drops large ones, and a standby that reaches only some peers.
-- [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses.
-- [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
-- [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
-- [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
-- [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
-- [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
-- [cookies](cookies.md): Cookies that work on either machine, and only once.
+- [payload-checksums](payload-checksums.md): A held message keeps a checksum.
+- [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [peers-timers](peers-timers.md): What a gateway can truthfully do about the peer's timers, and what it cannot.
-- [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
-- [early-retransmit](early-retransmit.md): Losses behind a peer's narrow window, which added up to long waits.
-- [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
-- [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
-- [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.
-- [judge](judge.md): Judging 100 million messages in seconds.
+- [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses.
+- [procedures-followed](procedures-followed.md): The documented procedures, followed under load.
+- [python-batches](python-batches.md): What a Python program has received.
+- [recycled-wal-files](recycled-wal-files.md): The WAL lies in recycled files.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
-- [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.
+- [request-window](request-window.md): Few sends wait ahead of a commit.
+- [resumption](resumption.md): Which log may be resumed.
+- [revealed](revealed.md): A machine remembers how much it has revealed.
+- [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
+- [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [sharing-a-slow-link](sharing-a-slow-link.md): On a slow link, sends yield first.
+- [signs-of-life](signs-of-life.md): Signs of life while output is held.
+- [simulator](simulator.md): The simulator and the model, and the bugs that they found.
+- [sixty-six](sixty-six.md): The 66 items that lost data or answered wrongly.
+- [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
+- [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
+- [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
+- [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
+- [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
+- [starved-or-overloaded](starved-or-overloaded.md): Starved or overloaded.
 - [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
 - [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself.
-- [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
-- [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
-- [workers](workers.md): Sharing the associations among several instances, a generation at a time.
-- [client-library](client-library.md): The client library's threads.
-- [m3ua](m3ua.md): A real signaling program through a failover.
-- [operator-commands](operator-commands.md): Commands that never hold up the loop.
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
-- [mutants](mutants.md): Planting bugs to find out what the tests miss.
-- [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
-- [baseline](baseline.md): The commit that speed work is measured against.
+- [stuck-applications](stuck-applications.md): An application that hangs.
+- [switchover](switchover.md): Swap the roles first, and hand over afterwards.
+- [taking-no-more](taking-no-more.md): A node takes on no more than it can finish.
+- [threat-model-attacked](threat-model-attacked.md): An attack on the threat model.
+- [triage](triage.md): Sorting packets by urgency was built, lost, and was removed.
+- [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
+- [two-disks](two-disks.md): Two disks, one log.
+- [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
+- [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
+- [workers](workers.md): Sharing the associations among several instances, a generation at a time.
+- [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
+- [yielding-workers](yielding-workers.md): Workers yield before their shares change.
 
 ## Bugs
 
@@ -108,7 +123,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
-- [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
@@ -139,7 +153,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
-- [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
@@ -188,6 +201,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-false-end-of-file](bug-exec-false-end-of-file.md): A program that had lost its place was shown a clean end of a stream that it had not had whole.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
+- [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
@@ -244,6 +258,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
+- [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
@@ -282,6 +297,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
+- [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
@@ -294,6 +310,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
 - [slowed-link-chokes-peers](bug-slowed-link-chokes-peers.md): A link that fell to a tenth ended associations before it cost the standby.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
+- [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.
 - [spare-claims-in-vain](bug-spare-claims-in-vain.md): A spare claimed a side that it would not serve.
 - [spares-port-ignores-a-reload](bug-spares-port-ignores-a-reload.md): The port of a machine with spares kept its first `monitors`.
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
@@ -321,6 +338,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.

@@ -19,7 +19,7 @@ The same runs gave the gateway 1.94/4.07, 1.83/3.59 and 1.91/3.68. So the median
 
 ## What was tried
 
-Runs of 5 s, by `tools/speed.py rated`. The switches are in 33f53c4c and 41040c93, on the branches `wip/disks-trial` and `wip/disks-trial-3`. Compare only within a series.
+Runs of 5 s, by `tools/speed.py rated`. The switches are in 33f53c4c and 41040c93. Compare only within a series.
 
 | first series | p99 |
 | --- | --- |

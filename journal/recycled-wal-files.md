@@ -67,7 +67,7 @@ Now such a segment is read, so that it can be spooled, and is never resumed. A s
 
 Those runs could not show a p99, and that hid a mistake: the writer kept its real-time priority, although a prototype's syncs had stalled with it on loop devices. The cause of those stalls is still unknown.
 
-On a quiet machine of 32 cores, whose one disk takes 1.5 to 2 ms to sync and holds both WALs, `rated` ran for 5 s, three times each. Commit 46470aa8, on the branch `wip/files-trial`, has the switches. Cells are p50/p99 in ms.
+On a quiet machine of 32 cores, whose one disk takes 1.5 to 2 ms to sync and holds both WALs, `rated` ran for 5 s, three times each. Commit 46470aa8 has the switches. Cells are p50/p99 in ms.
 
 | writer | files | runs |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ We first took every excuse for a put-back WAL out of the simulator, and let it p
 | The WAL's own word, with probation | 132 of 1,000 | As above. |
 | A write to the arbiter before each release | not built | It is exact. But the arbiter's outage would stop a lone primary, and after the loss of a site every pair is alone at once. |
 | A swap at a clean stop | not built | It would keep the calls of peers that outwait a planned reboot. But a site's backup is typically taken just then, with the arbiter. |
-| The notes alone (a736675d, on the branch `wip/lineage-strict`) | 0 of 1,000, with no excuse | It deletes probation too. But a site that loses power would always drop its calls and make a spool. |
+| The notes alone (a736675d) | 0 of 1,000, with no excuse | It deletes probation too. But a site that loses power would always drop its calls and make a spool. |
 | **The notes, or two logs that were shared to the end** | 4 of 1,500, each after a boot | Chosen. What is left is [a limit](limits.md#two-logs-that-have-both-forgotten). |
 
 ## The note

@@ -1,7 +1,7 @@
 # The 66 items that lost data or answered wrongly
 
-At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **37 are mended, 6 are limits, and 23 remain.**
-An item counts as a limit only if its proof has [withstood a challenge](limits-challenged.md), and as mended only if nothing of it is left but such a limit.
+At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **46 are mended, 16 are limits, and 4 remain.**
+An item counts as a limit only if its proof has [withstood a challenge](limits-challenged.md), and as open if any of it is left that a design could remove. Most limits are the narrow rest of an item that is otherwise mended.
 
 `R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither. Bugs that were found since are in [the known issues](../docs/known-issues.md).
 
@@ -9,29 +9,10 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 
 | id | what | where it stands |
 | --- | --- | --- |
-| R106 | exec: a killed program loses its last reads | Mended, but for what it holds while idle or asleep, and an answer that a timer paces. |
-| R108 | exec: a restart loses or reorders a relay's answers | None is lost. They are still reordered, and counted. |
-| K58 | a spool that the disk fails is lost after SIGTERM | Mended while a primary can be reached. |
-| R118 a | a released batch comes again | Mended within fixed bounds, such as 16 lineages. |
-| R118 b | a stale copy's spool repeats its last commits | Not mended. |
-| R112 | a forgotten send takes a new send's TSN | Needs a lone primary and a boot now. |
-| R116 | a put-back arbiter lets an old WAL resume | Mended for a WAL that both machines wrote. |
-| K65 | what a restored WAL forgot | Mended until the machine boots. |
-| N7 | a single gateway with a put-back WAL | The same. |
-| N8 | a cut-off lone primary SACKs after its lineage has ended | Not mended. |
-| K258 | 1,164 messages missing in `surge` | Not traced. |
-| K221 | a worker's coming or going repeats a send | Mended unless a worker takes over 1 s to yield. |
-| R126 | "protected" while no association is up | The check shows as untested, and the pair still says "protected". |
-| R127 | "protected" behind light loss | Mended from 2%. |
-| R130 | "protected" for 63 s after a refused route | The age is stated, and `drain` repeats the trial. |
-| K70 | unprotected for 10 s after a missed peer dies | Not mended. |
-| K74 | unprotected for 0.2 s after a mend | Its code is replaced and it no longer shows, but it was never traced. |
-| K90 | a false flaw when a network returns | The same. |
-| K137 | a standby is unfit for a minute | `switchover` and `drain` now try it at once. |
-| N6 | "protected" for a second after a wipe of the arbiter | The age is stated. |
-| K115 | blocks and counters are lost | Blocks are mended. Some counters still fall. |
-| N2 | a backlog comes back as *unknown* | Mended for a pair with its standby and its arbiter. |
-| N10 | an application that names no pair | Not mended. |
+| N7 | a single gateway with a put-back WAL | Mended, but for a backup of a WAL that 1.0.0 wrote. |
+| R118 a | a released batch comes again | Mended within 262,144 sends of one lineage, and about 390,000 names in all. |
+| K221 | a worker's coming or going repeats a send | Mended, but for an answer to a notice that a worker keeps for a second while it goes on receiving. |
+| R127 | "protected" behind light loss | Loss is mended. A filter for one peer that takes only one address goes unseen. |
 
 ## Limits
 
@@ -43,6 +24,16 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 | K226 | a spool repeats what another worker committed |
 | K10 | two failures destroy every copy |
 | R124 | exec: a successor's links are swapped (now reported) |
+| R106 | exec: a program holds a message and shows no sign of it (not reported if its own heartbeat makes up for the answer) |
+| R118 b | a stale copy's spool repeats its last commits, if the arbiter's record is lost too |
+| R112 | a forgotten send takes a new send's TSN, after both machines boot with disks that have forgotten |
+| K65 | what those disks forgot |
+| N8 | a lone primary goes on SACKing when it is cut off together with its application |
+| R126 | "protected" with no association, if the machines have never reached each other |
+| R130 | "protected" after a refused route, for the stated age of the check |
+| N6 | the same after a wipe of the arbiter |
+| K70 | unprotected while the association of a missed, silent peer lives on |
+| N10 | an application that names no pair |
 
 ## Mended
 
@@ -85,3 +76,12 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 | R169 | quick probes exceed a rate limit | `RateLimit.ProbesBlameNoMachineAfterAChanceLoss` |
 | N9 | a close that the peer gave up is called graceful | `test_closes.py` |
 | K30 | `check` accepts timers that cannot meet 3 s | `ConfigTest.WhatLoadsAndCouldNotWork*` |
+| R108 | exec: a restart reorders a relay's answers | `test_an_answer_is_not_read_before*` |
+| K58 | a spool that the disk fails is lost after SIGTERM | `Stopping.PrimaryWhoseDiskTakesNothing*` |
+| R116 | a put-back arbiter lets an old WAL resume | `AfterARollback.OfTheArbiterNoWalIsResumed*` |
+| K258 | 1,164 messages missing in `surge` | `PeerThatHasLostItsTimer*`; provoked again, but that run's own cause is inferred |
+| K74 | unprotected for 0.2 s after a mend | `MendedPort.*` |
+| K90 | a false flaw when a network returns | `NetworkThatReturns.*`; the cause is shown only in a model |
+| K137 | a standby is unfit for a minute | `HeldDownStandby.ThatIsMendedIsClearedWithinFiveSeconds*` |
+| K115 | blocks and counters are lost | `test_blocks_outlast_a_cold_start*`, `PeersCounters.*` |
+| N2 | a backlog comes back as *unknown* | `SendBehindABacklog.IsCalledNeverSentBy*` |

@@ -48,6 +48,14 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
   }
 }
 
+TEST_P(BehindAWall, PairIsProtectedThoughThePathToThePeerIsNarrowToo) {
+  site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
+  site_->pair.reaches_mate = [](Side, size_t) { return true; };
+  SetFilter([](const ProbedPair::Probe& probe) { return !probe.is_full_size; });
+  site_->AddPeer(Other(GetParam()));
+  ExpectSteadily(true);
+}
+
 TEST_P(BehindAWall, MachinesNeedNotReachEachOtherIfAnotherPeerTestsTheirPorts) {
   for (const int peers : {1, 2}) {
     Form(peers);

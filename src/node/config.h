@@ -12,6 +12,8 @@ struct Config {
   pair::Digests digests;
   // The WAL is rewritten once it is this much larger than twice what it describes.
   size_t wal_slack = 64 * kMiB;
+  // The most that the host has to write at a time. That cannot be taken back, so a successor may have to wait for it.
+  size_t wal_window = 8 * kMiB;
   // Steps are counted as well as bytes, because one that finds nothing to restate still takes time.
   int snapshot_steps_per_turn = 8192;
   std::string pair_name;  // by which an application tells this pair from another

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/promise.h"
 #include "node/wal.h"
 
 namespace hitless::node {
@@ -19,11 +20,30 @@ constexpr int kSyncsPerWrite = 2;  // It waits for the one that is under way, an
 // So a disk that freezes every few seconds does not pass in between.
 constexpr Duration kLatenessCountsFor = 6s;
 
+// Peers are taken to have timers like those that we use towards them, unless the operator has declared shorter ones.
+// Half of their patience is left for the takeover, and for the timeout that follows it.
+Duration WaitBorneBy(const sctp::PeerGroup& group) {
+  Duration until_abort{}, rto = group.rto_min;
+  for (int sends = 0; sends <= group.association_max_retransmissions && until_abort < kPromisedStall; ++sends)
+    until_abort += std::exchange(rto, std::min(2 * rto, group.rto_max));
+  const Duration borne = std::min<Duration>(until_abort, kPromisedStall) / 2;
+  return group.peer_failover > 0s ? std::min(borne, group.peer_failover) : borne;
+}
+
+Duration LongestWait(const Config& config) {
+  Duration wait = config.pair.slow_wal;
+  for (const sctp::Listener& listener : config.sctp.listeners) wait = std::min(wait, WaitBorneBy(listener.group));
+  for (const sctp::Dial& dial : config.sctp.dials) wait = std::min(wait, WaitBorneBy(dial.group));
+  for (const sctp::Permit& permit : config.sctp.permits) wait = std::min(wait, WaitBorneBy(permit.group));
+  return wait;
+}
+
 }  // namespace
 
 void DiskTrial::Step(size_t held) {
   const bool writes_no_wal = context_.config.pair.single && !context_.config.pair.wal_always;
   if (writes_no_wal || trying_ || context_.watch.AwakeSince(tried_at_) < kBetweenDiskTrials) return;
+  longest_wait_ = LongestWait(context_.config);
   trying_ = true;
   tried_at_ = context_.watch.awake();
   context_.environment.TryDisk(kDiskPerByteHeld * held + context_.config.wal_slack);
@@ -33,13 +53,26 @@ void DiskTrial::Watch(const Wal* wal) {
   const Duration limit = context_.config.pair.slow_wal;
   const bool lags =
       lag_.Note(context_.watch.awake(), wal && wal->delay() > kSyncsPerWrite * limit / kLaggingFraction, limit);
-  const bool is_bad = wal && !wal->keeps_up();
-  if (!lags && !is_bad) return;
-  if (!was_late() && !wal->has_failed()) {
-    context_.environment.Write(Severity::kAlarm, "disk_late",
-                               fmt::format("A sync of the WAL has taken {:.0f} ms. This disk could not carry the "
-                                           "traffic alone.",
-                                           Milliseconds(wal->delay())));
+  writes_wal_ = wal != nullptr;
+  wal_must_fill_ = wal && wal->must_fill_first();
+  const bool is_bad = wal && (wal->is_stopped() || wal->delay() > longest_wait_);
+  if (wal && wal->has_failed()) late_at_ = context_.watch.awake();  // That has an alarm of its own.
+  if (lags || is_bad) OnLate(wal->delay());
+  const Duration trial = trying_ ? context_.watch.AwakeSince(tried_at_) : 0s;
+  if (!wal && trial > longest_wait_) OnLate(trial);
+}
+
+void DiskTrial::JudgeAsSync(Duration trial) {
+  const bool lags = trial > context_.config.pair.slow_wal / kLaggingFraction;
+  lagging_trials_ = lags ? std::min(lagging_trials_ + 1, kSlowTrialsToFail) : 0;
+  if (lagging_trials_ == kSlowTrialsToFail) OnLate(trial);
+}
+
+void DiskTrial::OnLate(Duration wait) {
+  if (!was_late()) {
+    context_.environment.Write(
+        Severity::kAlarm, "disk_late",
+        fmt::format("A sync has taken {:.0f} ms. This disk could not carry the traffic alone.", Milliseconds(wait)));
   }
   late_at_ = context_.watch.awake();
 }
@@ -48,6 +81,7 @@ bool DiskTrial::was_late() const { return context_.watch.awake() < late_at_ + kL
 
 void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   trying_ = false;
+  if (!writes_wal_) JudgeAsSync(context_.watch.AwakeSince(tried_at_));
   slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;
@@ -60,7 +94,7 @@ void DiskTrial::OnTried(std::optional<std::string_view> failure) {
 pair::Finding DiskTrial::finding() const {
   if (context_.config.pair.wal_optional) return {};
   const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
-  const bool failed = fails() || was_late();
+  const bool failed = fails() || was_late() || wal_must_fill_;
   return {failed ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};
 }
 

@@ -10,8 +10,8 @@ class Wal;
 // Whether this machine's disk could carry the log alone, as it must when the other machine fails.
 //
 // It is judged by the WAL's own syncs. Every SACK of a lone primary waits for one, so none may take as long as
-// wal.slow_ms, which is short of the silence that peers bear, and they may not all take a tenth of that. A small write
-// once a second shows that there is room, and covers a WAL that is idle or is not written.
+// wal.slow_ms, or longer than the peers' timers bear, and they may not all take a tenth of wal.slow_ms. A small write
+// once a second shows that there is room. Where no WAL is written, it is judged in place of the WAL's syncs.
 class DiskTrial {
  public:
   explicit DiskTrial(Context& context) : context_(context) {}
@@ -27,15 +27,21 @@ class DiskTrial {
   bool fails() const;
 
  private:
+  void JudgeAsSync(Duration trial);
+  void OnLate(Duration wait);
   bool was_late() const;
   bool is_overdue() const { return context_.watch.AwakeSince(tried_at_) > context_.config.pair.slow_wal; }
 
   Context& context_;
   pair::Lag lag_{context_.watch.awake()};
   AwakeTime late_at_ = kLongAgoAwake;  // when the WAL was last seen too slow, or stopped
+  Duration longest_wait_ = context_.config.pair.slow_wal;
+  bool writes_wal_ = false;
+  bool wal_must_fill_ = false;
   bool trying_ = false;
   bool passed_ = false;
-  int slow_trials_ = 0;  // in a row
+  int slow_trials_ = 0;     // in a row
+  int lagging_trials_ = 0;  // likewise
   bool failure_reported_ = false;
   AwakeTime tried_at_ = kLongAgoAwake;
   AwakeTime passed_at_ = kLongAgoAwake;

@@ -57,7 +57,7 @@ void Durability::MatchWalToRules() {
   ChooseClaim();
   if (!wal()) return;
   // A chain that is filling lacks what the log had when it began. It may count only if the mate's disk has that.
-  if (!MateCanShare() && local_.mates_disk().holds >= wal()->began_at()) wal()->RelyOnFilling();
+  if (!MateCanShare() && wal()->Continues(local_.mates_disk().holds)) wal()->RelyOnFilling();
   VoidWalIfItCannotMove();
 }
 
@@ -173,7 +173,7 @@ LogIndex Durability::Committed() const {
   committed = std::min(committed, on_disks_);
   if (unwitnessed_from_ != LogIndex{}) committed = std::min(committed, LogIndex{unwitnessed_from_.value - 1});
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
-               !wal()->follower().lacks_unreplicated() || committed == LogIndex{});
+               !wal()->follower().lacks_unreplicated() || wal()->Holds() < wal()->began_at());
   HITLESS_RULE(OnlyItsOwnDiskCountsWhileSole, !is_sole() || committed <= wal()->Holds());
   return committed;
 }
@@ -207,7 +207,8 @@ Unreplicated Durability::unreplicated() const {
 }
 
 Unreplicated Durability::HandOver() {
-  local_.EndTurn({});  // If the successor dies, we may be the first to reveal these facts after all.
+  // If the successor dies, we may be the first to reveal these facts after all.
+  local_.EndTurn({.is_awaited = false});
   Unreplicated left = unreplicated();
   unsent_.reset();
   return left;

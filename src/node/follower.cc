@@ -21,6 +21,11 @@ void Follower::BeginSnapshot(std::unique_ptr<Holdings> holdings) {
   snapshot_.emplace(*this, log_.replica());
 }
 
+void Follower::RestateFirst(Unreplicated unreplicated) {
+  for (const mailbox::CheckpointRestated& checkpoint : unreplicated.checkpoints) Restate(checkpoint);
+  urgent_ = std::move(unreplicated);
+}
+
 size_t Follower::snapshot_size() const {
   constexpr size_t kImageSize = 256;
   const sctp::Store& store = log_.replica().associations;

@@ -24,7 +24,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   // With `holdings`, payloads wait until those are complete, and any that they match are named in place of being sent.
   void BeginSnapshot(std::unique_ptr<Holdings> holdings = nullptr);
   // Just after the first snapshot has begun. The follower counts as holding nothing until it has these.
-  void RestateFirst(Unreplicated unreplicated) { urgent_ = std::move(unreplicated); }
+  void RestateFirst(Unreplicated unreplicated);
   // Meanwhile it restates only what a live fact needs.
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends

@@ -90,6 +90,7 @@ class LoadController {
   void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
   // A primary that is saving its state before it stops takes nothing more, from the next turn on.
   void OnSaving(bool saving) { saving_ = saving; }
+  bool is_saving() const { return saving_; }
   void OnTakeover(Instant now) { took_over_at_ = now; }
   // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
   Instant BeginTurn(Instant now);

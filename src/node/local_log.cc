@@ -65,10 +65,11 @@ void LocalLog::EraseWal() {
   Wal::Erase(context_);
 }
 
-size_t LocalLog::EndTurn(const Wal::Relief& relief, uint64_t sole) {
+size_t LocalLog::EndTurn(Wal::Relief relief, uint64_t sole) {
   log_.EndTurn();
   if (!wal_) return 0;
   wal_->SetTerms(sole, comparable_);
+  relief.mates_disk_reached = std::min(mates_disk_.holds, log_.latest());
   return wal_->EndTurn(relief);
 }
 

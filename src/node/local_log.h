@@ -36,7 +36,7 @@ class LocalLog {
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
   void EraseWal();
   // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
-  size_t EndTurn(const Wal::Relief& relief, uint64_t sole = 0);
+  size_t EndTurn(Wal::Relief relief, uint64_t sole = 0);
 
   Log& log() { return log_; }
   const Log& log() const { return log_; }

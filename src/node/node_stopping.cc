@@ -30,7 +30,6 @@ bool Node::Depart() {
     context_.environment.Write(Severity::kAlarm, "stopping_as_primary",
                                "No switchover: " + why + ". This node takes no more input, and completes its WAL.");
   }
-  if (step == kWriteWal && wal()) wal()->Hurry();
   return step == kSpool;
 }
 

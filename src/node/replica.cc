@@ -38,6 +38,10 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       mailboxes.RestateReleases(std::move(ended->releases));
       associations.RestateCounters(ended->counters);
       whole = true;
+    } else if (raw->type == ReleasesRestated::kType) {
+      auto restated = DecodeRecordAs<ReleasesRestated>(*raw);
+      if (!restated) return false;
+      mailboxes.RestateReleases(std::move(restated->releases));
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);
       if (!reused || reused->range.copy >= earlier.size()) return false;

@@ -18,6 +18,13 @@ struct SnapshotEnded {
   }
 };
 
+// Only in a WAL, ahead of its first snapshot. A WAL that never gets to the end of that still passes the releases on.
+struct ReleasesRestated {
+  static constexpr uint8_t kType = 130;
+  mailbox::Releases releases;
+  static void Fields(auto& self, auto&& visit) { visit(self.releases); }
+};
+
 struct Replica;
 using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
 

@@ -3,10 +3,9 @@
 #include "sctp/state/facts.h"
 
 namespace hitless::node {
-namespace {
 
-// It reads only the first fields, because there may be megabytes of facts and one turn to look at them.
-void AddFacts(ByteView facts, Unreplicated& unreplicated) {
+// Of most it reads only the first fields, because there may be megabytes of facts and one turn to look at them.
+void Unreplicated::Add(ByteView facts) {
   while (const std::optional<RawRecord> fact = TakeRecord(facts)) {
     AssociationId id;
     sctp::Tsn tsn;
@@ -14,27 +13,30 @@ void AddFacts(ByteView facts, Unreplicated& unreplicated) {
     switch (fact->type) {
       case sctp::ChunkHeld::kType:
       case sctp::ChunkRestated::kType:
-        unreplicated.chunks.emplace_back(id, tsn);
+        chunks.emplace_back(id, tsn);
         break;
       case sctp::SendQueued::kType:
       case sctp::SendRestated::kType:
-        unreplicated.send_bytes[id] += sctp::Charge(fact->fields.size());
+        send_bytes[id] += sctp::Charge(fact->fields.size());
         break;
+      case mailbox::Committed::kType: {
+        mailbox::Committed commit = DecodeRecordAs<mailbox::Committed>(*fact).value();
+        for (auto& each : commit.selection.checkpoints) checkpoints.push_back({commit.application, std::move(each)});
+        break;
+      }
       case sctp::HorizonMoved::kType:
       case sctp::SendsAcknowledged::kType:
         break;
       default:
-        ++unreplicated.deliveries;
+        ++deliveries;
     }
   }
 }
 
-}  // namespace
-
 Unreplicated Unreplicated::In(const replication::Feed& feed) {
   Unreplicated unreplicated;
-  for (const replication::Batch& batch : feed.unacknowledged()) AddFacts(batch.facts, unreplicated);
-  AddFacts(feed.open(), unreplicated);
+  for (const replication::Batch& batch : feed.unacknowledged()) unreplicated.Add(batch.facts);
+  unreplicated.Add(feed.open());
   return unreplicated;
 }
 

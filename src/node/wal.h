@@ -5,6 +5,7 @@
 #include "node/context.h"
 #include "node/follower.h"
 #include "node/status.h"
+#include "node/unsaved_facts.h"
 #include "replication/wal_format.h"
 
 namespace hitless::node {
@@ -20,7 +21,11 @@ struct WalEnd {
 // The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.
 //
 // It writes a *chain* of segments without a gap. A chain is whole once its first snapshot is on the disk, and earlier
-// segments are removed then. After a failure, or when it has fallen far behind, it stops, and later begins a new chain.
+// segments are removed then. A disk that falls behind keeps its queue and catches up. The WAL stops, and later
+// begins a new chain, only after a failure, or if that is the quicker way.
+//
+// Output may rely on a chain that is still filling, once it has all that the mate's disk lacks. So a new chain begins
+// with the facts that neither disk has, and the rest of the snapshot holds up nothing.
 //
 //   filling ---> whole
 //     ^ |          |
@@ -32,6 +37,9 @@ class Wal {
   struct Relief {
     std::optional<replication::LogIndex> on_mates_disk;  // if that is whole, and keeps up
     bool is_awaited = true;                              // Output may be waiting for this disk.
+    replication::LogIndex mates_disk_reached;            // even if it has since failed, or its machine
+
+    bool is_needed() const { return is_awaited && !on_mates_disk; }  // No other disk takes the log.
   };
 
   // With `recovered`, it continues the chain that the log's state was read from.
@@ -47,8 +55,6 @@ class Wal {
   void RelyOnFilling();
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
-  // For when there is no live traffic that its snapshot could delay.
-  void Hurry() { follower_->feed().pacer().Tolerate(context_.config.pair.slow_wal / 4); }
   // Of one that has failed: removes its segments, so that no store, however old, can have them resumed.
   void Void();
 
@@ -63,6 +69,12 @@ class Wal {
   // The same, of a chain that is whole. Zero if there is none.
   replication::LogIndex whole_through() const { return whole_through_; }
   replication::LogIndex began_at() const { return began_at_; }  // the present chain
+  // The present chain has, or is about to have, all that a log lacks which ends there.
+  bool Continues(replication::LogIndex index) const { return index >= continues_; }
+  // If the other machine failed now, output would wait for the whole snapshot.
+  bool must_fill_first() const {
+    return phase_ == Phase::kFilling && !relied_on_ && !Continues(relief_.mates_disk_reached);
+  }
   WalState state() const;
   bool is_whole() const { return phase_ == Phase::kWhole; }
   bool has_failed() const { return phase_ == Phase::kFailed; }
@@ -86,6 +98,13 @@ class Wal {
     uint64_t home = 0;
     bool relied_on = false;
     AwakeTime written_at;
+    size_t size = 0;
+  };
+
+  // A pending batch that the host has yet to be given.
+  struct Queued {
+    uint64_t segment = 0;
+    Bytes bytes;
   };
 
   // A segment that stands alone, while earlier ones are still there.
@@ -98,11 +117,15 @@ class Wal {
   void BeginSegment();
   void FollowHome();
   void Write(const replication::Batch& batch);
-  void Stop(Phase why, const Relief& relief);
-  void TryAgain(const Relief& relief);
-  void PaceSnapshot(const Relief& relief);
-  bool IsTooFarBehind(const Relief& relief) const;
-  bool IsOvertaken(const Relief& relief) const { return relief.on_mates_disk > held_; }
+  void Submit(const Pending& pending, uint64_t segment, ByteView bytes);
+  void SubmitQueued();
+  void Stop(Phase why);
+  void TryAgain();
+  void PaceSnapshot();
+  bool IsQuickerToBeginAnew() const;
+  size_t window() const { return context_.config.wal_window; }
+  bool IsOvertaken() const { return relief_.on_mates_disk > held_; }
+  bool HasRoomForSnapshot() const { return context_.disk_room / 2 >= follower_->snapshot_size() + kMiB; }
   void RemoveReplacedSegments();
   void WatchSize();
   bool WorthCompacting() const;
@@ -114,6 +137,10 @@ class Wal {
   bool comparable_ = false;
   std::optional<Follower> follower_;
   std::deque<Pending> pending_;
+  std::deque<Queued> queued_;  // the last of those
+  size_t submitted_bytes_ = 0;
+  size_t queued_bytes_ = 0;
+  std::optional<UnsavedFacts> unsaved_;  // while it is stopped
   replication::LogIndex held_;
   replication::LogIndex whole_through_;
   Relief relief_;  // as of the last turn
@@ -121,6 +148,8 @@ class Wal {
   uint64_t id_ = 0;  // of the chain
   uint64_t first_segment_ = 0;
   replication::LogIndex began_at_;
+  replication::LogIndex continues_;
+  replication::LogIndex synced_through_;  // The chain has the live facts up to here, though it may not count.
   bool relied_on_ = false;
 
   uint64_t segment_ = 0;

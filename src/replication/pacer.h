@@ -23,6 +23,7 @@ class Pacer {
 
   // A batch may be this much later without having met a queue, as when it waits for a loss to be mended.
   void Tolerate(Duration lateness) { tolerated_ = lateness; }
+  Duration least_delay() const { return least_delay_ == Duration::max() ? 0s : least_delay_; }  // zero at first
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
   void OnAcknowledged(size_t bytes, Duration delay, AwakeTime awake);

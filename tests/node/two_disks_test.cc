@@ -1,53 +1,8 @@
 // The commit rule: output waits for both memories, and for one disk that counts.
-#include "wal_fixture.h"
+#include "two_disks_fixture.h"
 
 namespace hitless::node {
 namespace {
-
-class TwoDisks : public WalOnDisk {
- protected:
-  explicit TwoDisks(bool optional = false) {
-    pair.wal_always = true;
-    pair.configure = [=](pair::Config& config) { config.wal_optional = optional; };
-    pair.Form();
-    tag = pair.Open(Side::kA).value();
-    EXPECT_TRUE(IsSackedWithin(100ms));
-    EXPECT_TRUE(is_shared());
-  }
-  bool is_shared() { return pair.node(Side::kA).status().shares_log; }
-  WalState state(Side side) { return pair.node(side).status().wal; }
-  pair::Reason reason() { return pair.arbiter().record->reason; }
-  void Receive(int messages, size_t size = 1000) {
-    for (int i = 0; i < messages; ++i)
-      pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, size));
-  }
-  void KillBoth() {
-    for (const Side side : kSides) pair.Kill(side);
-    pair.arbiter_away = pair.disk_full = pair.disk_hangs = false;
-    pair.disk_stalls.reset();
-    pair.sync_takes = pair.sound_sync_takes = pair.sound_kib_takes = 0s;
-    pair.disk_size = SIZE_MAX;
-  }
-  void StartBoth(Duration duration = 3s) {
-    for (const Side side : kSides) pair.Start(side);
-    pair.RunFor(duration);
-  }
-  size_t SpooledBy(Side side) {
-    pair.spooled_messages = 0;
-    pair.Start(side);
-    pair.RunFor(20s);
-    EXPECT_EQ(reason(), pair::Reason::kColdStart);
-    EXPECT_EQ(pair.exact_spools, 0u);
-    return pair.spooled_messages;
-  }
-  // Of the primary, after a resumption. Nobody has read any.
-  size_t MessagesResumed() {
-    EXPECT_EQ(reason(), pair::Reason::kResumed);
-    EXPECT_EQ(pair.spooled_messages, 0u);
-    const Replica& replica = *pair.node(pair.arbiter().record->primary.side).copies().front();
-    return replica.mailboxes.PositionOf("echo").last.value - 1;  // The first delivery is the Up.
-  }
-};
 
 // The parameters are whose disk is bad, and whether the arbiter is away.
 class OneBadDisk : public TwoDisks, public testing::WithParamInterface<std::tuple<Side, bool>> {

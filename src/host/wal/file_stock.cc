@@ -39,7 +39,10 @@ std::optional<std::filesystem::path> FileStock::Take() {
   return path;
 }
 
-bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
+bool FileStock::IsShort() const {
+  static const size_t all = getenv("X_STOCK") ? atoi(getenv("X_STOCK")) : 0;
+  return made_ < std::min(all, limit_.load()) || size() < std::min(kLeastFiles, limit_.load());
+}
 
 absl::Status FileStock::Recycle(const std::filesystem::path& path) {
   std::error_code absent;
@@ -84,6 +87,7 @@ bool FileStock::Grow() {
   }
   posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);  // Nobody will read them.
   if ((unfinished_->size += kPiece) < WalFile::kSize) return true;
+  ++made_;
   renamed_.push_back(std::exchange(unfinished_, std::nullopt)->path);
   return Settle().ok();
 }

@@ -35,6 +35,7 @@ class FileStock {
 
   const std::filesystem::path folder_;
   std::atomic<size_t> limit_ = 0;
+  std::atomic<size_t> made_ = 0;
   mutable Mutex mutex_;
   std::vector<std::filesystem::path> ready_;
   std::vector<std::filesystem::path> renamed_;

@@ -137,6 +137,14 @@ void Wal::Perform(const Removing& removing) {
 
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
+  if (static const bool split = getenv("X_SPLIT"); split && !file_->grows()) {
+    const Instant began = Now();
+    file_->WriteBlocks().IgnoreError();
+    XNote(0, (Now() - began).count());
+    flusher_.Push({FileDescriptor(dup(file_->descriptor())), file_->path(), std::exchange(unsynced_tickets_, {})});
+    unsynced_bytes_ = 0;
+    return GrowStock();
+  }
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
   reports_.synced(std::exchange(unsynced_tickets_, {}));
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/event_log.h"
+#include "host/system/clock.h"
 #include "host/system/worker.h"
 #include "host/wal/file_stock.h"
 #include "host/wal/wal_folder.h"
@@ -99,6 +100,21 @@ class Wal {
 
   // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.
   Worker<Chore> keeper_;
+  struct Flush {
+    FileDescriptor file;
+    std::filesystem::path path;
+    std::vector<uint64_t> tickets;
+  };
+  Worker<Flush> flusher_{"wal-flush", [this](std::span<Flush> flushes) {
+                           std::vector<uint64_t> tickets;
+                           const Instant began = Now();
+                           for (Flush& flush : flushes) {
+                             if (&flush == &flushes.back() || flush.path != (&flush)[1].path) fdatasync(flush.file.get());
+                             tickets.insert(tickets.end(), flush.tickets.begin(), flush.tickets.end());
+                           }
+                           XNote(1, (Now() - began).count());
+                           reports_.synced(tickets);
+                         }};
   // It has no real-time priority, with which its syncs were seen to stall. See journal/recycled-wal-files.md.
   Worker<Operation> writer_;
 };

@@ -20,6 +20,8 @@ namespace hitless::host {
 
 using TakePiece = std::function<void(ByteView piece)>;
 
+void XNote(int which, int64_t ns);
+
 struct PlaceInWal {
   uint64_t segment = 0;
   uint64_t offset = 0;
@@ -59,6 +61,8 @@ class WalFile {
   absl::Status Append(ByteView bytes);
   // Makes all appends durable, and the file's name with them.
   absl::Status Sync();
+  absl::Status WriteBlocks();
+  int descriptor() const { return file_.get(); }
 
   const std::filesystem::path& path() const { return path_; }
   PlaceInWal end() const { return {place_.segment, place_.offset + size_}; }
@@ -68,13 +72,12 @@ class WalFile {
 
  private:
   // Only whole ones are written, or the kernel would first have to read what they replace.
-  struct Block {
+  struct alignas(4 * kKiB) Block {
     std::array<uint8_t, 4 * kKiB> bytes;
   };
 
   WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, bool grows);
   void AddBlock();
-  absl::Status WriteBlocks();
 
   FileDescriptor file_;
   std::filesystem::path path_;

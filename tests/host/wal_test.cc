@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -24,6 +25,14 @@ extern "C" int fdatasync(int file) {
     return -1;
   }
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+static std::atomic<bool> disk_is_full = false;
+
+extern "C" int statfs(const char* path, struct statfs* system) noexcept {
+  const int result = static_cast<int>(syscall(SYS_statfs, path, system));
+  if (disk_is_full) system->f_bavail = 0;
+  return result;
 }
 
 // A process that gets to that step ends before it.
@@ -444,6 +453,51 @@ TEST_F(RecycledFile, LosesNothingToAFlippedBitInAStamp) {
       EXPECT_EQ(RecoverFrom(flipped), (Contents{{3, bytes_}})) << sector << ' ' << byte;
     }
   }
+}
+
+// Other files have filled the disk.
+class WalOnAFullDisk : public WalTest {
+ protected:
+  void SetUp() override {
+    if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
+    Live([](Wal& wal) { AwaitReserve(wal); });
+    disk_is_full = true;
+  }
+  ~WalOnAFullDisk() override { disk_is_full = false; }
+
+  static void AwaitReserve(const Wal& wal) {
+    while (wal.reserve() < kReserve) std::this_thread::yield();
+  }
+  void AwaitKeeper(Wal& wal) {
+    const uint64_t before = last_synced_;
+    wal.SyncRemovals(before + 1);
+    last_synced_.wait(before);
+  }
+
+  static constexpr size_t kReserve = 4 * WalFile::kSize;
+};
+
+TEST_F(WalOnAFullDisk, GoesOnInTheFilesThatItHasEvenAfterARestart) {
+  const std::string bytes = Noise(5 * kMiB, 1);
+  Live([&](Wal& wal) {
+    for (uint64_t segment = 1; segment <= 4; ++segment) {
+      wal.Restock();
+      AwaitKeeper(wal);
+      ASSERT_GE(wal.reserve(), 2 * WalFile::kSize);
+      AppendAndWait(wal, segment, bytes);
+      ASSERT_EQ(WalBytesIn(folder_.path()), kReserve);
+      wal.Remove(0, segment);
+    }
+  });
+  EXPECT_TRUE(Live() == (Contents{{4, bytes}}));
+}
+
+TEST_F(WalOnAFullDisk, LeavesItsReserveToTheSpoolsOfANodeThatStops) {
+  Live([&](Wal& wal) {
+    wal.Restock(/*stopping=*/true);
+    AwaitKeeper(wal);
+    EXPECT_EQ(WalBytesIn(folder_.path()), 0u);
+  });
 }
 
 TEST_F(WalTest, SegmentMovesToAFileOfTheStockEvenIfSomebodyHasRemovedOne) {

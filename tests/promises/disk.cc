@@ -16,6 +16,13 @@ uint64_t Written() {  // by this thread
 
 }  // namespace
 
+// A direct write would be on the disk before its sync has waited.
+extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  static const auto real = reinterpret_cast<decltype(&pwrite)>(dlsym(RTLD_NEXT, "pwrite"));
+  fcntl(fd, F_SETFL, fcntl(fd, F_GETFL) & ~O_DIRECT);
+  return real(fd, bytes, size, offset);
+}
+
 extern "C" int fdatasync(int fd) {
   static const auto real = reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "fdatasync"));
   static const double ms = atof(getenv("DISK_MS")), mb_per_s = atof(getenv("DISK_MB_PER_S"));

@@ -249,7 +249,7 @@ void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) { wal
 
 void Gateway::RunDiskTrial(size_t room) {
   const absl::Status result = host::TryDisk(state_dir_, room);
-  loop_.Post([this, result, free = FreeRoom(state_dir_)] {
+  loop_.Post([this, result, free = FreeRoom(state_dir_, wal_.reserve())] {
     node_.OnDiskMeasured(free);
     const std::string why(result.message());
     node_.OnDiskTried(result.ok() ? std::nullopt : std::optional(why));

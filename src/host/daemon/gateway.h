@@ -80,7 +80,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) override { revealed_.Write(lineage, stamp); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
-    wal_.Restock();
+    wal_.Restock(node_.stopping());
     disk_trials_.Push(room);
   }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }

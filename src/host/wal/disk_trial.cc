@@ -21,10 +21,10 @@ absl::Status SyncOneBlock(const std::filesystem::path& path) {
 
 }  // namespace
 
-size_t FreeRoom(const std::filesystem::path& folder) {
+size_t FreeRoom(const std::filesystem::path& folder, size_t reserve) {
   std::error_code error;
   const uintmax_t available = std::filesystem::space(folder, error).available;
-  return error ? SIZE_MAX : available;
+  return error ? SIZE_MAX : available + reserve;
 }
 
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {

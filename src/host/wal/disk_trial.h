@@ -11,6 +11,6 @@ namespace hitless::host {
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room);
 
 // The most, if it is not known.
-size_t FreeRoom(const std::filesystem::path& folder);
+size_t FreeRoom(const std::filesystem::path& folder, size_t reserve = 0);
 
 }  // namespace hitless::host

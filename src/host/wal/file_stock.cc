@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kLeastFiles = 4;
 // With the default slack, these hold a whole segment of 100,000 associations.
 constexpr size_t kMostFiles = 64;
+// With the default slack, these hold a whole segment at the rated load, and the start of the next.
+constexpr size_t kReservedFiles = 24;
 constexpr size_t kRoomPerByteInStock = 8;
 
 }  // namespace
@@ -39,11 +41,13 @@ std::optional<std::filesystem::path> FileStock::Take() {
   return path;
 }
 
+size_t FileStock::MostKept() const { return std::max(limit_.load(), keeps_reserve_ ? kReservedFiles : 0); }
+
 bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
 
 absl::Status FileStock::Recycle(const std::filesystem::path& path) {
   std::error_code absent;
-  if (size() + renamed_.size() >= limit_ || std::filesystem::file_size(path, absent) != WalFile::kSize) {
+  if (size() + renamed_.size() >= MostKept() || std::filesystem::file_size(path, absent) != WalFile::kSize) {
     return RemoveFile(path);
   }
   std::filesystem::path renamed = NewWalFilePath(folder_);
@@ -92,8 +96,9 @@ void FileStock::Trim() {
   struct statfs system = {};
   const bool has_use = statfs(folder_.c_str(), &system) == 0 && system.f_type != TMPFS_MAGIC;
   const size_t room = system.f_bavail * static_cast<size_t>(system.f_bsize) + size() * WalFile::kSize;
+  keeps_reserve_ = keeps_reserve_ && system.f_type != TMPFS_MAGIC;
   limit_ = has_use ? std::min(kMostFiles, room / kRoomPerByteInStock / WalFile::kSize) : 0;
-  while (size() > limit_) {
+  while (size() > MostKept()) {
     if (const std::optional<std::filesystem::path> path = Take()) RemoveFile(*path).IgnoreError();
   }
 }

@@ -8,10 +8,12 @@
 namespace hitless::host {
 
 // Files that are ready to be overwritten: each has its full size on the disk, and a durable name that has never been
-// used. Space that is merely allocated would gain nothing. The stock never takes more than a small share of the free
+// used. Space that is merely allocated would gain nothing. The stock grows only to a small share of the free
 // room, and there is none in memory, where a sync costs nothing.
 //
-// Take() and IsShort() are for any thread, and never wait for the disk. The rest is for one thread.
+// It is also the WAL's reserve. When other files fill the disk, the WAL goes on in the files that it has.
+//
+// Take(), IsShort() and bytes() are for any thread, and never wait for the disk. The rest is for one thread.
 class FileStock {
  public:
   explicit FileStock(std::filesystem::path folder);
@@ -19,6 +21,7 @@ class FileStock {
   std::optional<std::filesystem::path> Take();
   // Whether Grow() has anything to do.
   bool IsShort() const;
+  size_t bytes() const { return size() * WalFile::kSize; }
 
   // Empties the file, by giving it a new name or by removing it. It joins the stock at the next Settle().
   absl::Status Recycle(const std::filesystem::path& path);
@@ -29,12 +32,16 @@ class FileStock {
   bool Grow();
   // Measures the free room, and gives up the files that no longer have a right to it.
   void Trim();
+  // From the next Trim() on, for a node that must save a spool before it stops.
+  void GiveUpReserve() { keeps_reserve_ = false; }
 
  private:
   size_t size() const;
+  size_t MostKept() const;
 
   const std::filesystem::path folder_;
-  std::atomic<size_t> limit_ = 0;
+  std::atomic<size_t> limit_ = 0;  // to which it may grow
+  bool keeps_reserve_ = true;
   mutable Mutex mutex_;
   std::vector<std::filesystem::path> ready_;
   std::vector<std::filesystem::path> renamed_;

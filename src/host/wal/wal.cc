@@ -169,7 +169,8 @@ void Wal::AsKeeper(SyncingRemovals syncing) {
   if (synced.ok() && !removal_failed_) reports_.synced({syncing.ticket});
 }
 
-void Wal::AsKeeper(Restocking) {
+void Wal::AsKeeper(Restocking restocking) {
+  if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
   GrowStock();
 }

@@ -33,7 +33,9 @@ class Wal {
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   // Fits the stock of files to the free room. Call it now and then.
-  void Restock() { keeper_.Push(Restocking{}); }
+  void Restock(bool stopping = false) { keeper_.Push(Restocking{stopping}); }
+  // The room that it has beyond the disk's free room. For any thread.
+  size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
@@ -58,7 +60,9 @@ class Wal {
   struct FailedRemoval {
     absl::Status why;
   };
-  struct Restocking {};
+  struct Restocking {
+    bool stopping;
+  };
   struct Growing {};
   using Chore = std::variant<Removal, FailedRemoval, SyncingRemovals, Restocking, Growing>;
 
@@ -74,7 +78,7 @@ class Wal {
   void AsKeeper(const Removal& removal);
   void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
-  void AsKeeper(Restocking);
+  void AsKeeper(Restocking restocking);
   void AsKeeper(Growing);
   void GrowStock();
   bool Check(const absl::Status& removal);

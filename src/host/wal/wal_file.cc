@@ -138,6 +138,7 @@ absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, Pla
 absl::StatusOr<WalFile> WalFile::Overwrite(const std::filesystem::path& path, PlaceInWal place) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.valid()) return SystemError("open " + path.string());
+  fcntl(file.get(), F_SETFL, O_DIRECT);
   return WalFile(std::move(file), path, place, false);
 }
 
@@ -183,6 +184,10 @@ absl::Status WalFile::WriteBlocks() {
   for (size_t done = 0, size = blocks_.size() * kBlockSize; done < size;) {
     const ssize_t written =
         pwrite(file_.get(), bytes + done, size - done, static_cast<off_t>(first_block_ * kBlockSize + done));
+    // A disk with larger blocks than ours refuses a direct write only now.
+    if (written < 0 && errno == EINVAL && (fcntl(file_.get(), F_GETFL) & O_DIRECT) &&
+        fcntl(file_.get(), F_SETFL, 0) == 0)
+      continue;
     if (written < 0) return SystemError("write " + path_.string());
     done += static_cast<size_t>(written);
   }

@@ -52,7 +52,7 @@ class WalFile {
 
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
-  // One of kSize, whose name is durable and has not been used.
+  // One of kSize, whose name is durable and has not been used. It is written past the page cache, if that can be.
   static absl::StatusOr<WalFile> Overwrite(const std::filesystem::path& path, PlaceInWal place);
 
   // At most room().
@@ -68,7 +68,7 @@ class WalFile {
 
  private:
   // Only whole ones are written, or the kernel would first have to read what they replace.
-  struct Block {
+  struct alignas(4 * kKiB) Block {
     std::array<uint8_t, 4 * kKiB> bytes;
   };
 

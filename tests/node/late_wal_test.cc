@@ -127,6 +127,29 @@ TEST_F(LateWal, OfASuccessorThatHadStoppedWritesFirstWhatNoDiskHas) {
   ExpectEverySackOnADisk();
 }
 
+TEST_F(LateWal, OfASuccessorWritesFirstTheCheckpointsAndReleasesThatNoDiskHas) {
+  pair.spools.emplace_back();
+  pair.disk_stalls = Side::kB;
+  PassThrough(1400);
+  ReceiveAsTheDiskOfAFails(1);
+  const AssociationId id = pair.node(Side::kA).Describe({}, 1).front().id;
+  const mailbox::Selection selection{.checkpoints = {{id, Bytes(3, 7)}}};
+  pair.FromApplication(Side::kA,
+                       mailbox::frame::Commit{.first = {1}, .through = {consumed + 1}, .selection = selection});
+  pair.OnSpoolReport(Side::kA, {.has_files = true, .proposals = {{.application = "echo"}}});
+  pair.RunFor(50ms);
+  TakeOver();
+  MendDiskOfB();
+  ASSERT_TRUE(SuccessorSacksWithin(700ms));
+  KillBoth();
+  pair.Start(Side::kB);
+  pair.RunFor(1ms);
+  const Replica& copy = *pair.node(Side::kB).copies().front();
+  ASSERT_FALSE(copy.whole);
+  EXPECT_EQ(copy.mailboxes.Find("echo")->CheckpointOf(id), Bytes(3, 7));
+  EXPECT_EQ(copy.mailboxes.releases().last(), 1U);
+}
+
 TEST_F(LateWal, OfASuccessorThatHasServedForbidsTheResumptionOfBothOlderOnes) {
   pair.disk_stalls = Side::kB;
   PassThrough(800);

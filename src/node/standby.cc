@@ -245,24 +245,32 @@ Instant Standby::EndTurn() {
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
   const bool more_to_write = disk_.EndTurn();
-  Acknowledge();
+  const Instant acknowledgement_due = Acknowledge();
   if (!handed_over_) TendSession();
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());
   const bool more_missed = RelayMissed();
-  return SendHoldings() || more_missed || more_to_write ? context_.watch.now() : deferred_due;
+  return SendHoldings() || more_missed || more_to_write ? context_.watch.now() : std::min(deferred_due, acknowledgement_due);
 }
 
-void Standby::Acknowledge() {
-  if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return;
-  if (const auto report = disk_.PollReport()) context_.link.Send(session_->connection, *report);
+Instant Standby::Acknowledge() {
+  if (!session_ || !context_.link.IsOpen(session_->connection) || handed_over_) return kNever;
+  const auto report = disk_.PollReport();
+  if (report) context_.link.Send(session_->connection, *report);
   const replication::Position position = std::max(disk_.settled(), acknowledged_);
   const bool on_disk = local_.wal() && local_.wal()->is_whole();
-  if (position == acknowledged_ && on_disk == said_on_disk_) return;
+  if (position == acknowledged_ && on_disk == said_on_disk_) return kNever;
+  static const bool lazy = getenv("X_LAZY");
+  if (!acknowledgement_due_) acknowledgement_due_ = context_.watch.now() + 2ms;
+  if (lazy && !report && on_disk && local_.wal()->awaits_sync() && local_.wal()->delay() < 2ms &&
+      context_.watch.now() < acknowledgement_due_)
+    return *acknowledgement_due_;
+  acknowledgement_due_.reset();
   context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, position, on_disk});
   acknowledged_ = position;
   said_on_disk_ = on_disk;
+  return kNever;
 }
 
 // A piece that is lost with its connection only means that those payloads are sent again.

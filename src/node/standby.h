@@ -55,7 +55,7 @@ class Standby {
 
  private:
   bool Apply(const link::Facts& batch);
-  void Acknowledge();
+  Instant Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
   // Whether the primary may not have heard it for itself.
@@ -103,6 +103,7 @@ class Standby {
   bool empty_;
   replication::Position applied_;
   replication::Position acknowledged_;
+  std::optional<Instant> acknowledgement_due_;
   LastBatches last_batches_;
 
   Tail tail_{replica_.associations};

@@ -66,6 +66,7 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
 
 void FavourThreads() {
   constexpr int kNiceness = -10;
+  if (getenv("X_NONICE")) return;
   setpriority(PRIO_PROCESS, 0, kNiceness);
   // Where the kernel groups processes by session, that counts only within the group. A shell's session is not ours.
   if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceness;

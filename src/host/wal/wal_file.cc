@@ -5,6 +5,11 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "host/system/clock.h"
 
 #include "base/codec.h"
 #include "host/system/durable_file.h"
@@ -62,6 +67,22 @@ std::filesystem::path NewWalFilePath(const std::filesystem::path& folder) {
     std::filesystem::path path = folder / WalFileName(static_cast<uint32_t>(RandomNumber()));
     if (!std::filesystem::exists(path, ignored) && !std::filesystem::exists(RevokedPath(path), ignored)) return path;
   }
+}
+
+void XNote(int which, int64_t ns) {
+  static std::mutex mutex;
+  static std::array<std::vector<int64_t>, 2> all;
+  const std::lock_guard lock(mutex);
+  all[which].push_back(ns / 1000);
+  if (which != 1 || all[1].size() % 2000 != 0 || !getenv("X_STATS")) return;
+  std::thread([copy = all]() mutable {
+    std::string line = fmt::format("n{}", copy[1].size());
+    for (auto& one : copy) {
+      std::ranges::sort(one);
+      line += fmt::format(" {}/{}/{}", one[one.size() / 2], one[one.size() * 99 / 100], one[one.size() * 999 / 1000]);
+    }
+    std::ofstream(getenv("X_STATS")) << line;
+  }).detach();
 }
 
 bool IsWalFile(const std::filesystem::path& path) {
@@ -198,8 +219,12 @@ absl::Status WalFile::WriteBlocks() {
 }
 
 absl::Status WalFile::Sync() {
+  const Instant t0 = Now();
   if (absl::Status written = WriteBlocks(); !written.ok()) return written;
+  const Instant t1 = Now();
   if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
+  XNote(0, (t1 - t0).count());
+  XNote(1, (Now() - t1).count());
   return std::exchange(name_is_durable_, true) ? absl::OkStatus() : SyncFolder(path_.parent_path());
 }
 

@@ -24,7 +24,7 @@ class Durability {
  public:
   // Output also waits for the second disk, unless that is so far behind the first. So a disk that outlives the other
   // has mostly everything. Safety does not rest on it.
-  static constexpr Duration kGrace = 2ms;
+  static inline const Duration kGrace = (getenv("X_GRACE") ? atoi(getenv("X_GRACE")) : 2000) * 1us;
 
   // `released` is how much of the log the primary has revealed.
   Durability(Context& context, const pair::Record& term, LocalLog& local, std::optional<MateFeed>& mate,

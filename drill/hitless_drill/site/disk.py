@@ -25,6 +25,8 @@ def make_disk(setting, name):
         setting.note("In a fleet the machines' disks are folders in memory, and keep what was not synced.")
     elif not (setting.sandbox.privileged and os.path.exists("/dev/loop-control")):
         setting.note("Without root there are no loop devices, so a power loss keeps what was not synced.")
+    elif "X_PLAIN" in os.environ:
+        linux.mount(tempfile.mkdtemp(dir="/var/tmp"), path, flags=4096)  # MS_BIND
     else:
         return LoopDisk(path)
     return FolderDisk(path)

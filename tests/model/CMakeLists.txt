@@ -102,24 +102,20 @@ model_test(catches_a_notice_that_is_never_renewed 3 1 0 NOTICE_IS_NEVER_RENEWED)
 set_tests_properties(model.safe_through_death_notices model.catches_a_notice_that_is_never_renewed
                      PROPERTIES ENVIRONMENT "NOTICES=1;RENEWALS=1")
 
-# Which disk counts, and which log is resumed. The arguments bound the epochs, the wiped disks and the former stores.
+# Which disk counts, and which log is resumed. The arguments bound the epochs, and the disks and stores put back.
 function(disks_test name bounds)
   model_test(${name} ${ARGN})
   set_tests_properties(model.${name} PROPERTIES ENVIRONMENT "MODEL=disks;BOUNDS=${bounds}")
 endfunction()
 
-disks_test(no_stale_log_is_resumed "" 3 1 0)
-disks_test(logs_are_compared_rightly_by_a_former_store "" 3 0 1)
-disks_test(no_waived_log_is_resumed -DWAIVERS=1 3 0 0)
-disks_test(catches_a_successor_that_forgets_the_waiver -DWAIVERS=1 3 0 0 SUCCESSOR_FORGETS_THE_WAIVER)
-disks_test(no_stale_log_is_resumed_though_disks_begin_anew -DRESTARTS=1 2 0 0)
-disks_test(needs_OnlyItsOwnDiskCountsWhileSole -DSTEPS=3 2 0 0 OnlyItsOwnDiskCountsWhileSole)
-disks_test(needs_ComparisonNeedsBothVotes "" 3 1 0 ComparisonNeedsBothVotes)
-disks_test(needs_OnlyTheHighestStampIsResumed "" 3 0 0 OnlyTheHighestStampIsResumed)
-disks_test(catches_any_id_is_sole -DSTEPS=3 3 0 0 ANY_ID_IS_SOLE)
-foreach(defect UNCOVERED_WAL_COUNTS FILLING_WAL_HAS_NO_VETO RECORD_PROVES_SOLE)
+disks_test(no_stale_log_is_resumed_though_a_disk_and_the_arbiter_are_put_back "" 3 1 1)
+disks_test(no_waived_log_is_resumed -DWAIVERS=1 3 0 1)
+disks_test(no_stale_log_is_resumed_though_disks_begin_anew -DRESTARTS=1 3 0 0)
+disks_test(needs_ResumedLogHasAllThatWasRevealed "" 3 1 0 ResumedLogHasAllThatWasRevealed)
+foreach(defect UNCOVERED_WAL_COUNTS NO_NOTE_IS_NEEDED RECORD_PROVES_THAT_NOBODY_TOOK_OVER A_DISK_SPEAKS_FOR_THE_MATE
+               ADMISSION_IS_NOT_NOTED ADMISSION_FORGETS_THE_PREDECESSOR)
   string(TOLOWER ${defect} name)
-  disks_test(catches_${name} "" 3 0 0 ${defect})
+  disks_test(catches_${name} "" 4 1 1 ${defect})
 endforeach()
 
 add_test(NAME model.rules_are_asserted COMMAND ${HITLESS_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/rules.py)

@@ -12,7 +12,7 @@ target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap
 
 add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage)
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 1000
-         --reach "rollback: shown by the mate" --reach-in 4)
+         --reach "event: wal_rolled_back" "event: wal_unproven" "fault: arbiter rolled back past a takeover" --reach-in 4)
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)

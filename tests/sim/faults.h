@@ -11,7 +11,8 @@ class Faults {
 
   // Draws one that the run's class allows.
   void Inject();
-  // Leaves the primary alone, stops it, and restarts it on a WAL that lacks its last moments. It lets time pass.
+  // Takes both gateways away, by a crash or a boot, and perhaps after a takeover. Meanwhile one WAL or both, and the
+  // arbiter, lose their last moments. It lets time pass.
   void RollBack();
   // Takes the arbiter from a protected pair, and hampers the primary's disk meanwhile. It lets time pass, and requires
   // that the WAL comes back with the disk, unless another fault comes first.

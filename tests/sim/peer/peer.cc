@@ -168,7 +168,6 @@ void Peer::Dial() {
 
 void Peer::Establish(const Terms& terms) {
   run_.Trace(name_, "conversation {} is established", conversation_);
-  witness_.OnEstablished(conversation_);
   handshake_.reset();
   dial_due_ = kNever;
   association_ = std::make_unique<PeerAssociation>(run_, witness_, profile_, conversation_, terms, transmit_);

@@ -23,7 +23,6 @@ class Witness {
   virtual uint64_t FailedDials() const = 0;  // by the gateway, so far
   // `failed_dials` is as of the start of the handshake. Its COOKIE ECHO may wait in the gate until the dial has failed.
   virtual Conversation OnBegan(uint16_t peer_port, uint64_t failed_dials) = 0;
-  virtual void OnEstablished(Conversation conversation) = 0;
   virtual void OnEnded(Conversation conversation, Ending ending) = 0;
   virtual void OnAcknowledged(uint32_t letter) = 0;  // every fragment, cumulatively or in a gap block
   // It has taken the one chunk that may be sent into a full window, `waited` after the chunk before.

@@ -348,10 +348,6 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
-  if (event == "wal_rolled_back" && message.starts_with("The mate")) {
-    run_.Count("rollback: shown by the mate");
-    run_.Require(machine_.around.circumstances.rolled_back, "the mate calls a sound WAL old");
-  }
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

@@ -161,7 +161,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   }
   const Sending sending = service_.associations.SendingOf(outgoing.association);
   const bool taken = Takes(sending, application_, outgoing);
-  if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer) {
+  if (taken && sending->queued >= frame::kSendBufferSlack * sending->buffer) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   if (IsSendMemoryFull(taken)) return Refusal{Fault::kOverrun, "the send memory is full"};

@@ -43,7 +43,7 @@ struct Service {
   sctp::Store& associations;
   Recorder& recorder;
   sctp::Engine& engine;
-  bool from_wal = false;          // A WAL may have forgotten offering what it holds.
+  bool from_wal = false;          // Version 1 has resumed a WAL, which may have forgotten an offer.
   std::optional<Lineage> former;  // the lineage that this one replaced
 };
 

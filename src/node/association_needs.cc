@@ -18,7 +18,6 @@ void AssociationNeeds::Step(const sctp::TcbTable& table) {
   for (const size_t end = std::min(table.size(), next_place_ + kAtOnce); next_place_ < end; ++next_place_) {
     const sctp::Tcb& tcb = table.At(next_place_);
     this_pass_.bare_ip |= tcb.identity.transport == sctp::Transport::kIp;
-    this_pass_.probation |= tcb.probation.outbound;
     this_pass_.unknown_address |=
         std::ranges::none_of(tcb.local_addresses, is_ours) && std::ranges::any_of(tcb.local_addresses, is_unknown);
     for (const IpAddress& address : tcb.local_addresses) {

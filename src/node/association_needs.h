@@ -19,14 +19,11 @@ class AssociationNeeds {
   bool unknown_address() const { return last_pass_.unknown_address || this_pass_.unknown_address; }
   // The addresses that any association names and this machine does not know, as in pair::Equipment.
   uint64_t unknown_addresses() const { return last_pass_.unknown_addresses | this_pass_.unknown_addresses; }
-  // Some association has been resumed from a WAL, and may not use new TSNs yet.
-  bool probation() const { return last_pass_.probation || this_pass_.probation; }
 
  private:
   struct Found {
     bool bare_ip = false;
     bool unknown_address = false;
-    bool probation = false;
     uint64_t unknown_addresses = 0;
   };
 

@@ -4,7 +4,7 @@
 #include "node/counters.h"
 #include "node/link.h"
 #include "node/load_controller.h"
-#include "node/revealed.h"
+#include "node/note_keeper.h"
 #include "pair/membership.h"
 #include "pair/reachability_probe.h"
 #include "pair/steering.h"
@@ -23,12 +23,6 @@ struct Context {
   bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
   // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
-  // Before the output leaves.
-  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
-    revealed.lineage = lineage;
-    revealed.stamp = stamp;
-    environment.NoteRevealed(lineage, stamp);
-  }
 
   Config config;
   Environment& environment;
@@ -46,11 +40,9 @@ struct Context {
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
-  uint64_t wal_tickets = 0;          // that this process has given out
-  size_t disk_room = SIZE_MAX;       // at the latest trial of the disk
-  WalReach mates_wal;                // as we last heard; it outlasts the process, in our own WAL
-  std::optional<WalReach> disproof;  // the same, from a provisional spool, if our lineage was resumed short of it
-  Revealed revealed{.known_since = watch.now()};
+  uint64_t wal_tickets = 0;     // that this process has given out
+  size_t disk_room = SIZE_MAX;  // at the latest trial of the disk
+  NoteKeeper revealed{membership, arbiter, environment};
   LoadController load;
 };
 

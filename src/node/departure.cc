@@ -75,15 +75,7 @@ bool Departure::MateServesOurState() const {
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const pair::NodeStatus& mate = context_.mate.node_status();
   return record && record->lineage == context_.membership.lineage_held() && context_.mate.alive() &&
-         mate.member == record->primary && mate.role == pair::Role::kPrimary && !MateMayNotKeepIt() &&
-         !MateMayHaveForgotten(*record);
-}
-
-// It has resumed from a WAL that we knew, and may not have heard from us how far that reached.
-bool Departure::MateMayHaveForgotten(const pair::Record& record) const {
-  const bool is_admitted = record.standby == context_.membership.self();
-  return record.reason == pair::Reason::kResumed && !is_admitted && context_.mates_wal.wal == record.wal.id &&
-         context_.mates_wal.epoch < record.epoch;
+         mate.member == record->primary && mate.role == pair::Role::kPrimary && !MateMayNotKeepIt();
 }
 
 // Its disk has failed it, or it is stopping too and may yet find that it has.

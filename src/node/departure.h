@@ -44,7 +44,6 @@ class Departure {
   Step SaveCopy(const Belongings& belongings);
   bool MateServesOurState() const;
   bool MateMayNotKeepIt() const;
-  bool MateMayHaveForgotten(const pair::Record& record) const;
   bool MayYetTakeOver() const;
 
   Context& context_;

@@ -24,11 +24,6 @@ void Durability::Begin(Standby::Legacy& legacy) {
   }
   if (wal() && term_.reason == pair::Reason::kTakeover)
     wal()->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
-  // The WAL that was resumed may end in `Sole`.
-  if (term_.reason == pair::Reason::kResumed) {
-    claim_ = Claim::kSole;
-    claimed_id_ = term_.wal.id;
-  }
   log().RecordNoOp();
 }
 
@@ -42,7 +37,6 @@ void Durability::OnMatesDisk(const link::OnDisk& report) {
   if (report.epoch != term_.epoch) return;
   MatesDisk& mates = local_.mates_disk();
   mates = {std::max(mates.holds, std::min(report.holds, log().latest())), report.is_sound};
-  if (mates.holds > inherited_) context_.mates_wal = {term_.epoch, pair::kNoWal, mates.holds.value};
 }
 
 void Durability::MatchWalToRules() {
@@ -98,38 +92,9 @@ void Durability::TellMateOfDisk() {
   if (mate_) mate_->OnOwnDisk(local_.Report(), /*whole=*/wal() && wal()->state() == WalState::kComplete);
 }
 
-// Output is made to wait for a witness only while there are two to choose from.
-sctp::Revival Durability::revival() const {
-  if (!wal()) return sctp::Revival::kImpossible;
-  return MatesDiskWorksAndCounts() && !context_.arbiter.lost() ? sctp::Revival::kPreventable : sctp::Revival::kPossible;
-}
-
-// A WAL that is put back to before `Shared` is resumed without the mate's, unless the record's mark forbids that.
-void Durability::SeekWitness() {
-  const LogIndex needed = local_.needs_witness();
-  const uint64_t mark = context_.arbiter.record()->wal.position;
-  const bool on_both = wal() && std::min(wal()->whole_through(), local_.mates_disk().holds) >= needed;
-  const bool is_past_sole = mark >= claimed_at_.value || needed <= inherited_;
-  if (!wal() || mark >= needed.value || (on_both && is_past_sole)) {
-    local_.OnWitnessed();
-    unwitnessed_from_ = {};
-  } else if (unwitnessed_from_ == LogIndex{}) {
-    unwitnessed_from_ = needed;
-  }
-}
-
 Instant Durability::EndTurn() {
-  SeekWitness();
   TellMateOfDisk();
-  if (mate_) {
-    if (wal() && wal()->whole_through() > inherited_) {
-      // A WAL that is put back to `Sole` looks honest, but to a mate that has heard of a later sync.
-      const LogIndex proof_needed_through = claim_ == Claim::kSole ? log().latest().next() : claimed_at_;
-      mate_->OnSynced({context_.arbiter.record()->wal.id, wal()->whole_through().value},
-                      mate_gates() ? proof_needed_through : LogIndex{});
-    }
-    mate_->EndTurn(mate_gates());
-  }
+  if (mate_) mate_->EndTurn(mate_gates());
   const size_t turn_bytes = local_.EndTurn(relief(), claim_ == Claim::kSole ? claimed_id_ : 0);
   TrackUnsynced(turn_bytes);
   return wal() ? WeighDisks() : kNever;
@@ -171,7 +136,6 @@ LogIndex Durability::Committed() const {
   if (rules().gating_mate()) committed = mate_gates() ? mate_->Holds() : LogIndex{};
   if (!wal() || rules().wal_waived()) return committed;
   committed = std::min(committed, on_disks_);
-  if (unwitnessed_from_ != LogIndex{}) committed = std::min(committed, LogIndex{unwitnessed_from_.value - 1});
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas,
                !wal()->follower().lacks_unreplicated() || wal()->Holds() < wal()->began_at());
   HITLESS_RULE(OnlyItsOwnDiskCountsWhileSole, !is_sole() || committed <= wal()->Holds());
@@ -197,8 +161,7 @@ void Durability::Describe(pair::Progress& progress) const {
       .may_be_sole = is_sole(),
       .hinders_mates_disk = claim_ == Claim::kEndingSole && MateCanShare() && is_slow_to_share,
       .moves_home = wal()->moves_home(),
-      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always,
-      .awaits_mark = unwitnessed_from_ != LogIndex{} && on_disks_ >= local_.needs_witness()};
+      .needs_relief = !wal()->keeps_up() && !context_.MateIsCurrent() && context_.config.pair.wal_always};
 }
 
 Unreplicated Durability::unreplicated() const {

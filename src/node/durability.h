@@ -45,7 +45,7 @@ class Durability {
   Unreplicated HandOver();
 
   replication::LogIndex Committed() const;
-  sctp::Revival revival() const;
+  replication::LogIndex inherited() const { return inherited_; }
   size_t unsynced_bytes() const { return unsynced_bytes_; }  // that no disk has
   bool is_sole() const { return claim_ != Claim::kShared; }
   // This machine's disk has all that was revealed, and will have all that is.
@@ -76,7 +76,6 @@ class Durability {
   void VoidWalIfItCannotMove();
   void TrackUnsynced(size_t turn_bytes);
   Instant WeighDisks();
-  void SeekWitness();
   bool HasAllRevealed() const;
   bool MateHasSoundDisk() const { return mate_gates() && local_.mates_disk().is_sound; }
   bool MateCanShare() const { return context_.config.pair.wal_always && MateHasSoundDisk(); }
@@ -103,8 +102,7 @@ class Durability {
   uint64_t claimed_id_ = 0;
   replication::LogIndex claimed_at_;  // the index of the latest `Sole` or `Shared`
 
-  replication::LogIndex on_disks_;          // with the grace
-  replication::LogIndex unwitnessed_from_;  // zero if nothing waits for a witness
+  replication::LogIndex on_disks_;  // with the grace
   std::deque<Lead> leads_;
   std::deque<Unsynced> unsynced_;
   size_t unsynced_bytes_ = 0;

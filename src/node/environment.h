@@ -58,8 +58,8 @@ class Environment : public EventLog, public Random {
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
   // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;
-  // Output is about to reveal the log up to there. The next process is told, by Node::RecallRevealed.
-  virtual void NoteRevealed(const Lineage&, pair::LogStamp) {}
+  // The next process is told, by Node::RecallRevealed, unless the machine boots first.
+  virtual void NoteRevealed(const pair::Revealed&) {}
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.
   // Node::OnDiskTried follows, unless the disk hangs. So does OnDiskMeasured, if the free room is known.
   virtual void TryDisk(size_t room) = 0;

@@ -102,7 +102,8 @@ void Follower::AdvanceSnapshot() {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
-    Restate(SnapshotEnded{log_.replica().resumptions, log_.replica().associations.orphans(),
+    Restate(SnapshotEnded{{},
+                          log_.replica().associations.orphans(),
                           log_.replica().mailboxes.releases(),
                           log_.replica().associations.accounts().CountersOfNamed()});
     snapshot_.reset();

@@ -25,10 +25,8 @@ struct Hello {
   pair::Network network = pair::Network::kLink;
   bool empty = true;
   replication::Position position;
-  WalReach wal_synced;  // the last Synced that it has had, from any primary
   static void Fields(auto& self, auto&& visit) {
-    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position,
-          Appended(self.wal_synced));
+    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position);
   }
 };
 
@@ -99,7 +97,7 @@ struct Saved {
   static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole, Appended(self.given_up)); }
 };
 
-// From any primary whose WAL could be resumed: see Resumptions. The batch after it serves as its receipt.
+// From a primary of version 1. It is ignored.
 struct Synced {
   static constexpr uint8_t kType = 10;
   pair::WalMark mark;
@@ -114,10 +112,9 @@ struct OnDisk {
   bool is_sound = false;           // Its WAL is whole, and keeps up.
   bool always = false;             // `wal.always`
   replication::LogIndex released;  // from the primary: every possible successor has the log up to here
-  replication::LogIndex needs_witness;  // likewise: see LocalLog::DemandWitness
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.epoch, self.holds, self.is_sound, self.always, self.released, self.needs_witness);
+    visit(self.epoch, self.holds, self.is_sound, self.always, self.released);
   }
 };
 

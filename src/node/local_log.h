@@ -22,17 +22,9 @@ class LocalLog {
   [[nodiscard]] bool Follow(const link::Facts& batch, EarlierCopies earlier);
   // The node becomes the primary of `term`.
   void Lead(const pair::Record& term);
-  // Nobody has served this copy for a while, and it may lack its last moments. Returns the quiet time: for how long a
-  // send that it has forgotten may still be in the network. That is far in the past if it has forgotten nothing.
-  Duration Resume(const pair::Record& term);
+  // After Lead, if nobody has served this copy for a while.
+  void Resume();
 
-  // Whether the primary's output waits for a disk in this epoch, whatever happens to its standby.
-  void SetComparable(bool comparable) { comparable_ = comparable; }
-  // Nothing from `index` on is to be revealed until no single WAL that lacks it could be resumed. That holds once both
-  // disks have it, or the record's mark has passed it. A successor inherits the demand.
-  void DemandWitness(replication::LogIndex index) { needs_witness_ = std::max(needs_witness_, index); }
-  void OnWitnessed() { needs_witness_ = {}; }
-  replication::LogIndex needs_witness() const { return needs_witness_; }  // zero for nothing
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
   void EraseWal();
   // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
@@ -48,18 +40,15 @@ class LocalLog {
   // For the mate.
   link::OnDisk Report() const;
   // Of the copy in memory, which has at least what the disk has.
-  std::optional<pair::Vote> vote() const;
+  std::optional<pair::LogStamp> reach() const;
 
  private:
-  Duration QuietTime(const pair::Record& term) const;
-
   Context& context_;
   Log log_;
   std::optional<WalEnd> recovered_;  // until the copy is resumed
   std::optional<Wal> wal_;
   MatesDisk mates_disk_;
   bool comparable_ = false;
-  replication::LogIndex needs_witness_;
 };
 
 }  // namespace hitless::node

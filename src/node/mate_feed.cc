@@ -37,7 +37,6 @@ bool MateFeed::Resume(Session session, replication::Position position) {
   sent_ = position;
   told_report_.reset();
   told_saved_.reset();
-  told_synced_ = {};
   MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
@@ -48,7 +47,6 @@ bool MateFeed::OnAcknowledged(replication::Position position) {
   const size_t before = backlog();
   if (!follower_.feed().OnAcknowledged(position, context_.watch.awake())) return false;
   back_pressure_.OnAcknowledged(context_.watch.awake(), before - backlog());
-  while (!unheard_.empty() && unheard_.front().receipt <= position) unheard_.pop_front();
   return true;
 }
 
@@ -62,18 +60,6 @@ void MateFeed::OnOwnDisk(const link::OnDisk& report, bool whole) {
     saved_.position = unsaved_.front().second;
   }
   saved_.whole = whole;
-}
-
-// A mate that has not heard of a sync would take a WAL that has forgotten it for an honest one, and free its own copy.
-// One that does not gate yet need not have heard, because the record that admits it has the mark.
-void MateFeed::OnSynced(pair::WalMark mark, replication::LogIndex proof_needed_through) {
-  const replication::LogIndex before{std::exchange(synced_, mark).position};
-  if (before.value < mark.position && before < proof_needed_through)
-    unheard_.push_back({before, follower_.feed().AskForReceipt()});
-}
-
-replication::LogIndex MateFeed::Holds() const {
-  return unheard_.empty() ? follower_.Holds() : std::min(follower_.Holds(), unheard_.front().synced_before);
 }
 
 void MateFeed::NoteStanding(bool gating) {
@@ -120,7 +106,6 @@ void MateFeed::TellOfDisk() {
   } else if (report_.always && std::exchange(told_saved_, saved_) != saved_) {
     context_.link.Send(session_.connection, saved_);
   }
-  if (std::exchange(told_synced_, synced_) != synced_) context_.link.Send(session_.connection, link::Synced{synced_});
 }
 
 void MateFeed::SendUpTo(size_t backlog) {

@@ -20,16 +20,12 @@ class MateFeed {
   void OnHoldings(const link::Holdings& piece);
   // What the mate is to hear of the primary's disk. `whole` if that WAL stands alone.
   void OnOwnDisk(const link::OnDisk& report, bool whole);
-  // That WAL could be resumed, and is synced up to `mark`. Output waits until the mate has heard so, unless it has
-  // heard of `proof_needed_through` already.
-  void OnSynced(pair::WalMark mark, replication::LogIndex proof_needed_through);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
   void HandOver();
 
-  // How far output may go. The mate has those facts, and knows of the syncs that took them to our disk.
-  replication::LogIndex Holds() const;
+  replication::LogIndex Holds() const { return follower_.Holds(); }
   // Nothing while no connection is open.
   std::optional<Session> session() const;
   const Follower& follower() const { return follower_; }
@@ -46,12 +42,6 @@ class MateFeed {
   size_t backlog() const { return follower_.feed().backlog() + follower_.feed().open().size(); }
 
  private:
-  // A sync that the mate may not have heard of.
-  struct Unheard {
-    replication::LogIndex synced_before;
-    replication::Position receipt;  // the batch that follows the news
-  };
-
   void NoteStanding(bool gating);
   void MeasureLink();
   Duration Delay() const;  // of the oldest batch that the mate has not acknowledged
@@ -72,9 +62,6 @@ class MateFeed {
   std::deque<std::pair<replication::LogIndex, replication::Position>> unsaved_;
   link::Saved saved_;
   std::optional<link::Saved> told_saved_;  // on this session
-  pair::WalMark synced_;
-  pair::WalMark told_synced_;  // on this session
-  std::deque<Unheard> unheard_;
   Duration round_trip_{};
   uint64_t carried_ = 0;                        // on this session, while the link was the limit
   AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece

@@ -30,11 +30,7 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
-  pair::Remains remains = found.back().remains;
-  // A WAL that tells no home may be a pair's, and only the arbiter knows whether the mate went further.
-  if (context_.config.pair.single && remains.home == 0)
-    remains.sound = remains.sound && !once_had_mate_ && ShowsSingleGateway(*found.back().replica, context_.config.sctp);
-  HoldAgainstRevealed(remains);
+  const pair::Remains remains = found.back().remains;
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
@@ -43,21 +39,7 @@ void Node::FinishRecovery(Joining& joining) {
   if (!ended.empty()) spooler_.Keep(std::move(ended), found.back().first_segment, Spooler::Source::kWal);
   for (; current != found.end(); ++current) kept_.Keep(ReplaceCopy(std::move(current->replica)));
   local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
-  context_.mates_wal = found.back().mates_wal;
-  context_.membership.Inherit(remains);
-}
-
-// In a pair the mate's disk may have what this one lacks, so such a WAL still has its vote.
-void Node::HoldAgainstRevealed(pair::Remains& remains) {
-  const Revealed& revealed = context_.revealed;
-  const bool is_behind = revealed.In(remains.lineage) > pair::LogStamp{remains.epoch, remains.mark.position};
-  if (remains.vote) remains.vote->revealed = revealed.In(remains.lineage);
-  if (is_behind) remains.mark.id = pair::kSharedWal;
-  const bool has_served_another = revealed.lineage != remains.lineage && revealed.lineage != Lineage{};
-  if (!context_.config.pair.single || !(is_behind || has_served_another) || !std::exchange(remains.sound, false))
-    return;
-  context_.environment.Write(Severity::kAlarm, "wal_rolled_back",
-                             "This machine has revealed more than the WAL holds, so that is not resumed.");
+  context_.membership.Inherit(remains, context_.revealed.note());
 }
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
@@ -213,8 +195,8 @@ Instant Node::Turn(Instant now) {
     }
     deadline = Flush();
   }
-  context_.disproof = spooler_.FindDisproofOf(*replica_);
-  if (!context_.disproof && ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
+  context_.revealed.Step(standby() && standby()->fed());
+  if (ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, primary() && primary()->has_mate(),
                     receive_memory_, stopping()});
   ShareReceiveMemory();
@@ -251,6 +233,7 @@ Instant Node::SetTick() {
 
 // The death notice changes before any output can leave that has not waited for the standby.
 bool Node::StepMembership() {
+  if (primary() && server_.saw_later_state()) context_.revealed.OnEnded(replica_->lineage);
   const bool role_changed = context_.membership.Step(GatherProgress());
   const pair::Incarnation standby = context_.membership.standby_waited_for();
   if (std::exchange(waits_for_, standby) != standby) context_.environment.RenewDeathNotice();
@@ -271,12 +254,11 @@ pair::Progress Node::GatherProgress() const {
   // Even the first batch may be applied only in part, if a fact in it does not fit.
   progress.fed = standby() && (standby()->fed() || (replica_->associations.founded() && !replica_->whole));
   progress.whole = replica_->whole;
-  progress.vote = local_->vote();
+  progress.revealed = context_.revealed.note();
+  progress.reach = local_->reach();
   progress.testimony = self_test_.testimony();
   progress.later_lineage_began = server_.later_lineage_began();
-  progress.proven_stale =
-      server_.saw_later_state() || (primary() && (primary()->engine().condemned() || primary()->disproved_by_mate() ||
-                                                  spooler_.FindDisproofOf(*replica_)));
+  progress.proven_stale = server_.saw_later_state();
   return progress;
 }
 
@@ -314,8 +296,6 @@ void Node::SpeakToMateAndArbiter() {
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
   node_status.has_whole_wal = HasWholeWal();
-  if (node_status.vote)
-    node_status.vote->is_quiet = context_.watch.now() >= context_.revealed.known_since + sctp::kLongestPacketLife;
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

@@ -22,8 +22,7 @@ constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
-sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Standby::Legacy& legacy,
-                         Duration quiet_time) {
+sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Standby::Legacy& legacy) {
   using enum pair::Reason;
   const bool from_wal = reason == kResumed;
   const pair::Config& config = context.config.pair;
@@ -33,8 +32,6 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kColdStart,
           .has_predecessor = !inherits_nothing,
-          .from_wal = from_wal,
-          .quiet_time = quiet_time,
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after,
@@ -48,24 +45,24 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
 Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
     : context_(context), term_(context.membership.term()), local_(local) {
   Replica& replica = log_.replica();
+  const bool resumes = term_.reason == pair::Reason::kResumed;
+  if (resumes) context_.revealed.OnResumed({replica.epoch, log_.latest().value});
   local_.Lead(term_);
-  const Duration quiet_time =
-      term_.reason == pair::Reason::kResumed ? local_.Resume(term_) : sctp::kLongestPacketLife - legacy.followed_for;
-  if (context_.revealed.lineage != term_.lineage) context_.NoteRevealed(term_.lineage, {});
+  if (resumes) local_.Resume();
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
   durability_.Begin(legacy);
-  if (term_.reason == pair::Reason::kTakeover) {
-    predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
+  const bool takes_over = term_.reason == pair::Reason::kTakeover;
+  if (takes_over) predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
+  if (takes_over || resumes) {
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
   }
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_, legacy, quiet_time));
+                  StartupFor(term_.reason, context_, legacy));
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
-  engine_->SetRevival(durability_.revival());
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
                    [this] { ReportLoad(); });
 }
@@ -118,15 +115,6 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     return Dismiss(id, "The primary is in another epoch.");
   }
   HITLESS_RULE(PlaceIsGoodOnlyInItsEpoch, hello.epoch == term_.epoch);
-  if (log_.replica().resumptions.FellShortOf(hello.wal_synced)) {
-    // Our state must not replace the mate's copy, which may have what the WAL forgot.
-    if (!std::exchange(disproved_by_mate_, true)) {
-      context_.environment.Write(Severity::kAlarm, "wal_rolled_back",
-                                 "The mate knows that the WAL was synced beyond where it was resumed. It was put back "
-                                 "or cut short, so every association ends.");
-    }
-    return context_.link.Close(id);
-  }
   const Session offered{id, hello.network};
   if (mate_ && mate_->incarnation() == hello.follower) {
     if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
@@ -167,10 +155,8 @@ Instant Primary::FlushEngine() {
 }
 
 Instant Primary::EndTurn() {
-  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.MatchWalToRules();
   DropDismissedMate();
-  engine_->SetRevival(durability_.revival());
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
@@ -211,7 +197,7 @@ bool Primary::Release() {
   if (!leased) return false;
 
   const LogIndex committed = durability_.Committed();
-  if (gate_.CanRelease(committed)) context_.NoteRevealed(term_.lineage, {term_.epoch, committed.value});
+  if (committed > durability_.inherited()) context_.revealed.OnCommitted(committed.value);
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { egress_.Transmit(out.datagram); },
                                                [&](const replication::PerishableToPeer& out) {
@@ -231,7 +217,6 @@ bool Primary::Release() {
 }
 
 Primary::HandedOver Primary::HandOver() {
-  if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.TellMateOfDisk();
   if (mate_) mate_->HandOver();
   HandedOver handed_over{session(), durability_.HandOver()};

@@ -67,9 +67,6 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released() const { return released_; }
   sctp::Engine& engine() { return *engine_; }
 
-  // The lineage was resumed from a WAL that was shorter than the mate knew it to be.
-  bool disproved_by_mate() const { return disproved_by_mate_; }
-
  private:
   void Send(const sctp::Datagram& datagram) override {
     barrier_.OnSent(datagram);
@@ -114,7 +111,6 @@ class Primary final : private sctp::PacketSink {
   Egress egress_{context_, term_.epoch, mate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
-  bool disproved_by_mate_ = false;
   AwakeTime held_back_at_ = kLongAgoAwake;
   bool leased_ = false;
   bool mate_was_cut_off_ = false;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "sctp/types/addresses.h"
-
 namespace hitless::node {
 
 void Recovery::Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as) {
@@ -20,16 +18,9 @@ void Recovery::Take(const replication::SegmentHeader& header) {
                          latest_->end.position == header.after;
   if (!continues) {
     if (latest_) earlier_.push_back(*std::move(latest_));
-    latest_ = Found{.remains = {.mark = {header.name.id, header.after.value}},
-                    .first_segment = segment_,
-                    .end = {header.name.id, header.after}};
+    latest_ = Found{.remains = {.from_wal = true}, .first_segment = segment_, .end = {header.name.id, header.after}};
   }
   Replica& replica = *latest_->replica;
-  // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
-  if (continues && header.name.epoch != replica.epoch) {
-    replica.associations.PutOnProbation();
-    replica.resumptions.Add({header.name.epoch, latest_->remains.mark.id, latest_->remains.mark.position});
-  }
   latest_->remains.lineage = replica.lineage = header.name.lineage;
   latest_->remains.epoch = replica.epoch = header.name.epoch;
 }
@@ -48,15 +39,11 @@ void Recovery::Take(const replication::WalBatch& batch) {
   if (misfit_) return;
 
   found.end.position = batch.position;
-  found.end.sole = batch.sole;
   found.end.index = batch.has_stamp() ? batch.index : replication::LogIndex{batch.position.value};
-  const uint64_t sole = batch.has_stamp() ? batch.sole : found.end.id;
-  found.remains.mark = {sole != 0 ? sole : pair::kSharedWal, found.end.index.value};
-  found.remains.vote.reset();
+  found.remains.reach.reset();
   if (!batch.has_stamp()) return;
   found.remains.epoch = found.replica->epoch = batch.epoch;
-  found.mates_wal = {batch.mate.epoch, batch.mate.wal, batch.mate.index};
-  if (batch.comparable) found.remains.vote = {{batch.epoch, batch.index.value}, {batch.mate.epoch, batch.mate.index}};
+  found.remains.reach = {batch.epoch, batch.index.value};
 }
 
 void Recovery::OnDamage() {
@@ -90,7 +77,7 @@ std::vector<Recovery::Found> Recovery::Finish() {
   PassOverUnreliedOn();
   pair::Remains& remains = latest_->remains;
   remains.sound = latest_->replica->whole && !latest_->damaged;
-  if (!remains.sound) remains.vote.reset();
+  if (!remains.sound) remains.reach.reset();
   if (!latest_->replica->whole) {
     log_.Write(Severity::kAlarm, "wal_incomplete", "The WAL's snapshot is not whole, so it cannot be resumed.");
   }
@@ -103,16 +90,6 @@ std::vector<Recovery::Found> Recovery::Finish() {
   });
   earlier_.push_back(*std::move(latest_));
   return std::move(earlier_);
-}
-
-bool ShowsSingleGateway(const Replica& replica, const sctp::Config& config) {
-  const sctp::TcbTable& table = replica.associations.table();
-  const auto is_own = [&](const IpAddress& address) { return sctp::SideOf(config, address) == Side::kA; };
-  for (size_t place = 0; place < table.size(); ++place) {
-    const sctp::Tcb& tcb = table.At(place);
-    if (tcb.steering.HasReached(Side::kB) || !std::ranges::all_of(tcb.local_addresses, is_own)) return false;
-  }
-  return table.size() > 0;
 }
 
 }  // namespace hitless::node

@@ -10,8 +10,8 @@
 
 namespace hitless::node {
 
-// Rebuilds what the WAL holds, and says how far it can be trusted. Whether it is still *current* is for the
-// arbiter's record to say.
+// Rebuilds what the WAL holds, and says how far it can be trusted. Whether it is still *current* is for
+// pair::Revealed to say.
 class Recovery {
  public:
   struct Found {
@@ -19,7 +19,6 @@ class Recovery {
     pair::Remains remains;
     uint64_t first_segment = 0;
     WalEnd end;
-    WalReach mates_wal;      // as it was last heard of
     bool damaged = false;    // It lacks something that was once durable, or revealed.
     bool relied_on = false;  // Something may have been revealed on the strength of it, though it is not whole.
   };
@@ -46,9 +45,5 @@ class Recovery {
   std::vector<Found> earlier_;  // each followed by a gap
   bool misfit_ = false;         // the rest of this segment cannot be read or applied
 };
-
-// Each association of a pair names an address of both machines. So this needs an association, and none that knows of a
-// second machine.
-bool ShowsSingleGateway(const Replica& replica, const sctp::Config& config);
 
 }  // namespace hitless::node

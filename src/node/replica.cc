@@ -33,7 +33,6 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
     if (raw->type == SnapshotEnded::kType) {
       auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
       if (!ended) return false;
-      resumptions = std::move(ended->resumptions);
       associations.RestateOrphans(std::move(ended->orphans));
       mailboxes.RestateReleases(std::move(ended->releases));
       associations.RestateCounters(ended->counters);

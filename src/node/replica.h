@@ -1,15 +1,15 @@
 #pragma once
 
 #include "mailbox/store.h"
-#include "node/resumptions.h"
 #include "sctp/state/store.h"
+#include "spool/wal_reach.h"
 
 namespace hitless::node {
 
 // The node's own fact: the follower that has applied it holds everything.
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
-  Resumptions resumptions;
+  std::vector<spool::WalReach> resumptions;  // Only version 1 fills it.
   sctp::Orphans orphans;
   mailbox::Releases releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
   std::vector<sctp::NamedCounters> counters;
@@ -39,7 +39,6 @@ struct Replica {
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
-  Resumptions resumptions;
   bool whole = false;  // it has had the end of a snapshot
   // Of the log that its last fact came from.
   Lineage lineage;

@@ -168,8 +168,6 @@ void SelfTest::Publish() {
   fitness_.digests = context_.config.digests;
   fitness_.lacks_disk = disk_.fails();
   fitness_.unknown_addresses = needs_.unknown_addresses();
-  // Neither role's quiet time begins later than that. A peer that stays on probation beyond it holds up only itself.
-  fitness_.keeps_quiet = needs_.probation() && context_.watch.now() < paired_at_ + sctp::kLongestPacketLife;
   fitness_.awaits_confirmations = confirmations_.are_awaited();
   fitness_.diverts = host_.diverts;
   context_.reachability.FillIn(fitness_, counts_);

@@ -26,7 +26,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
     HITLESS_ASSERT(copy->whole || !ended.exact);
     order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
-                            ended.provisional, ended.no_successor, context_.mates_wal});
+                            ended.provisional, ended.no_successor});
     consignment.bytes += order.copies.back().bytes();
   }
   coordinator_.Hand(std::move(order));
@@ -86,14 +86,6 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
     if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
     return replaced;
   });
-}
-
-std::optional<WalReach> Spooler::FindDisproofOf(const Replica& copy) const {
-  for (const spool::Status& spool : last_report_.spools) {
-    if (spool.provisional && spool.lineage == copy.lineage && copy.resumptions.FellShortOf(spool.wal_synced))
-      return spool.wal_synced;
-  }
-  return std::nullopt;
 }
 
 void Spooler::EndTurn(const Circumstances& circumstances) {

@@ -37,8 +37,6 @@ class Spooler {
   void OnReport(const spool::Report& report);
   // The node has caught up with that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);
-  // What a provisional spool knows of a WAL, if that copy stems from less of it.
-  std::optional<WalReach> FindDisproofOf(const Replica& copy) const;
   void Ask(ConnectionId connection, const std::string& application, const mailbox::frame::SpoolRequest& request) {
     coordinator_.Ask(connection, application, request);
   }

@@ -174,9 +174,7 @@ void Standby::OnLinkOpened(ConnectionId id) {
                                      .epoch = term_.epoch,
                                      .network = session_->network,
                                      .empty = empty_,
-                                     .position = applied_,
-                                     .wal_synced = context_.disproof.value_or(context_.mates_wal)});
-  has_testified_ = context_.disproof.has_value();
+                                     .position = applied_});
   acknowledged_ = applied_;
   disk_.OnConnected();
   owes_holdings_ = true;
@@ -198,9 +196,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  [&](const link::Facts& batch) { sound = Apply(batch); },
                  [&](const link::Saved& saved) { disk_.OnSaved(saved); },
                  [&](const link::OnDisk& report) { disk_.OnReport(report); },
-                 [&](const link::Synced& synced) {
-                   context_.mates_wal = {term_.epoch, synced.mark.id, synced.mark.position};
-                 },
+                 [](const link::Synced&) {},
                  [&](const link::Emit& emit) { Forward(emit); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
@@ -280,7 +276,6 @@ void Standby::TendSession() {
   if (best != Network::kLink) link_failed_at_ = watch.awake();
   if (linked()) session_worked_at_ = watch.awake();
 
-  if (linked() && context_.disproof && !has_testified_) HangUp();  // Only a Hello says it.
   if (session_) {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =

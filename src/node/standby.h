@@ -90,7 +90,6 @@ class Standby {
   AwakeTime session_worked_at_;
   AwakeTime link_failed_at_;
   bool dismissed_ = false;
-  bool has_testified_ = false;  // see Context::disproof
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
   FollowerDisk disk_{context_, local_};

@@ -49,11 +49,6 @@ void Audit::CheckRole() const {
   HITLESS_RULE(DisplacedNodeLeavesItsRole, record().holders.of(self.side) == context_.config.machine);
   if (node_.role() != Role::kPrimary) return;
   HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self);
-  if (before_.role == Role::kJoining && record().reason == Reason::kResumed) {
-    const bool was_alone = before_.remains && before_.remains->mark.Reaches(record().wal);
-    HITLESS_RULE(OnlyTheNamedWalIsResumed, was_alone || (before_.remains && before_.remains->vote));
-    HITLESS_RULE(WalIsResumedOnlyAtHome, before_.remains->home == record().home() || before_.remains->home == 0);
-  }
 }
 
 void Audit::CheckGating(const PrimaryRules& primary) const {
@@ -78,7 +73,7 @@ void Audit::CheckSpool(const LineageEnd& end) const {
   if (!end.exact || !before_.remains) return;
   const Remains& remains = *before_.remains;
   HITLESS_RULE(OnlyTheLastPrimaryIsExact, remains.sound && remains.epoch.next() == record().lineage.first_epoch);
-  HITLESS_RULE(NoWalIsExact, remains.mark.id == kNoWal);
+  HITLESS_RULE(NoWalIsExact, !remains.from_wal);
 }
 
 void Audit::CheckSwap(const Record& next) const {
@@ -93,15 +88,20 @@ void Audit::CheckSwap(const Record& next) const {
   }
   HITLESS_RULE(AdmissionWithdrawsTheOffer, !(next.holders.vacant && next.standby && !record().standby));
   HITLESS_RULE(StandbysSideIsNotOffered, !(next.holders.vacant && next.standby));
-  if (next.reason == Reason::kResumed && next.epoch != record().epoch && next.wal.id != record().wal.id) {
-    const std::optional<Vote>& mates = context_.mate.node_status().vote;
-    HITLESS_RULE(ComparisonNeedsBothVotes, mates.has_value());
-    HITLESS_RULE(OnlyTheHighestStampIsResumed, node_.remains()->vote->reach >= mates->reach);
-  }
+  if (next.reason == Reason::kResumed && next.epoch != record().epoch) CheckResumption();
   if (node_.primary()) return CheckSwapOfPrimary(*node_.primary(), next);
   if (record().standby != node_.self() || next.primary != node_.self()) return;
   HITLESS_RULE(PromiseIsKept, !node_.in_failsafe_mode());
   HITLESS_RULE(ArbiterIsHeardBeforeActing, node_.witnesses().heard_arbiter());
+}
+
+void Audit::CheckResumption() const {
+  const Vote ours = node_.node_status().vote.value();
+  const Revealed mates = ours.revealed.was_alone() ? Revealed{} : context_.mate.node_status().vote.value().revealed;
+  const Revealed& last = record().primary.side == context_.config.side ? ours.revealed : mates;
+  HITLESS_RULE(OnlyTheNamedWalIsResumed, last.self == record().primary.incarnation);
+  HITLESS_RULE(WalIsResumedOnlyAtHome, last.home == record().home());
+  HITLESS_RULE(ResumedLogHasAllThatWasRevealed, ours.reach >= std::max(ours.revealed.stamp, mates.stamp));
 }
 
 void Audit::CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const {

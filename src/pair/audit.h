@@ -30,6 +30,7 @@ class Audit {
   void CheckSpool(const LineageEnd& end) const;
   void CheckNewSwap();
   void CheckSwap(const Record& next) const;
+  void CheckResumption() const;
   void CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const;
 
   const Record& record() const { return *context_.arbiter.record(); }

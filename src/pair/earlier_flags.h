@@ -30,7 +30,7 @@ struct EarlierFlags {
   uint32_t answered = 0, lost = 0;
   std::optional<List> listed;
   bool lacks_fence = false, lacks_address = false, lacks_proof = false, lacks_bfd = false, lacks_route = false;
-  bool has_unsaved_spool = false, wal_keeps_failing = false;
+  bool has_unsaved_spool = false, wal_keeps_failing = false, keeps_quiet = false;
 
   friend bool operator==(const EarlierFlags&, const EarlierFlags&) = default;
 };

@@ -8,7 +8,6 @@ void CompareSettings(const Fitness& primary, const Fitness& standby, Findings& o
   of_standby.Note(Check::kKeys, one.keys == other.keys);
   of_standby.Note(Check::kLimits, one.limits == other.limits);
   if (one.adopts || other.adopts) of_standby.Note(Check::kUdpPort, one.udp_port == other.udp_port);
-  of_standby.Note(Check::kQuietTime, !primary.keeps_quiet && !standby.keeps_quiet);
   // Peers may send to an address for as long as one machine has it. One that neither has is no loss any more.
   const uint64_t primary_lacks = primary.unknown_addresses;
   const uint64_t standby_lacks = standby.unknown_addresses;

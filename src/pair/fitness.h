@@ -39,7 +39,6 @@ struct Fitness {
   bool lacks_disk = false;
   // A bit for each address that an association names and this machine's file lacks. Two may share a bit.
   uint64_t unknown_addresses = 0;
-  bool keeps_quiet = false;           // As primary it would hold back new sends, for the quiet time after a WAL.
   bool awaits_confirmations = false;  // see node::Confirmations
   bool diverts = false;               // It draws the mate's address for a moment, to try its route.
 

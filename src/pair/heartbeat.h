@@ -9,7 +9,7 @@
 #include "pair/fitness.h"
 #include "pair/probe_counts.h"
 #include "pair/processor.h"
-#include "pair/record.h"
+#include "pair/revealed.h"
 #include "pair/settings.h"
 #include "pair/verdict.h"
 
@@ -104,7 +104,7 @@ struct NodeStatus {
            earlier.answered, earlier.lost, self.failsafe_through, self.stopping, self.settings, self.doubts_standby,
            fitness.lacks_disk, earlier.lacks_fence, earlier.lacks_address, earlier.lacks_proof, self.has_whole_wal,
            fitness.digests.limits, self.other_store, earlier.lacks_bfd, earlier.loses_some, earlier.listed,
-           fitness.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
+           earlier.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
            fitness.digests.udp_port, fitness.digests.adopts, fitness.unknown_addresses, earlier.has_unsaved_spool,
            earlier.wal_keeps_failing);
     // What d15bcc54 lacks.

@@ -11,34 +11,36 @@ bool IsAtHome(const Remains& remains, const Record& record) {
   return remains.home == record.home() || remains.home == 0;
 }
 
-bool NamesWal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.mark.id != kNoWal && remains.lineage == record.lineage && IsAtHome(remains, record) &&
-         remains.mark.Reaches(record.wal);
-}
-
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
   return record.standby && !mate.HasOutlived(record.standby->incarnation) && !mate.HasPromisedOn(record);
 }
 
-// Whether `winner` has all that was revealed, by what the two nodes say. A disk that is behind what the other knew of
-// it was put back, and may have had more than either has now.
-bool Outranks(const Vote& winner, const Vote& other, const Record& record) {
-  const bool both_are_honest = other.reach >= winner.mate_reached && winner.reach >= other.mate_reached;
-  return winner.can_resume && both_are_honest && winner.reach >= other.reach &&
-         winner.reach >= std::max(winner.revealed, other.revealed) && winner.reach.index >= record.wal.position;
+// Whose copy is resumed: that of the last primary's machine for choice. Nothing if neither is proved to be the latest.
+std::optional<Side> Choose(const Vote& primarys, const Vote& mates, const Record& record) {
+  const Revealed& last = primarys.revealed;
+  if (last.self != record.primary.incarnation || last.mate != mates.revealed.self || last.home != record.home())
+    return std::nullopt;
+  const LogStamp revealed = std::max(last.stamp, mates.revealed.stamp);
+  if (primarys.reach >= revealed) return record.primary.side;
+  return mates.reach >= revealed ? std::optional(Other(record.primary.side)) : std::nullopt;
 }
 
-// After both have stopped serving. Nothing if the logs will not be compared, or neither can be resumed.
-std::optional<Prospect> Compare(const Config& config, const Arbiter& arbiter, const Mate& mate, const Vote& ours,
-                                Duration joining_for) {
+// After the record's primary has stopped serving. Nothing if this node has no part in a resumption.
+std::optional<Prospect> WeighResumption(const Config& config, const Arbiter& arbiter, const Mate& mate,
+                                        const Vote& ours, Duration joining_for) {
   const Record& record = *arbiter.record();
-  const std::optional<Vote> theirs = VoteOfMate(arbiter, mate);
-  const bool they_win = theirs && Outranks(*theirs, ours, record);
-  if (theirs && Outranks(ours, *theirs, record) && (!they_win || record.primary.side == config.side))
-    return Prospect::kWin;
+  const Revealed& note = ours.revealed;
+  const bool was_primary = note.self == record.primary.incarnation;
+  if (was_primary ? note.home != record.home() : note.mate != record.primary.incarnation) return std::nullopt;
+  if (note.was_alone()) return ours.reach >= note.stamp ? std::optional(Prospect::kResume) : std::nullopt;
+
+  std::optional<Side> chosen;
+  if (const std::optional<Vote> theirs = VoteOfMate(arbiter, mate))
+    chosen = was_primary ? Choose(ours, *theirs, record) : Choose(*theirs, ours, record);
+  if (chosen == config.side) return Prospect::kResume;
   const NodeStatus& said = mate.node_status();
   const bool has_spoken = mate.alive() && said.role == Role::kJoining && said.reading == arbiter.reading();
-  if (has_spoken && !they_win) return std::nullopt;
+  if (has_spoken && !chosen) return std::nullopt;
   return joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
 }
 
@@ -72,19 +74,17 @@ bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listeni
 bool HadNoSuccessor(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
                                     record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
-  return ended_with_its_epoch && remains.sound && IsAtHome(remains, record) &&
-         (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
+  return ended_with_its_epoch && remains.sound && IsAtHome(remains, record);
 }
 
 bool IsLastWholeState(const Remains& remains, const Record& record) {
-  return HadNoSuccessor(remains, record) && remains.mark.id == kNoWal;
+  return HadNoSuccessor(remains, record) && !remains.from_wal;
 }
 
-// A primary with memory alone may have revealed what no disk has, and left no log of its epoch that would say so.
-std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record) {
-  if (config.single || !remains || !remains->vote || record.reason == Reason::kEnded) return std::nullopt;
-  const bool fits = remains->lineage == record.lineage && remains->epoch <= record.epoch && IsAtHome(*remains, record);
-  return fits && (config.wal_always || remains->vote->reach.epoch == record.epoch) ? remains->vote : std::nullopt;
+std::optional<Vote> VoteOf(const Revealed& revealed, const std::optional<Remains>& remains, const Record& record) {
+  if (revealed.lineage != record.lineage || record.reason == Reason::kEnded) return std::nullopt;
+  const bool fits = remains && remains->lineage == record.lineage && remains->epoch <= record.epoch;
+  return Vote{revealed, fits ? remains->reach : std::nullopt};
 }
 
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
@@ -93,7 +93,7 @@ std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate) {
   return is_current && mate.HasOutlived(arbiter.record()->primary.incarnation) ? said.vote : std::nullopt;
 }
 
-Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate, const Revealed& revealed,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
   if (!arbiter.known() || mate.is_too_old()) return Prospect::kWait;
   if (const std::optional<Record>& record = arbiter.record()) {
@@ -108,11 +108,8 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
       return mate.node_status().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
     }
     if (!confirmed) return Prospect::kWait;
-    if (remains && record->primary.side == config.side && NamesWal(*record, *remains)) {
-      return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
-    }
-    if (const std::optional<Vote> ours = VoteOf(config, remains, *record)) {
-      if (const auto prospect = Compare(config, arbiter, mate, *ours, joining_for)) return *prospect;
+    if (const std::optional<Vote> ours = VoteOf(revealed, remains, *record)) {
+      if (const auto prospect = WeighResumption(config, arbiter, mate, *ours, joining_for)) return *prospect;
     }
   }
   if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for)) {

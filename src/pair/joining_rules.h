@@ -10,8 +10,7 @@ namespace hitless::pair {
 enum class Prospect {
   kWait,
   kFollow,  // the mate is primary
-  kResume,  // the record names our WAL
-  kWin,     // our log outranks the mate's, or is its equal
+  kResume,  // our copy is proved to have all that was revealed
   kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
   kSpool,   // the lineage of what we hold has ended
   kFound,   // nobody has any state: begin a lineage
@@ -23,12 +22,12 @@ bool HadNoSuccessor(const Remains& remains, const Record& record);
 bool IsLastWholeState(const Remains& remains, const Record& record);
 
 // What a node that holds `remains` may tell its mate, with that record.
-std::optional<Vote> VoteOf(const Config& config, const std::optional<Remains>& remains, const Record& record);
+std::optional<Vote> VoteOf(const Revealed& revealed, const std::optional<Remains>& remains, const Record& record);
 // That of a mate whose process is not the record's primary. It holds for one record.
 std::optional<Vote> VoteOfMate(const Arbiter& arbiter, const Mate& mate);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
-Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate, const Revealed& revealed,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for);
 
 // Whether the record's primary, on the other machine, has been silent for so long that we give it up.

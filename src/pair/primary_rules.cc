@@ -69,9 +69,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
     return;
   }
   // Even the same record again settles an admission that may be on its way.
-  const bool mark_is_due = progress.wal && progress.wal->awaits_mark && progress.wal->position > record().wal.position &&
-                           !context_.arbiter.lost();
-  if (desired == record() && !mate_in_doubt() && !IsRenewalDue() && !mark_is_due) return;
+  if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
   if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only end failsafe mode.
   if (desired.standby && context_.arbiter.lost()) return;

@@ -3,7 +3,7 @@
 #include "base/time.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
-#include "pair/record.h"
+#include "pair/revealed.h"
 
 // What the pair's rules need to know about the data, and nothing more.
 namespace hitless::pair {
@@ -39,7 +39,6 @@ struct WalProgress {
   bool hinders_mates_disk = false;
   bool moves_home = false;    // This machine's disk does not yet say that the record has been restored.
   bool needs_relief = false;  // This machine's disk is bad, and that of a standby of version 1 counts only as primary.
-  bool awaits_mark = false;   // Output waits for the record's mark to reach `position`.
 };
 
 // What the node has lately heard of the world beyond its mate.
@@ -57,7 +56,8 @@ struct Progress {
   Testimony testimony;
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<WalProgress> wal;            // of a primary
-  std::optional<Vote> vote;                  // of the copy in memory
+  Revealed revealed;                         // this machine's note
+  std::optional<LogStamp> reach;             // of the copy in memory, if that is whole
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
@@ -69,10 +69,10 @@ struct Progress {
 struct Remains {
   Lineage lineage;
   Epoch epoch;
-  WalMark mark;
-  bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
-  uint64_t home = 0;   // of the record under which it was last written; zero if that is not known
-  std::optional<Vote> vote;
+  bool from_wal = false;
+  bool sound = false;             // it has all that its epoch's primary revealed, as far as the node can tell
+  uint64_t home = 0;              // of the record under which it was last written; zero if that is not known
+  std::optional<LogStamp> reach;  // if it is whole, and can be held against a note
 };
 
 }  // namespace hitless::pair

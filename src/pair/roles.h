@@ -31,6 +31,7 @@ struct Joining {
   Knock knock;
   std::optional<Remains> remains;
   std::optional<LineageEnd> end;  // until the node has polled it
+  bool has_refused_wal = false;
 };
 
 struct CatchingUp {

@@ -79,8 +79,7 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
   const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
                                                         : header.tag == tcb->identity.peer_tag;
   if (!genuine) return;
-  OnRejected(*tcb, quoted.route,
-             {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
+  OnRejected(*tcb, quoted.route, {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP"});
 }
 
 // RFC 9260 would end the association, whichever path the rejection is for. See Paths::OnRejected.

@@ -172,15 +172,9 @@ std::optional<std::string> Engine::Give(Instant now, Directive directive, const 
 
 Duration Engine::work() const { return parts_->context.work; }
 
-bool Engine::condemned() const { return parts_->context.condemned; }
-
 void Engine::SetFollowersAreCurrent(bool are_current) { parts_->context.followers_are_current = are_current; }
 
 void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
-
-void Engine::SetRevival(Revival revival) { parts_->context.revival = revival; }
-
-bool Engine::PollIrrevocableEnd() { return std::exchange(parts_->context.has_irrevocable_end, false); }
 
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;

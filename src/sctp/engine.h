@@ -77,14 +77,8 @@ class Engine {
   void SetHasStandby(bool has_standby);
   // Whether every follower can read the facts that version 1 lacks.
   void SetFollowersAreCurrent(bool are_current);
-  void SetRevival(Revival revival);
-  // Whether sends have been called never sent on the strength of Revival::kPreventable, since the last call.
-  bool PollIrrevocableEnd();
   // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
   void SetUnrivalledUntil(Instant until);
-
-  // A peer has shown that the store came from a WAL that had lost its end. Nothing in it can be vouched for.
-  bool condemned() const;
 
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
 

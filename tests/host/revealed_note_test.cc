@@ -8,36 +8,51 @@
 namespace hitless::host {
 namespace {
 
-class NoteOfWhatWasRevealed : public testing::Test {
+// The parameter is a folder in memory, or one that is usually on a disk.
+class NoteOfWhatWasRevealed : public testing::TestWithParam<const char*> {
  protected:
-  NoteOfWhatWasRevealed() { std::filesystem::create_directories(folder_); }
-  ~NoteOfWhatWasRevealed() override { std::filesystem::remove_all(folder_); }
-  node::Revealed OpenAt(Duration since_boot) { return RevealedNote().Open(folder_, folder_, Instant(since_boot)); }
+  NoteOfWhatWasRevealed() {
+    std::filesystem::create_directories(folder_ / "run");
+    RevealedNote note;
+    EXPECT_EQ(note.Open(folder_ / "run").value(), pair::Revealed{});
+    note.Write(kNoted);
+  }
+  ~NoteOfWhatWasRevealed() override {
+    for (const auto& run_dir : std::filesystem::directory_iterator(folder_)) Boot(run_dir);
+    std::filesystem::remove_all(folder_);
+  }
+  pair::Revealed Recall(const char* run_dir = "run") { return RevealedNote().Open(folder_ / run_dir).value(); }
+  static void Boot(const std::filesystem::path& run_dir) {
+    std::filesystem::remove(std::filesystem::canonical(run_dir / "revealed"));
+  }
 
-  const std::filesystem::path folder_ = "/dev/shm/hitless-revealed-" + std::to_string(getpid());
+  static constexpr pair::Revealed kNoted{.lineage = {7, {3}}, .self = {5}, .mate = {6}, .stamp = {{4}, 99}};
+  const std::filesystem::path folder_ = std::string(GetParam()) + "/hitless-revealed-" + std::to_string(getpid());
 };
 
-TEST_F(NoteOfWhatWasRevealed, OutlastsItsProcess) {
-  const Lineage lineage{7, {3}};
-  {
-    RevealedNote note;
-    EXPECT_EQ(note.Open(folder_, folder_, Instant(10s)).stamp, pair::LogStamp{});
-    note.Write(lineage, {{4}, 99});
-  }
-  const node::Revealed found = OpenAt(20s);
-  EXPECT_EQ(found.In(lineage), (pair::LogStamp{{4}, 99}));
-  EXPECT_EQ(found.known_since, Instant(10s));
+INSTANTIATE_TEST_SUITE_P(In, NoteOfWhatWasRevealed, testing::Values("/dev/shm", "/var/tmp"));
+
+TEST_P(NoteOfWhatWasRevealed, OutlastsItsProcess) {
+  for (int process = 0; process < 2; ++process) EXPECT_EQ(Recall(), kNoted);
 }
 
-TEST_F(NoteOfWhatWasRevealed, ThatIsMissingSaysNothingOfTheTimeSinceTheBoot) {
-  OpenAt(10s);
-  std::filesystem::remove(folder_ / "revealed");
-  EXPECT_EQ(OpenAt(20s).known_since, Instant(20s));
+TEST_P(NoteOfWhatWasRevealed, DoesNotOutlastTheMemory) {
+  Boot(folder_ / "run");
+  EXPECT_EQ(Recall(), pair::Revealed{});
 }
 
-TEST_F(NoteOfWhatWasRevealed, BeginsWithTheBootIfTheLastGatewayRanInAnother) {
-  std::ofstream(folder_ / "boot") << "00000000-0000-0000-0000-000000000000\n";
-  EXPECT_EQ(OpenAt(20s).known_since, Instant{});
+TEST_P(NoteOfWhatWasRevealed, IsNotSharedWithACopyOfTheFolder) {
+  using enum std::filesystem::copy_options;
+  std::filesystem::copy(folder_ / "run", folder_ / "copy", recursive | copy_symlinks);
+  RevealedNote other;
+  ASSERT_TRUE(other.Open(folder_ / "copy").ok());
+  other.Write({});
+  EXPECT_EQ(Recall(), kNoted);
+}
+
+TEST_P(NoteOfWhatWasRevealed, InAnotherLayoutSaysNothing) {
+  std::fstream(folder_ / "run" / "revealed").put(1);
+  EXPECT_EQ(Recall(), pair::Revealed{});
 }
 
 }  // namespace

@@ -193,6 +193,11 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   EXPECT_EQ(application.Send(id, "after"), Status::kNoAssociation);
 }
 
+void ResumeAsVersionOne(sctp::Store& store) {
+  const AssociationId next = store.next_id() + 1000;
+  ASSERT_TRUE(store.Apply(sctp::Founded{store.secret(), next, /*first_since_wal=*/next}));
+}
+
 TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
@@ -200,8 +205,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   a().from_wal = true;
   a().Withdraw(now);
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
-  SeededRandom random(1);
-  a().replica->associations.SkipForgottenIds(random);
+  ResumeAsVersionOne(a().replica->associations);
   a().End(id);
   application.Send(id, "repeated");
   Run(100ms);
@@ -212,8 +216,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
   application.Receive();
-  SeededRandom random(1);
-  a().replica->associations.SkipForgottenIds(random);
+  ResumeAsVersionOne(a().replica->associations);
   a().End(id);
   Replica standby;
   Snapshot mailboxes(a().replica->mailboxes, standby);

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "mailbox/fragment_joiner.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -78,7 +77,7 @@ TEST(FlippedBit, AnywhereInARealWalIsNeverTakenForItsEnd) {
     fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
     Bytes& last = wal.rbegin()->second;
     last.resize(last.size() + zeros);
-    const pair::WalMark end = Recover(wal).remains.mark;
+    const auto end = Recover(wal).remains.reach;
     for (auto& [segment, bytes] : wal) {
       for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
         bytes[bit / 8] ^= 1 << bit % 8;
@@ -86,34 +85,11 @@ TEST(FlippedBit, AnywhereInARealWalIsNeverTakenForItsEnd) {
         Recovery recovery(log);
         for (const auto& [number, read] : wal) recovery.Read(number, read);
         for (const Recovery::Found& found : recovery.Finish())
-          ASSERT_TRUE(!found.remains.sound || found.remains.mark == end) << segment << ", bit " << bit;
+          ASSERT_TRUE(!found.remains.sound || found.remains.reach == end) << segment << ", bit " << bit;
         bytes[bit / 8] ^= 1 << bit % 8;
       }
     }
   }
-}
-
-// Power fails again before the first resumption's segment has replaced the earlier one.
-TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile) {
-  fuzz::SmallPair pair;
-  pair.Start(Side::kA);
-  pair.RunFor(2s);
-  const uint32_t tag = pair.Open(Side::kA).value();
-  pair.RunFor(100ms);
-  pair.Kill(Side::kA);
-  fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
-  const sctp::Tsn horizon = Recover(wal).replica->associations.table().After({})->outbound.position().horizon;
-  pair.Start(Side::kA);
-  pair.RunFor(100ms);
-  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdown, 0, sim::Writer{}.U32(sctp::Wrap(horizon).value - 1).bytes});
-  pair.RunFor(10ms);
-  wal.merge(pair.wal(Side::kA));
-
-  const auto replica = Recover(wal).replica;
-  replica->associations.PutOnProbation();
-  const sctp::Tcb& tcb = *replica->associations.table().After({});
-  ASSERT_GE(tcb.state, sctp::State::kShutdownReceived);
-  EXPECT_TRUE(tcb.probation.inbound);
 }
 
 TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
@@ -127,7 +103,7 @@ TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   }
   pair.Kill(Side::kA);
   Bytes& segment = pair.wal(Side::kA).rbegin()->second;
-  segment.resize(segment.size() / 2);  // short of what the record says
+  segment.resize(segment.size() / 2);  // short of what was revealed
   pair.Start(Side::kA);
   pair.RunFor(2s);
   ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kColdStart);
@@ -141,139 +117,38 @@ TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   EXPECT_TRUE(!found[0].remains.sound && found[1].remains.sound);
 }
 
-// The standby's disk is full, so the primary's WAL can be resumed without it.
-void FormWithSoleWal(fuzz::SmallPair& pair) {
-  pair.wal_always = pair.writes_spools = pair.disk_full = true;
-  pair.sound_disk = Side::kA;
-  pair.Form();
-}
-
-// A primary resumes from a WAL that was put back to before TSN 1, which its paused standby still has. It takes TSN 2,
-// and is then found out. Both nodes spool what they hold.
-class WalThatWasPutBack : public ::testing::Test {
- protected:
-  size_t MessagesSpooled(uint8_t first_flags, uint8_t second_flags) {
-    FormWithSoleWal(pair);
-    if (has_other_peer) {
-      const IpAddress first = std::exchange(pair.peer, *IpAddress::Parse("10.0.1.2"));
-      pair.Open(Side::kA).value();
-      pair.peer = first;
-    }
+// The paused standby still has the message that the WAL has forgotten.
+TEST(WalThatWasPutBack, LosesNoMessageThatTheStandbyHas) {
+  for (const Duration pause : {1s, 10s}) {
+    fuzz::SmallPair pair;
+    pair.wal_always = pair.writes_spools = pair.disk_full = true;
+    pair.sound_disk = Side::kA;
+    pair.Form();
     const uint32_t tag = pair.Open(Side::kA).value();
-    pair.RunFor(has_other_peer ? 1500ms : 2s);  // The record must not be renewed before the kill.
-    const auto send = [&](uint32_t tsn, uint8_t flags) {
-      const size_t sacks = pair.sacks;
-      for (int i = 0; i < 2; ++i) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | flags, 100));
-      pair.RunFor(48ms);
-      EXPECT_GT(pair.sacks, sacks);
-    };
-
+    pair.RunFor(1500ms);
     const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
-    send(1, first_flags);
+    const size_t sacks = pair.sacks;
+    for (int i = 0; i < 2; ++i) SendWhole(pair, tag, 1);
+    while (pair.sacks == sacks) pair.RunFor(1ms);
+
     pair.paused = Side::kB;
-    pair.Kill(Side::kA);
+    pair.PowerOff(Side::kA);
     pair.wal(Side::kA) = earlier;
     pair.Start(Side::kA);
-    pair.RunFor(2s);
-    if (restarts_again) {
-      pair.Kill(Side::kA);
-      pair.Start(Side::kA);
-      pair.RunFor(2s);
-    }
-    EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
-    send(2, second_flags);
-
-    pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // It knows of no SHUTDOWN.
-    pair.RunFor(2s);
-    for (int restart = 0; restart < later_restarts; ++restart) {
-      pair.Kill(Side::kA);
-      pair.Start(Side::kA);
-      pair.RunFor(2s);
-    }
+    pair.RunFor(pause);
     pair.paused.reset();
-    if (standby_stops) {
-      pair.on_link = [](Bytes& bytes) { bytes.clear(); };  // before it could say what it knows
-      pair.RunFor(500ms);
-      pair.Stop(Side::kB);
-    }
     pair.RunFor(5s);
-    return pair.spooled_messages + CountJoined(pair.spooled_fragments) + CountInMailbox();
+    if (pause == 1s) {
+      EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kTakeover);
+      EXPECT_GT(pair.node(Side::kB).store().inbound_bytes(), 0u);
+    } else {
+      EXPECT_EQ(pair.spooled_messages, 1u);
+    }
   }
-  // If the lineage has gone on.
-  size_t CountInMailbox() const {
-    const Replica& replica = *pair.node(Side::kA).copies().front();
-    if (!has_other_peer || !replica.mailboxes.Find("echo")) return 0;
-    const spool::Extract extract({nullptr, &replica.mailboxes, &replica.associations}, "echo");
-    size_t messages = 0;
-    for (uint32_t block = 1; block <= extract.blocks(); ++block) messages += extract.Block(block).messages.size();
-    return messages;
-  }
-  // In the order in which the library merges them.
-  static size_t CountJoined(std::vector<mailbox::SpoolBlock> blocks) {
-    std::ranges::sort(blocks, {}, [](const mailbox::SpoolBlock& block) { return block.fragments.front().tsn; });
-    mailbox::FragmentJoiner joiner;
-    std::optional<mailbox::SpooledMessage> joined;
-    for (const mailbox::SpoolBlock& block : blocks) joined = joiner.Add({}, block);
-    return joined && joined->message.payload.size() == 200;
-  }
-
-  fuzz::SmallPair pair;
-  bool has_other_peer = false;  // Then the word of one ends only its own association.
-  bool restarts_again = false;
-  bool standby_stops = false;
-  int later_restarts = 0;  // after it was found out
-};
-
-TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
-  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
 }
 
-TEST_F(WalThatWasPutBack, LosesNoMessageOfWhichEachNodeHasAPart) {
-  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
-}
-
-TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughTheLineageGoesOn) {
-  has_other_peer = true;
-  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
-}
-
-TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughItIsResumedTwice) {
-  has_other_peer = restarts_again = true;
-  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
-}
-
-TEST_F(WalThatWasPutBack, LosesNoMessageThatTheStandbyHasThoughItIsStoppedAsItReturns) {
-  has_other_peer = standby_stops = true;
-  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
-}
-
-TEST(HonestWal, GoesOnThoughTheStandbyHasFactsThatWereNeverSynced) {
-  fuzz::SmallPair pair;
-  FormWithSoleWal(pair);
-  const uint32_t tag = pair.Open(Side::kA).value();
-  pair.RunFor(2s);
-  const Lineage lineage = pair.node(Side::kA).status().reading.record->lineage;
-
-  pair.disk_stalls = Side::kA;
-  pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, sim::kUnordered | fuzz::kWholeMessage, 100));
-  pair.RunFor(10ms);
-  ASSERT_GT(pair.node(Side::kB).store().inbound_bytes(), 0u);
-  pair.paused = Side::kB;
-  pair.Kill(Side::kA);
-  pair.disk_stalls.reset();
-  pair.Start(Side::kA);
-  pair.RunFor(2s);
-  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
-  pair.paused.reset();
-  pair.RunFor(5s);
-  EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
-  EXPECT_EQ(pair.node(Side::kB).status().reading.record->lineage, lineage);
-  EXPECT_EQ(pair.spooled_messages, 0u);
-}
-
-// Either disk full or slow, new ids, switchovers and torn writes, with a mate that sleeps through each resumption.
-TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
-  size_t resumptions = 0;
+// Either disk full or slow, new ids, switchovers and torn writes, before both processes die.
+TEST(HonestWal, IsResumedWhateverCameBefore) {
   for (uint32_t seed = 0; seed < 40; ++seed) {
     std::mt19937 dice(seed);
     fuzz::SmallPair pair;
@@ -299,52 +174,18 @@ TEST(HonestWal, IsNeverCalledOldWhateverCameBeforeItsResumption) {
       const Side victim = primary();
       pair.disk_stalls = victim;
       talk(3ms);
-      pair.paused = Other(victim);
-      pair.Kill(victim);
+      for (const Side side : kSides) pair.Kill(side);
       if (!pair.wal(victim).empty() && dice() % 2 == 0) pair.wal(victim).rbegin()->second.push_back(0x20);
       pair.disk_stalls.reset();
       pair.disk_full = pair.arbiter_away = false;
       pair.sync_takes = 0s;
-      pair.Start(victim);
-      pair.RunFor(2s);
-      resumptions += pair.node(victim).role() == Role::kPrimary &&
-                     pair.node(victim).status().reading.record->reason == pair::Reason::kResumed;
-      pair.paused.reset();
+      for (const Side side : kSides) pair.Start(side);
+      pair.RunFor(200ms);
+      ASSERT_EQ(pair.arbiter().record->reason, pair::Reason::kResumed) << "seed " << seed;
+      ASSERT_EQ(pair.node(primary()).Describe({}, 1).size(), 1u) << "seed " << seed;
       pair.RunFor(3s);
     }
   }
-  EXPECT_GE(resumptions, 20u);
-}
-
-// The link carries the message, and nothing from the news of its sync on. The primary dies just after its SACK.
-TEST(WalThatWasPutBackAtOnce, LosesNoMessageWhoseSyncTheStandbyNeverHeardOf) {
-  fuzz::SmallPair pair;
-  FormWithSoleWal(pair);
-  const uint32_t tag = pair.Open(Side::kA).value();
-  pair.RunFor(1500ms);
-  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
-  bool is_cut = false;
-  pair.sound_sync_takes = 16ms;
-  pair.on_link = [&](Bytes& bytes) {
-    ByteView rest = bytes;
-    const auto record = TakeRecord(rest);
-    is_cut = is_cut || (record && record->type == link::Synced::kType && rest.empty());
-    if (is_cut) bytes.clear();
-  };
-  const size_t sacks = pair.sacks;
-  for (int i = 0; i < 2; ++i) SendWhole(pair, tag, 1);
-  for (int turns = 0; turns < 1000 && pair.sacks == sacks; ++turns) pair.RunFor(1ms);
-  ASSERT_TRUE(is_cut && pair.sacks > sacks);
-
-  pair.paused = Side::kB;
-  pair.Kill(Side::kA);
-  pair.on_link = [](Bytes&) {};
-  pair.wal(Side::kA) = earlier;
-  pair.Start(Side::kA);
-  pair.RunFor(2s);
-  pair.paused.reset();
-  pair.RunFor(5s);
-  EXPECT_EQ(pair.spooled_messages, 1u);
 }
 
 // The second send waits behind the first as the association ends. Its peer does not hear of that.
@@ -362,18 +203,23 @@ TEST(WalThatWasPutBackAtOnce, RevivesNoSendThatWasCalledNeverSent) {
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
   pair.Give(Side::kA, sctp::Directive::kReset, {.address = pair.peer});
   for (int turns = 0; turns < 1000 && pair.never_sent == 0; ++turns) pair.RunFor(1ms);
+  ASSERT_GT(pair.never_sent, 0u);
 
-  pair.Kill(Side::kA);
+  pair.PowerOff(Side::kA);
   pair.wal(Side::kA) = earlier;
   pair.Start(Side::kA);
-  pair.RunFor(1s);
-  EXPECT_TRUE(pair.never_sent == 0 || pair.node(Side::kA).Describe({}, 1).empty());
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_TRUE(pair.node(Side::kA).Describe({}, 1).empty());
 }
 
 class SendBehindABacklog : public ::testing::Test {
  protected:
-  void Queue() {
-    pair.Form();
+  void Queue(bool single = false) {
+    pair.configure = [=](pair::Config& config) { config.single = single; };
+    pair.Start(Side::kA);
+    if (!single) pair.Start(Side::kB);
+    pair.RunFor(1s);
     tag = pair.Open(Side::kA).value();
     pair.Bid(Side::kA, {1}, kMiB);
     pair.RunFor(100ms);
@@ -446,7 +292,7 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentIfThePeerHasAborted) {
   EXPECT_EQ(pair.never_sent, 1u);
 }
 
-TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
+TEST_F(SendBehindABacklog, IsCalledNeverSentWhileOnlyOneDiskWorksAndTheArbiterIsAway) {
   pair.wal_always = true;
   Queue();
   pair.sound_disk = Side::kB;
@@ -456,56 +302,23 @@ TEST_F(SendBehindABacklog, IsNotCalledNeverSentWhileOnlyOneDiskWorksAndTheArbite
   SendWhole(pair, tag, 1);
   pair.RunFor(100ms);
   ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kFailed);
-  EXPECT_FALSE(IsCalledNeverSentAfterAReset());
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
-// The standby has restarted, and has only its spool's word for how far the WAL was synced.
-class ProvisionalSpool : public ::testing::Test {
- protected:
-  // Returns whether the lineage goes on.
-  bool ReturnWithMark(uint64_t beyond_resumption) {
-    FormWithSoleWal(pair);
-    pair.Open(Side::kA).value();
-    pair.RunFor(1s);
-    const pair::Record record = *pair.node(Side::kA).status().reading.record;
-    for (const Side side : kSides) pair.Kill(side);
-    const pair::WalMark end = Recover(pair.wal(Side::kA)).remains.mark;
-    pair.Start(Side::kA);
-    pair.RunFor(2s);
-    EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
-
-    pair.spools = {{.lineage = record.lineage,
-                    .epoch = record.epoch,
-                    .state = spool::State::kOnDisk,
-                    .provisional = true,
-                    .wal_synced = {record.epoch, end.id, end.position + beyond_resumption}}};
-    pair.Start(Side::kB);
-    pair.RunFor(5s);
-    return pair.node(Side::kA).status().reading.record->lineage == record.lineage;
-  }
-
-  fuzz::SmallPair pair;
-};
-
-TEST_F(ProvisionalSpool, EndsALineageThatFellShortOfItsMarkAndIsKept) {
-  EXPECT_FALSE(ReturnWithMark(1));
-  EXPECT_EQ(pair.spools.size(), 1u);
+TEST_F(SendBehindABacklog, IsCalledNeverSentByALonePrimaryWithoutItsArbiter) {
+  pair.wal_always = true;
+  Queue();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.arbiter_away = true;
+  pair.RunFor(2s);
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
-TEST_F(ProvisionalSpool, IsReplacedByALineageThatReachedItsMark) {
-  EXPECT_TRUE(ReturnWithMark(0));
-  EXPECT_TRUE(pair.spools.empty());
-}
-
-TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughTheLineageGoesOn) {
-  has_other_peer = true;
-  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
-}
-
-TEST_F(WalThatWasPutBack, LosesNoSplitMessageThoughThePrimaryRestartsAfterItsAssociationHasEnded) {
-  has_other_peer = true;
-  later_restarts = 2;
-  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
+TEST_F(SendBehindABacklog, IsCalledNeverSentByASingleGateway) {
+  pair.wal_always = true;
+  Queue(/*single=*/true);
+  EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
 }  // namespace

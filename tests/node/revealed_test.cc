@@ -1,4 +1,4 @@
-// What a machine's note of how much it has revealed adds to its WAL.
+// A log is resumed only if the machines' notes prove that it has all that was revealed.
 #include "wal_fixture.h"
 
 namespace hitless::node {
@@ -19,101 +19,169 @@ class AfterARestart : public WalOnDisk {
     pair.RunFor(200ms);
   }
   pair::Reason reason() { return pair.node(Side::kA).status().reading.record->reason; }
-  // The peer has had nothing yet, and says so whenever it is asked.
   Duration WaitOfANewSend() {
-    bool is_sent = false, is_asked = true;
-    const uint32_t first_tsn = pair.initial_tsn();
+    bool is_sent = false;
     pair.on_packet = [&](Side, const sim::Packet& packet) {
-      for (const sim::Chunk& chunk : packet.chunks) {
-        if (chunk.type == sim::ChunkType::kData)
-          (sim::Reader{chunk.value}.U32() == first_tsn ? is_sent : is_asked) = true;
-      }
+      for (const sim::Chunk& chunk : packet.chunks)
+        is_sent |= chunk.type == sim::ChunkType::kData && sim::Reader{chunk.value}.U32() == pair.initial_tsn();
     };
     pair.Bid(Side::kA, {2}, kMiB);
     pair.RunFor(100ms);
     const AssociationId id = pair.node(Side::kA).Describe({}, 1).at(0).id;
     pair.FromApplication(Side::kA, mailbox::frame::Send{{1}, {id, 0, AsBytes("new")}});
     Duration waited{};
-    for (; !is_sent && waited < 10s; waited += 8ms, pair.RunFor(8ms)) {
-      const Bytes sack = sim::Writer{}.U32(first_tsn - 1).U32(65536).U16(0).U16(1).U32(first_tsn - (1u << 24)).bytes;
-      if (std::exchange(is_asked, false)) pair.FromPeer(Side::kA, tag, {sim::ChunkType::kSack, 0, sack});
-    }
+    for (; !is_sent && waited < 10s; waited += pair.tick) pair.RunFor(pair.tick);
     pair.on_packet = [](Side, const sim::Packet&) {};
     return waited;
   }
 };
 
-TEST_F(AfterARestart, OfBothProcessesNewSendsWaitForNoQuietTime) {
-  pair.recalls_revealed = true;
+TEST_F(AfterARestart, OfBothProcessesNewSendsLeaveAtOnce) {
   Serve(/*single=*/false);
-  Restart({Side::kA, Side::kB});
-  ASSERT_EQ(reason(), pair::Reason::kResumed);
-  EXPECT_LT(WaitOfANewSend(), 500ms);
+  for (int crash = 0; crash < 2; ++crash) {
+    Restart({Side::kA, Side::kB});
+    ASSERT_EQ(reason(), pair::Reason::kResumed);
+  }
+  EXPECT_LT(WaitOfANewSend(), 100ms);
 }
 
-TEST_F(AfterARestart, ThatLeavesNoNoteNewSendsWaitForTheQuietTime) {
-  Serve(/*single=*/false);
-  Restart({Side::kA, Side::kB});
-  ASSERT_EQ(reason(), pair::Reason::kResumed);
-  const Duration waited = WaitOfANewSend();
-  EXPECT_TRUE(3s < waited && waited < 6s) << Milliseconds(waited);
+TEST_F(AfterARestart, OfBothProcessesAtAnyMomentOfAChangeOfRolesTheLineageGoesOn) {
+  for (int moment = 0; moment < 32; ++moment) {
+    fuzz::SmallPair site;
+    site.wal_always = true;
+    site.sync_takes = 16ms;
+    site.Form();
+    site.Open(Side::kA);
+    site.RunFor(3s);
+    const Lineage lineage = site.arbiter().record->lineage;
+    moment % 2 == 0 ? site.Kill(Side::kA) : void(site.Switchover(Side::kA));
+    site.RunFor(moment / 2 * site.tick);
+    for (const Side side : kSides) site.Kill(side);
+    site.Form();
+    EXPECT_EQ(site.arbiter().record->reason, pair::Reason::kResumed) << moment;
+    EXPECT_EQ(site.arbiter().record->lineage, lineage) << moment;
+  }
 }
 
-TEST_F(AfterARestart, InTheQuietTimeOfAnEarlierOneNewSendsStillWait) {
+TEST_F(AfterARestart, OfASingleGatewaysProcessItsWalIsResumed) {
   Serve(/*single=*/true);
   Restart({Side::kA});
-  pair.recalls_revealed = true;
-  Restart({Side::kA});
-  ASSERT_EQ(reason(), pair::Reason::kResumed);
-  EXPECT_GT(WaitOfANewSend(), 3s);
+  EXPECT_EQ(reason(), pair::Reason::kResumed);
 }
 
-TEST_F(AfterARestart, ASingleGatewayResumesNoWalThatWasPutBack) {
-  pair.recalls_revealed = true;
+TEST_F(AfterARestart, TheMatesLogIsResumedInPlaceOfOneThatWasPutBackOrLost) {
+  Serve(/*single=*/false);
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  const size_t held = pair.node(Side::kA).store().inbound_bytes();
+  pair.wal(Side::kA) = earlier;
+  Restart({Side::kA, Side::kB});
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.RunFor(2s);
+  pair.wal(Side::kB).clear();
+  Restart({Side::kA, Side::kB});
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_EQ(pair.node(Side::kA).store().inbound_bytes(), held);
+}
+
+// The parameter is whether the machines boot, and so lose their notes.
+class AfterARollback : public AfterARestart, public testing::WithParamInterface<bool> {
+ protected:
+  void Fail(Side side) { GetParam() ? pair.PowerOff(side) : pair.Kill(side); }
+  void ExpectReportedRestart(std::initializer_list<Side> sides) {
+    int alarms = 0;
+    pair.on_event = [&](std::string_view event) { alarms += event == "wal_unproven" || event == "wal_rolled_back"; };
+    for (const Side side : kSides) Fail(side);
+    Restart(sides);
+    for (int step = 0; step < 100; ++step, pair.RunFor(100ms)) ASSERT_NE(reason(), pair::Reason::kResumed);
+    EXPECT_EQ(reason(), pair::Reason::kColdStart);
+    EXPECT_GE(pair.spooled_messages, 2u);
+    EXPECT_EQ(pair.exact_spools, 0u);
+    EXPECT_GT(alarms, 0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Boots, AfterARollback, testing::Bool());
+
+TEST_P(AfterARollback, ASingleGatewayResumesNoWalThatWasPutBack) {
   Serve(/*single=*/true);
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
   ASSERT_TRUE(IsSackedWithin(100ms));
   pair.wal(Side::kA) = earlier;
-  Restart({Side::kA});
-  EXPECT_NE(reason(), pair::Reason::kResumed);
+  ExpectReportedRestart({Side::kA});
   EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
-TEST_F(AfterARestart, ASingleGatewayServesNoLineageThatItHasEnded) {
-  pair.recalls_revealed = true;
+TEST_P(AfterARollback, ASingleGatewayServesNoLineageThatItHasEnded) {
   Serve(/*single=*/true);
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
   pair.wal(Side::kA).clear();
   Restart({Side::kA});
   pair.wal(Side::kA) = earlier;
-  Restart({Side::kA});
-  EXPECT_NE(reason(), pair::Reason::kResumed);
+  ExpectReportedRestart({Side::kA});
 }
 
-TEST_F(AfterARestart, APairResumesNoLogsThatWereBothPutBack) {
-  pair.recalls_revealed = true;
+TEST_P(AfterARollback, APairResumesNoLogsThatWereBothPutBack) {
   Serve(/*single=*/false);
   const pair::Reading record = pair.arbiter();
   const std::array earlier{pair.wal(Side::kA), pair.wal(Side::kB)};
   ASSERT_TRUE(IsSackedWithin(100ms));
   for (const Side side : kSides) pair.wal(side) = earlier[Index(side)];
   pair.arbiter() = record;
-  Restart({Side::kA, Side::kB});
-  pair.RunFor(5s);
-  EXPECT_EQ(reason(), pair::Reason::kColdStart);
+  ExpectReportedRestart({Side::kA, Side::kB});
 }
 
-TEST_F(AfterARestart, ALonePrimaryResumesNoWalThatWasPutBack) {
-  pair.recalls_revealed = true;
+TEST_P(AfterARollback, APairResumesNoLogThatWasPutBackBesideALateOne) {
+  Serve(/*single=*/false);
+  const pair::Reading record = pair.arbiter();
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+  pair.disk_stalls = Side::kB;
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  pair.Kill(Side::kB);
+  pair.disk_stalls.reset();
+  pair.wal(Side::kA) = earlier;
+  pair.arbiter() = record;
+  ExpectReportedRestart({Side::kA, Side::kB});
+}
+
+// The send may stay in the network for any time, so its TSN must never be used again.
+TEST_P(AfterARollback, ALonePrimaryResumesNoWalThatHasForgottenASend) {
   Serve(/*single=*/false);
   pair.Kill(Side::kB);
   ASSERT_TRUE(IsSackedWithin(1s));
   const pair::Reading record = pair.arbiter();
   const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
-  ASSERT_TRUE(IsSackedWithin(100ms));
+  ASSERT_LT(WaitOfANewSend(), 100ms);
   pair.wal(Side::kA) = earlier;
   pair.arbiter() = record;
-  Restart({Side::kA});
+  ExpectReportedRestart({Side::kA});
+}
+
+TEST_P(AfterARollback, OfTheArbiterNoWalIsResumedWhoseStandbyTookOverWithABadDisk) {
+  Serve(/*single=*/false);
+  pair.sound_disk = Side::kA;
+  pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(100ms));
+  const pair::Reading record = pair.arbiter();
+  Fail(Side::kA);
+  pair.disk_full = false;
+  pair.RunFor(5s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.arbiter() = record;
+  ExpectReportedRestart({Side::kA});
+}
+
+TEST_P(AfterARollback, OfTheArbiterAndTheSuccessorsWalNoLogIsResumed) {
+  Serve(/*single=*/false);
+  const pair::Reading record = pair.arbiter();
+  const fuzz::SmallPair::Wal earlier = pair.wal(Side::kB);
+  pair.Kill(Side::kA);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  Fail(Side::kB);
+  pair.arbiter() = record;
+  pair.wal(Side::kB) = earlier;
+  Restart({Side::kA, Side::kB});
   pair.RunFor(5s);
   EXPECT_EQ(reason(), pair::Reason::kColdStart);
 }

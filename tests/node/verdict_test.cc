@@ -89,25 +89,10 @@ TEST_F(Verdict, FullDiskIsAFlawUntilThereIsRoom) {
   ExpectProtected(true);
 }
 
-TEST_F(Verdict, PairIsNotProtectedWhileNewSendsWaitForTheQuietTime) {
+TEST_F(Verdict, PairIsProtectedAsSoonAfterAResumptionAsAfterAnyStart) {
   ResumeFromTheWalAndBeginToPair();
   pair.RunFor(3s);
   ASSERT_TRUE(IsSacked(Side::kA));
-  ExpectProtected(false);
-  EXPECT_FALSE(pair.node(Side::kA).status().verdict.AllowsSwitchover());
-  pair.RunFor(2s);
-  ExpectProtected(true);
-}
-
-TEST_F(Verdict, QuietTimeHoldsUpNoStopAndEndsThoughThePeerNeverAnswers) {
-  ResumeFromTheWalAndBeginToPair();
-  pair.RunFor(2s);
-  ASSERT_TRUE(pair.node(Side::kA).status().verdict.Fails(Side::kB, pair::Check::kQuietTime));
-  pair.Stop(Side::kA);
-  pair.RunFor(500ms);
-  EXPECT_TRUE(IsSacked(Side::kB));
-  Restart(Side::kA);
-  pair.RunFor(2s);
   ExpectProtected(true);
 }
 

@@ -191,24 +191,14 @@ class OldWal : public WalOnDisk {
     const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
     pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
     pair.RunFor(30ms);
-    seen = position(Side::kA).offered;
     pair.Kill(Side::kA);
     pair.wal(Side::kA) = earlier;
-  }
-  void Resume() {
-    pair.Start(Side::kA);
-    pair.RunFor(1s);
-    ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
-    ASSERT_LT(position(Side::kA).offered, seen);
   }
   void EndLineage() {
     pair.Start(Side::kB);
     pair.RunFor(5s);
     ASSERT_EQ(pair.node(Side::kB).status().reading.record->reason, pair::Reason::kColdStart);
   }
-  mailbox::Position position(Side side) { return pair.node(side).copies().front()->mailboxes.PositionOf("echo"); }
-
-  mailbox::DeliveryNumber seen;
 };
 
 TEST_F(OldWal, MakesNoExactSpool) {
@@ -217,28 +207,6 @@ TEST_F(OldWal, MakesNoExactSpool) {
   pair.RunFor(1s);
   EXPECT_GT(pair.spooled_bytes, 0u);
   EXPECT_EQ(pair.exact_spools, 0u);
-}
-
-TEST_F(OldWal, ThatWasResumedLeavesNoExactSpoolEither) {
-  Resume();
-  pair.paused = Side::kA;
-  EndLineage();
-  pair.paused.reset();
-  pair.RunFor(1s);
-  EXPECT_GT(pair.spooled_bytes, 0u);
-  EXPECT_EQ(pair.exact_spools, 0u);
-}
-
-TEST_F(OldWal, HasWhatItForgotOfferingFlaggedThoughTheRolesChangeFirst) {
-  Resume();
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
-  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
-  pair.RunFor(3s);
-  pair.Bid(Side::kB, {2}, /*credit=*/0);
-  pair.RunFor(1s);
-  ASSERT_EQ(position(Side::kB).owner.value, 2u);
-  EXPECT_GE(position(Side::kB).maybe_seen, seen);
 }
 
 class WalBesideItsStandby : public WalOnDisk {
@@ -311,64 +279,19 @@ TEST_F(WalOfAFormerPrimary, OfAnEarlierVersionIsNotResumedByASingleGateway) {
   EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
-// Each case leaves only one sign that a pair wrote it, or none.
-class WalOfAnEarlierVersion : public WalOnDisk {
- protected:
-  WalOfAnEarlierVersion() { pair.wal_always = true; }
-  void BeSingle() {
-    pair.configure = [](pair::Config& config) { config.single = true; };
-    pair.configure_sctp = [](sctp::Config& config) { config.addresses[Index(Side::kB)].clear(); };
-  }
-  void StartSingle() {
-    BeSingle();
-    pair.Start(Side::kA);
-    pair.RunFor(1s);
-  }
-  bool IsResumed(bool had_mate = false) {
-    for (const Side side : kSides) pair.Kill(side);
-    pair.Start(Side::kA);
-    if (had_mate) pair.RecallMate(Side::kA);
-    pair.RunFor(1s);
-    return pair.node(Side::kA).status().reading.record->reason == pair::Reason::kResumed;
-  }
-};
-
-TEST_F(WalOfAnEarlierVersion, IsResumedByTheSingleGatewayThatWroteIt) {
-  StartSingle();
-  ReceiveTwoMessages();
-  ForgetHomes();
-  EXPECT_TRUE(IsResumed());
-}
-
-TEST_F(WalOfAnEarlierVersion, IsNotResumedOnAMachineThatHasHadAMate) {
-  StartSingle();
-  ReceiveTwoMessages();
-  ForgetHomes();
-  EXPECT_FALSE(IsResumed(/*had_mate=*/true));
-}
-
-TEST_F(WalOfAnEarlierVersion, AloneIsDoubted) {
-  StartSingle();
-  EXPECT_TRUE(IsResumed(/*had_mate=*/true));
-}
-
-TEST_F(WalOfAnEarlierVersion, IsNotResumedWithoutAnAssociationToShowWhoWroteIt) {
-  pair.Form();
-  ForgetHomes();
-  BeSingle();
-  EXPECT_FALSE(IsResumed());
-}
-
-TEST_F(WalOfAnEarlierVersion, IsNotResumedByASingleGatewayThatHasTakenTheMatesAddressToo) {
-  pair.Form();
-  ASSERT_TRUE(pair.Open(Side::kB));
+// It keeps no note, so the one that it leaves in place is out of date.
+TEST_F(WalOnDisk, OfAnEarlierVersionIsSpooledWhole) {
+  pair.wal_always = true;
+  pair.configure = [](pair::Config& config) { config.single = true; };
+  pair.Start(Side::kA);
   pair.RunFor(1s);
+  ReceiveTwoMessages();
+  pair.Kill(Side::kA);
   ForgetHomes();
-  BeSingle();
-  pair.configure_sctp = [](sctp::Config& config) {
-    config.addresses[Index(Side::kA)].push_back(std::exchange(config.addresses[Index(Side::kB)], {}).front());
-  };
-  EXPECT_FALSE(IsResumed());
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kColdStart);
+  EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
 // To A it looks as if nobody had taken over. But its WAL is not resumed without the mate's.

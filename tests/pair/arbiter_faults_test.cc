@@ -521,13 +521,14 @@ TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedIfTheStandbysNextProcessIsHe
   ExpectProtectionUnder(RoleOf(a_) == Role::kPrimary ? *a_ : *b_);
 }
 
-// Only the WAL knows that there was another store. WalAfterARestoration shows that a real one does.
+// Only the note knows that there was another store. WalAfterARestoration shows that a real one does.
 TEST_F(ArbiterThatReturnsToThePrimary, IsNotBelievedAfterBothHaveRestarted) {
   const Record& record = *former_.record;
   const uint64_t home = a_->arbiter.record()->home();
   a_ = std::make_unique<Machine>(world_, Side::kA);
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  a_->membership.Inherit({record.lineage, record.epoch, record.wal, true, home});
+  a_->revealed = {.lineage = record.lineage, .home = home, .self = record.primary.incarnation};
+  a_->membership.Inherit({record.lineage, record.epoch, /*from_wal=*/true, true, home, LogStamp{record.epoch}});
   Run(5s);
   EXPECT_NE(world_.store.record->reason, Reason::kResumed) << "what the standby served is undone";
 }

@@ -336,19 +336,15 @@ TEST_F(Pair, RecordThatIsOnlyUnconfirmedIsNotConfirmedByAnEarlierEmptyReading) {
 TEST(IsLastWholeState, OnlyOfTheLastEpochAndNeverOfAWal) {
   const Lineage ended{.first_epoch = {1}};
   const Record cold_start{.epoch = {5}, .lineage = {.first_epoch = {3}}, .former = FormerLineage{ended, {7, 10}}};
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, true}, cold_start));
-  EXPECT_TRUE(IsLastWholeState({ended, {2}, {kNoWal}, true}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {kNoWal}, false}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {1}, {kNoWal}, true}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 9}, true}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {8, 10}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, /*from_wal=*/true, true}, cold_start));
+  EXPECT_TRUE(IsLastWholeState({ended, {2}, /*from_wal=*/false, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, /*from_wal=*/false, false}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {1}, /*from_wal=*/false, true}, cold_start));
 }
 
 TEST_F(Pair, RecordOfALaterLineageStillShowsThatAWalWasTakenOverFrom) {
-  Remains wal{.lineage = world_.store.record->lineage,
-              .epoch = world_.store.record->epoch,
-              .mark = world_.store.record->wal,
-              .sound = true};
+  Remains wal{
+      .lineage = world_.store.record->lineage, .epoch = world_.store.record->epoch, .from_wal = true, .sound = true};
   a_->running = false;
   Run(100ms);
   b_ = std::make_unique<Machine>(world_, Side::kB);
@@ -615,26 +611,27 @@ TEST_F(Pair, EmptyNodeColdStartsOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly)
   EXPECT_EQ(RoleOf(a_), Role::kStandby);
 }
 
-TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheWalThatTheRecordNames) {
+TEST_F(Pair, RestartedLonePrimaryResumesOnlyAWalThatItsNoteProves) {
   b_->running = false;
   Run(100ms);
-  world_.store.record->wal.position = 10;
   const Reading alone = world_.store;
   const Record& record = *alone.record;
-  const auto restart_with = [&](WalMark mark, bool sound) {
+  const auto restart_with = [&](std::optional<LogStamp> reach, Incarnation noted) {
     world_.store = alone;
     a_ = std::make_unique<Machine>(world_, Side::kA);
-    a_->membership.Inherit({record.lineage, record.epoch, mark, sound});
+    a_->revealed = {.lineage = record.lineage, .home = record.home(), .self = noted, .stamp = {record.epoch, 10}};
+    a_->membership.Inherit({.lineage = record.lineage, .epoch = record.epoch, .from_wal = true, .reach = reach});
     Run(50ms);
     if (world_.store.record->knocked) Run(kUnansweredKnock);
     EXPECT_EQ(RoleOf(a_), Role::kPrimary);
     EXPECT_EQ(a_->spooled.has_value(), world_.store.record->lineage != record.lineage);
     return world_.store.record->reason;
   };
-  EXPECT_EQ(restart_with({record.wal.id, 12}, true), Reason::kResumed);
-  EXPECT_EQ(restart_with({record.wal.id, 9}, true), Reason::kColdStart);
-  EXPECT_EQ(restart_with({record.wal.id, 12}, false), Reason::kColdStart);
-  EXPECT_EQ(restart_with({record.wal.id + 1, 12}, true), Reason::kColdStart);
+  const Incarnation named = record.primary.incarnation;
+  EXPECT_EQ(restart_with(LogStamp{record.epoch, 10}, named), Reason::kResumed);
+  EXPECT_EQ(restart_with(LogStamp{record.epoch, 9}, named), Reason::kColdStart);
+  EXPECT_EQ(restart_with(std::nullopt, named), Reason::kColdStart);
+  EXPECT_EQ(restart_with(LogStamp{record.epoch, 12}, named.next()), Reason::kColdStart);
 }
 
 }  // namespace

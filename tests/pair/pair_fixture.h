@@ -66,6 +66,7 @@ struct Machine {
   Duration disk_delay{};
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
   bool holds_released = true;
+  Revealed revealed;
   bool proven_stale = false;
   Epoch later_lineage_began;
   std::optional<LineageEnd> spooled;
@@ -121,6 +122,7 @@ class Pair : public testing::Test {
       progress.follower->is_starved = other.lag.is_starved;
       progress.follower->overfull = other.lag.overfull;
     }
+    progress.revealed = self.revealed;
     progress.proven_stale = self.proven_stale;
     progress.later_lineage_began = self.later_lineage_began;
     if (self.peers_answer) {

@@ -194,21 +194,6 @@ TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
   EXPECT_EQ(outcomes, (std::vector{kUnknown, kUnknown, kUnknown, kNeverSent, kNeverSent}));
 }
 
-// The peer may still have the association, and a WAL that was put back would send them.
-TEST_P(Sending, NoneIsCalledNeverSentOnTheWordOfIcmpWhileThereIsAWal) {
-  Connect();
-  ProveStandbysPaths();
-  MaybeHandOver();
-  Send(5, 1400);
-  peer.Take();
-  const SentPacket data = peer.LastPacketWith(kData);
-  gateway.engine().SetRevival(Revival::kPossible);
-  gateway.engine().OnProtocolUnreachable(gateway.now(), {data.route, data.bytes});
-  gateway.Flush();
-  ASSERT_EQ(inbox().failed_sends.size(), 5u);
-  for (const auto& [send, outcome] : inbox().failed_sends) EXPECT_EQ(outcome, SendOutcome::kUnknown);
-}
-
 TEST_P(Sending, ProbeOfAClosedWindowThatGetsNoAnswerCountsAgainstItsPath) {
   Connect();
   MaybeHandOver();

@@ -73,7 +73,13 @@ absl::Status Gateway::Start() {
     if (!watch.ok()) return watch.status();
     death_watch_ = *std::move(watch);
   }
-  node_.RecallRevealed(revealed_.Open(config_.run_dir, config_.state_dir, Now()));
+  if (const auto note = revealed_.Open(config_.run_dir); note.ok()) {
+    node_.RecallRevealed(*note);
+  } else {
+    log_.Write(Severity::kAlarm, "no_resumption",
+               "The gateway " + std::string(note.status().message()) +
+                   ", so it will not resume its WAL after a crash. Put `run_dir` on a tmpfs with room.");
+  }
   absl::Status status = wal_.Recover(
       [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
       [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });

@@ -77,7 +77,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void SwitchArbiter() override { Dispose(std::exchange(arbiter_, std::exchange(next_arbiter_, nullptr))); }
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
-  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) override { revealed_.Write(lineage, stamp); }
+  void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
     wal_.Restock();

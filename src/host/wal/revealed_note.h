@@ -1,24 +1,25 @@
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <filesystem>
 
-#include "base/names.h"
-#include "node/revealed.h"
+#include "pair/revealed.h"
 
 namespace hitless::host {
 
-// Keeps node::Revealed from one process to the next, in a page that is mapped from the run folder. So a note costs a
-// few stores, and no system call. It keeps none unless that folder is in memory, since a disk could hold up those
-// stores.
+// Keeps pair::Revealed from one process to the next, in a page that is mapped from the run folder. So a note costs a
+// few stores, and no system call. The page is never on a disk, which could hold up those stores, outlast a boot, or be
+// put back. If the run folder is on one, it has only a link to a page in /dev/shm.
 class RevealedNote {
  public:
   RevealedNote() = default;
   RevealedNote(const RevealedNote&) = delete;
   ~RevealedNote();
 
-  // Returns what earlier processes have left. Both folders must be ours.
-  node::Revealed Open(const std::filesystem::path& run_dir, const std::filesystem::path& state_dir, Instant now);
-  void Write(const Lineage& lineage, pair::LogStamp stamp);
+  // Returns what earlier processes have left. After a failure it keeps no note, and has removed any earlier one.
+  absl::StatusOr<pair::Revealed> Open(const std::filesystem::path& run_dir);
+  void Write(const pair::Revealed& revealed);
 
  private:
   struct Page;

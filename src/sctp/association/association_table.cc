@@ -187,27 +187,17 @@ void AssociationTable::Enqueue(Entry& entry, AssociationId id) {
 void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
   const AssertionsThrow never(false);
   const AssociationId id = tcb.id;
-  if ((ending.objection || ending.lets_peer_close) && tcb.state != State::kCookieWait) {
+  if (ending.objection && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);
     const Route route = RouteOf(tcb, association ? association->paths().Best() : Paths(context_, tcb).Best());
     Bundler bundler(context_, tcb);
-    if (ending.objection) {
-      bundler.AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
-    } else {
-      bundler.AddChunk(route, wire::ChunkType::kShutdownAck);
-    }
+    bundler.AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
   }
   Report(tcb, ending);
   context_.work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
-  const Revival revival = ending.peer_has_ended_it() ? Revival::kImpossible : context_.revival;
-  const bool has_unsent = tcb.outbound.position().horizon < tcb.outbound.position().next;
-  const bool is_irrevocable = revival == Revival::kPreventable && has_unsent;
-  context_.has_irrevocable_end |= is_irrevocable;
-  const bool may_be_undone = revival != Revival::kImpossible && !is_irrevocable;
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), may_be_undone,
-              ending.unconfirmed);
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed);
   on_closed_(id);
 }
 

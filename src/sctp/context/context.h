@@ -58,13 +58,9 @@ struct Context {
   Instant last_samples_at = kLongAgo;  // see GiveRoundTripSamples
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
-  std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
-  bool condemned = false;
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};
-  Revival revival = Revival::kImpossible;
-  bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
   ReceiveMemory memory{config, store, startup.limits_may_have_fallen};
@@ -75,7 +71,6 @@ struct Context {
   bool MatesAddressIsUsable() const { return mate_serves_since != kNever || holds_mates_address; }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
-  Instant quiet_until() const { return started + startup.quiet_time; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},
@@ -111,9 +106,6 @@ struct Context {
     ++counters.malformed_packets;
     Complain("malformed_packet", what, route);
   }
-  // The peer of an association on probation has shown that the WAL was not the latest. It may be lying, so that ends
-  // only its association. The whole state is condemned once a second peer agrees, or if there is no other.
-  [[nodiscard]] Outcome Accuse(const Tcb& witness, std::string_view testimony);
 };
 
 // Such as "association 7 (192.0.2.1 port 2905)", with the peer's name before the address if it has one.

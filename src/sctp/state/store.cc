@@ -18,22 +18,6 @@ bool Store::Apply(const Fact& fact) {
   return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
 }
 
-void Store::PutOnProbation() {
-  for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
-    // What an earlier resumption left unproven stays so, whatever has been said since.
-    Probation& probation = table_.Find(tcb->id)->probation;
-    probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
-    if (probation.inbound) probation.gaps_until = tcb->inbound.received.cumulative() + ReceivedTsns::kMaxAhead;
-    probation.outbound = probation.outbound || !tcb->has_said_goodbye();
-  }
-}
-
-// Even an earlier resumption of this same WAL may have given some out, so the step is random.
-void Store::SkipForgottenIds(Random& random) {
-  next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);
-  first_since_wal_ = next_id_;
-}
-
 bool Store::On(const Founded& fact) {
   if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;
   secret_ = fact.secret;
@@ -217,7 +201,6 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
                  .queued = tcb->outbound.bytes(),
                  .buffer = tcb->group.send_buffer,
                  .open = tcb->state == State::kEstablished,
-                 .on_probation = tcb->probation.outbound,
                  .last_queued = position.last_queued,
                  .last_confirmed = position.last_confirmed};
 }

@@ -20,9 +20,6 @@ class Store {
   // The same, for a caller that knows which kind it has.
   [[nodiscard]] bool Apply(const auto& fact) { return On(fact); }
 
-  // For a store that was recovered from a WAL, before it has a follower.
-  void PutOnProbation();
-  void SkipForgottenIds(Random& random);
   // At the end of a snapshot.
   void RestateOrphans(Orphans orphans) { orphans_ = std::move(orphans); }
 
@@ -41,8 +38,7 @@ class Store {
     uint16_t streams = 0;
     size_t queued = 0;  // in Charge() units, like the buffer
     size_t buffer = 0;
-    bool open = false;          // still takes sends
-    bool on_probation = false;  // the queue may hold sends whose confirmation the user has had, and we have forgotten
+    bool open = false;  // still takes sends
     RequestNumber last_queued;
     RequestNumber last_confirmed;
   };
@@ -74,7 +70,7 @@ class Store {
   AssociationId next_id() const { return next_id_; }
   // A WAL may have forgotten sends to the associations before this one. It is zero if the lineage was never resumed.
   AssociationId first_since_wal() const { return first_since_wal_; }
-  bool was_resumed() const { return first_since_wal_ != AssociationId{}; }  // from a WAL, at any time in this lineage
+  bool was_resumed() const { return first_since_wal_ != AssociationId{}; }  // by version 1, which had no proof
 
   // Where a peer may still have an association of a lineage that was lost. Each goes when one of ours comes up there.
   const absl::btree_set<PeerEndpoint>& leftovers() const { return leftovers_; }
@@ -150,6 +146,6 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb);
 // because the peer has been told that we have it.
 // `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false, AbortCause cause = {},
-                 bool may_be_undone = false, bool unconfirmed = false);
+                 bool unconfirmed = false);
 
 }  // namespace hitless::sctp

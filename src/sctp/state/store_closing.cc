@@ -17,7 +17,7 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb) {
 }
 
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt, AbortCause cause,
-                 bool may_be_undone, bool unconfirmed) {
+                 bool unconfirmed) {
   const bool gaps_in_doubt =
       reason != CloseReason::kShutdown && tcb.inbound.received.cumulative() < tcb.probation.gaps_until;
   const Closed closed{.id = tcb.id,
@@ -25,7 +25,6 @@ void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in
                       .inbound_may_be_missing = in_doubt || tcb.probation.inbound || gaps_in_doubt || !tcb.held.empty(),
                       .horizon_unknown = in_doubt || tcb.probation.outbound,
                       .cause = std::move(cause),
-                      .may_be_undone = may_be_undone,
                       .unconfirmed = unconfirmed};
   for (const Extent extent : StrandedMessages(tcb)) recorder.Record(MessageAssembled{tcb.id, extent});
   recorder.Record(closed);

@@ -18,8 +18,8 @@ struct InboundPosition {
   static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
 };
 
-// A WAL that was put back or cut short looks whole. So each direction of an association that is resumed from one is
-// on probation, until the peer shows that it stands where the WAL says.
+// Only version 1 sets this, for an association that it has resumed from a WAL which may have been old. If that ends
+// before its peer has been heard in each direction, its `Down` says that messages may be missing.
 struct Probation {
   bool inbound = false;   // until the cumulative TSN advances: the peer would not send that TSN if we had SACKed it
   bool outbound = false;  // until the next HorizonMoved

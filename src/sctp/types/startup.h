@@ -7,18 +7,7 @@
 
 namespace hitless::sctp {
 
-// The longest that we take a packet to live. A router holds one for 3 s while it asks for the next hop's address.
-inline constexpr Duration kLongestPacketLife = 4s;
-
 using Ways = std::set<std::pair<IpAddress, IpAddress>>;  // each from an address of ours to one of a peer's
-
-// Whether an association that this side ends could come back, if somebody put a WAL back. Its peer may never hear of
-// the end, and would then take the sends that were waiting.
-enum class Revival : uint8_t {
-  kImpossible,   // There is no WAL.
-  kPreventable,  // The node can see to it that no WAL without that end is resumed, before any output tells of it.
-  kPossible,
-};
 
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
 struct Startup {
@@ -27,9 +16,6 @@ struct Startup {
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool has_predecessor = false;  // in this lineage, whose cookies are good
-  bool from_wal = false;
-  // For so long, DATA that a WAL has forgotten may still be in the network. No association on probation uses a new TSN.
-  Duration quiet_time{};
   // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor
   // that lives. So we know where each peer stands, and no peer waits to hear from us.
   bool missed_no_packets = false;

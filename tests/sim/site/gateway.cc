@@ -478,9 +478,11 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
   });
 }
 
-void Gateway::NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) {
-  machine_.revealed = {lineage, stamp, machine_.revealed.known_since};
-  if (stamp != pair::LogStamp{}) machine_.around.copies.OnRevealed(*this, lineage, stamp);
+// Only a primary notes an index of its own epoch.
+void Gateway::NoteRevealed(const pair::Revealed& note) {
+  machine_.revealed = note;
+  const bool reveals = role() == node::Role::kPrimary && note.stamp > pair::LogStamp{note.epoch};
+  if (reveals) machine_.around.copies.OnRevealed(*this, note.lineage, note.stamp);
 }
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {

@@ -96,7 +96,7 @@ class Gateway final : public Program, private node::Environment {
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void TryDisk(size_t room) override;
   void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
-  void NoteRevealed(const Lineage& lineage, pair::LogStamp stamp) override;
+  void NoteRevealed(const pair::Revealed& note) override;
   void SyncWalRemovals(uint64_t ticket) override;
   void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}

@@ -23,7 +23,6 @@ Machine::Machine(Surroundings surroundings, Place place, node::Config config, Lo
       clock(clock),
       disk(around.run, {[this](uint64_t ticket) { gateway()->OnWalSynced(ticket); },
                         [this](uint64_t segment) { gateway()->OnWalFailed(segment); }}),
-      revealed{.known_since = now()},
       fenced_(fenced),
       has_side_(place != Place::kMachineC) {}
 
@@ -78,7 +77,7 @@ void Machine::PowerOff() {
 }
 
 void Machine::PowerOn() {
-  if (!std::exchange(powered_, true)) revealed = {.known_since = now()};
+  if (!std::exchange(powered_, true)) revealed = {};
   around.fabric.SetPower(place, true);
 }
 

@@ -4,7 +4,7 @@
 
 #include "check/circumstances.h"
 #include "node/config.h"
-#include "node/revealed.h"
+#include "pair/revealed.h"
 #include "site/defects.h"
 #include "site/processor.h"
 #include "site/walls.h"
@@ -68,7 +68,7 @@ class Machine {
   node::Config config;
   const LocalClock clock;
   Disk disk;
-  node::Revealed revealed;  // since its boot
+  pair::Revealed revealed;  // since its boot
   Processor processor;
   std::optional<ConnectionTracking> firewall;
   Instant fence = kLongAgo;

@@ -315,7 +315,8 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   const bool is_stateless = tcb == nullptr || (sctp::HasCarriedNothing(*tcb) && peer.any.rows[0].IsSilentToBoth());
   const auto send_round = [&](const sctp::Tcb* on, const Way& way, pair::ProbeTally& tally) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
-    if (tally.failures() > 0) Send(store, on, peer, way, /*full_size=*/false);
+    const bool any_size_will_do = &tally == &peer.from_mates_address;
+    if (tally.failures() > 0 || any_size_will_do) Send(store, on, peer, way, /*full_size=*/false);
     tally.OnSent(watch, context_.mate.extra_timeout());
     return true;
   };

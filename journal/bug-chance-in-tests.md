@@ -34,3 +34,6 @@ Two other sources of chance went with it:
 **Left as they are.** A longer `suspect_after_ms` would steady the drills on a host that freezes, but it would change a fault test's timing.
 `m3ua` and `exec_relays` run alone, so no core is better than another for their guest. The simulator's seeds give other runs after any change, and
 what fails then is a bug.
+
+**A slow router.** `test_repeated_trials_move_no_role*slow_to_give*` failed once in `make test` at 0cd35284 by a needless switchover, and then in none of 24 runs. Its log shows that the router was made slow within
+some tens of milliseconds of the start's own trial. If that give-back was still due, two delays of 1.9 s queued up, which is beyond the 3 s that are excused. The test now waits for it. The cause is inferred, and not reproduced.

@@ -78,3 +78,8 @@ We left it, since each way of batching more gave the latency back.
 
 The worst of ten power cuts with shadowing, in alternating runs: d15bcc54 had 76*, 40, 39, 44 and 42. This version had 39 and 48, and with later changes elsewhere (403eb7bb) 46, 54 and 393*.
 The first DATA leaves 23 to 29 ms after the cut in both. The median of the ten was 35 at d15bcc54, and 36, 36, 38 and 45 here. The later rise was not traced.
+
+## At 0cd35284
+
+`tools/speed.py rated rated,wal.always=false`, in turns with d15bcc54. The p99 was 3.60 ms against 1.58 with memory alone, and d15bcc54 had 5.82 and 6.26.
+In the other three runs the machine's cores waited 145 to 186 s in all for their host: 45 and 57 ms here, and 125 at d15bcc54.

@@ -170,6 +170,8 @@ def assert_that_repeated_trials_move_no_role(make_site, delay, trials):
     site.await_associations(1)
     eventually(lambda: site.a.status()["protected"], 20)
     epoch = site.a.status()["epoch"]
+    # The router takes one change at a time. A give-back that is still due from the start would add a second delay.
+    eventually(lambda: "via 203.0.113.1 " in site.office.shell("ip route show 10.9.0.1"))
     (site.folder / "slow").touch()
     repeat_trials_each_second(site.b)
     eventually(lambda: (site.folder / "slow").stat().st_size >= trials, 30)

@@ -43,7 +43,9 @@ void RouteTrial::OnAnswer(Instant now) {
 }
 
 Instant RouteTrial::Step(Instant now) {
-  if (IsAnswered()) OnAnswer(now);
+  // Silence shows nothing if this thread was too late to ping.
+  const bool was_late = stage_ == Stage::kGivingBack && proven(now) && now > ping_at_ + kRoutersJitter / 2;
+  if (IsAnswered() || was_late) OnAnswer(now);
   // A repeat pings on, to see when the address has gone back. At the first trial there may be no mate to take it.
   if (stage_ == Stage::kGivingBack && diverts(now) && !proven(now)) return diverts_until_;
   if (stage_ == Stage::kGivingBack && !diverts(now)) {

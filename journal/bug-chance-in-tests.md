@@ -38,4 +38,4 @@ what fails then is a bug.
 **A slow router.** `test_repeated_trials_move_no_role*slow_to_give*` failed once in `make test` at 0cd35284 by a needless switchover, and then in none of 24 runs. Its log shows that the router was made slow within
 some tens of milliseconds of the start's own trial. If that give-back was still due, two delays of 1.9 s queued up, which is beyond the 3 s that are excused. The test now waits for it. The cause is inferred, and not reproduced.
 That guess was wrong: it failed again with the wait. Both times the primary was blamed just after the first slow give-back. Now the standby's own lateness does not end a trial's excuse,
-and the primary gives a router that has been slow up to 1.2 s more. Neither cause was reproduced by itself, and neither rule has a deterministic test yet.
+and a router that has been slow must be silent for longer. A grace at the primary was tried first, but `TrialOfARoute.*` rightly forbids that. Neither cause was reproduced by itself, and neither rule has a deterministic test yet.

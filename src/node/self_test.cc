@@ -70,7 +70,6 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   }
   // With adoption, the primary must find out which of the two has lost the segment.
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
-  if (mate_fitness().diverts) NoteDiversion();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
@@ -114,19 +113,11 @@ bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
 }
 
-// The mate only infers that the router has given the address back. A router that has been slow gets some more time.
-void SelfTest::NoteDiversion() {
-  constexpr Duration kUsualDiversion = 500ms, kLongestGrace = 1200ms;
-  const Instant now = context_.watch.now();
-  if (now > diverted_until_ + kUsualDiversion) diverted_since_ = now;
-  diverted_until_ = now + std::clamp<Duration>(now - diverted_since_ - kUsualDiversion, 0s, kLongestGrace);
-}
-
 PeerProbes::State SelfTest::StateOfProbes() const {
   using enum PeerProbes::State;
   if (!paired_as_) return kUnpaired;
   // While the mate tries its route, the answers to our probes go there. If BFD is down, the fault is ours after all.
-  const bool is_excused = !tests_peers() || (context_.watch.now() <= diverted_until_ && !host_.bfd);
+  const bool is_excused = !tests_peers() || (mate_fitness().diverts && !host_.bfd);
   if (CanProbe()) return is_excused ? kExcused : kProbing;
   // A primary whose lease has lapsed is waiting for its standby, and a former primary keeps quiet for a moment.
   return is_excused || paired_as_ == pair::Role::kPrimary || context_.membership.keeps_quiet() ? kWaiting : kBarred;

@@ -63,7 +63,6 @@ class SelfTest {
   bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   void FollowRecord();
   PeerProbes::State StateOfProbes() const;
-  void NoteDiversion();
   void TestApplications();
   bool CanProbe() const;
   bool MayTryRoute() const;
@@ -97,8 +96,6 @@ class SelfTest {
   bool reads_requests_ = true;
   AwakeTime borrowed_at_ = kLongAgoAwake;  // the mate's address
   bool mate_heard_segment_ = false;
-  Instant diverted_since_ = kLongAgo;
-  Instant diverted_until_ = kLongAgo;
   Instant witnesses_called_at_ = kLongAgo;
   bool gave_way_ = false;
   pair::GivingWay giving_way_{context_.watch};

@@ -26,12 +26,16 @@ void RouteTrial::Repeat(Instant now) {
   if (stage_ != Stage::kProven) return;
   stage_ = Stage::kGreeting;
   began_at_ = ping_at_ = kLongAgo;
+  last_gave_back_in_ = std::exchange(giving_back_for_, 0s);
   proven_until_ = now + kTrial + kSlowestRouter;
 }
 
 void RouteTrial::OnAnswer(Instant now) {
   if (stage_ == Stage::kGivingBack) {
-    diverts_until_ = std::max(diverts_until_, std::min(now + kRoutersJitter, began_at_ + kTrial + kSlowestRouter));
+    // A router that is slow, or was the last time, may also pause for longer before it has really given it back.
+    giving_back_for_ = now - proven_at_;
+    const Duration silence = kRoutersJitter + std::max(giving_back_for_, last_gave_back_in_) / 2;
+    diverts_until_ = std::max(diverts_until_, std::min(now + silence, began_at_ + kTrial + kSlowestRouter));
     return;
   }
   socket_ = {};

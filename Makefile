@@ -41,12 +41,12 @@ endif
 mutants: setup
 	/usr/bin/python3 -B tests/mutants/plant.py $(MUTANTS)
 
-# Checks docs/promises.md from outside, which needs root and ten cores. PROMISES holds scenarios and options of run.py.
+# Checks tests/promises/promises.md from outside, which needs root and ten cores. PROMISES holds scenarios and options of run.py.
 promises: all
 	out=$$(mktemp -d $(abspath $(BUILD))/promises-XXXX); tests/promises/run.py . $$out $(PROMISES); status=$$?; \
 	  tests/promises/verdicts.py $$out >$$out/verdicts.md && echo "The verdicts: $$out/verdicts.md" && exit $$status
 
-# These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
+# These measure what build/bench/results/ lacks for this commit, and write a report there. BENCH holds options of hitless-bench.
 bench stalls held acceptance: all
 	@tools/setup.sh drill/hitless_bench/packages.txt
 	$(BUILD)/bin/hitless-bench run $(subst bench,speed,$@) $(BENCH); status=$$?; \

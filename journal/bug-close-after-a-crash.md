@@ -11,7 +11,7 @@ We may not hear any SHUTDOWN for seconds, so a peer that answers a heartbeat and
 
 **Tests.** `PeerClosesAfterACrash.*`. `Closing.ThePeersLetsUsFinishSending` now expects both of its last chunks, swapped after a handover.
 
-**Cost.** Two departures from RFC 9260, listed in `docs/sctp.md`: a closing association may send one peer's window without regard to congestion, and a timeout may be followed by two more packets.
+**Cost.** Two departures from RFC 9260, listed in `src/sctp/README.md`: a closing association may send one peer's window without regard to congestion, and a timeout may be followed by two more packets.
 
 **What is the peer's.** The close itself ends only when the peer's timer sends a SHUTDOWN to the live address, which took about 6 s with RFC 9260's timers. Its messages have arrived by then.
 A peer that has not yet confirmed the survivor's address never sends there: see [that bug](bug-unconfirmed-survivor.md).

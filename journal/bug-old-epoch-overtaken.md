@@ -3,7 +3,7 @@
 Review: new, found by `make promises`. Status: mended.
 
 **How it showed.** In `workers` 3102 and `cuts` 72302: DATA of the old epoch left up to 0.22 s after the new epoch's first output. It had passed the gate, the successor sent the
-same bytes under the same TSNs, and every message came once. But the rig and the [judge](../docs/judge.md#the-rules) both count it as stale output.
+same bytes under the same TSNs, and every message came once. But the rig and the [judge](../drill/judge/README.md#the-rules) both count it as stale output.
 
 **Cause.** The standby had been handed those packets to send from its address, and [its sending was behind](bug-starved-packet-thread.md). Its fence need not close as it became primary, so they stayed valid.
 And without the kernel's fence, a former primary's backlog was thrown away only if a thread came to it while the fence was still shut.

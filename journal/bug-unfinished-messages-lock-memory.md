@@ -6,7 +6,7 @@ Review: B21. Found by an outside review. Status: mended.
 
 **Cause.** We never renege, so only a whole message frees memory. The budget and its reserve were given out chunk by chunk to everybody, until no message could be finished.
 
-**Fix.** `ReceiveMemory` keeps half of the reserve back, and lends it a whole message's worth at a time, to associations that queue for it ([the rules](../docs/sctp.md#when-memory-is-short)).
+**Fix.** `ReceiveMemory` keeps half of the reserve back, and lends it a whole message's worth at a time, to associations that queue for it ([the rules](../src/sctp/README.md#when-memory-is-short)).
 A borrower takes only the next chunks in order, and ends up holding no more than before, so a next loan is always possible once the message is read. Loans are not facts: a successor lends anew.
 Earlier windows are now honoured only for an eighth of the reserve, so that the probes of those who wait can be taken. usrsctp aborts otherwise.
 

@@ -10,7 +10,7 @@ At 4f1461a one peer that acknowledged and reneged on 4,096 chunks, at 18 Mbit/s,
 withheld a TSN filled `receive_memory`. A peer could lock out another by naming its address. All packets came through one socket in one
 order, and every limit was for an association or for the node. Nothing in the gateway knew what a peer was.
 
-We first wrote the drill's [rogue](../docs/drill.md#the-rogue), which does each of these things at 100 Mbit/s towards each machine, so the primary
+We first wrote the drill's [rogue](../drill/README.md#the-rogue), which does each of these things at 100 Mbit/s towards each machine, so the primary
 gets 100 Mbit/s directly and as much again through the standby. Its messages go to the same application as everybody's.
 
 ## What we chose, and what we did not

@@ -115,7 +115,7 @@ benchmark now uses 8,000 associations for that kind.
 
 ## Where it stands
 
-All 54 runs at `b7be8fc73a` passed, and are in [performance](../docs/performance.md#gigabytes-held). So did 48 at `85833c9ddb`.
+All 54 runs at `b7be8fc73a` passed, and are in [performance](../drill/README.md#the-benchmark). So did 48 at `85833c9ddb`.
 They ran on six virtual machines of eight cores. By then the detector also bore with a late loop ([detection](detection.md)), so
 the lack of needless takeovers is not the allocator's doing alone. The turns are shorter too: `out-of-order-1` had had turns of up to 61 ms, and
 in the first four runs after the change none was above 13 ms. With 4 GB there are still some of 10 to 27 ms.

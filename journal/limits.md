@@ -27,7 +27,7 @@ The primary, some peers and one instance of the application hear each other, and
 2. Both are alive. They give the lineage up, and tell a twin `Lost`. Later the primary is lost with its disk and its instance.
 
 The primary receives the same in both. The standby receives the same in the second as in a third, in which the primary is dead for good.
-Version 1 promises that the first stops nothing, and that the standby starts afresh in the third (P22 and P35 of docs/promises.md). So in the second, messages are SACKed after the only `Lost`, and nobody is left who could give another.
+Version 1 promises that the first stops nothing, and that the standby starts afresh in the third (P22 and P35 of tests/promises/promises.md). So in the second, messages are SACKed after the only `Lost`, and nobody is left who could give another.
 A lease would stop every lone primary of a fleet 15 s after it has lost a site and etcd's quorum, until somebody mends that.
 
 **What a design could improve, and has.** Without its application the primary serves no call, so it then takes nothing ([the options](cut-off-primary.md)). A sole instance therefore gets its `Lost` after the last message was taken.

@@ -6,7 +6,7 @@ SCTP of their own, which shares no code with the gateway's. A SPIN model checks 
 The salvage rules and the checker's excuses for them, which fill much of this entry, went with [the spool](spool.md).
 
 **The problem.** A drill tries one sequence of faults in half a minute. The pair's rules have to hold for sequences of four or five
-faults, some of them microseconds apart. [docs/testing.md](../docs/testing.md) describes the two tools; this is how they
+faults, some of them microseconds apart. [tests/README.md](../tests/README.md) describes the two tools; this is how they
 came to be as they are, and what they found.
 
 ## Choices

@@ -24,7 +24,7 @@ The digest does not cover the bytes of a packet. The checker does that. Later co
 ## Layers in `sctp/`
 
 The cycles came from a few shared things that lay in the wrong folder: the engine's context, an INIT's offer, the configuration, and three sweeps. Moving them was enough, and no interface changed.
-The top-level layers are enforced by include paths, but `sctp/` is compiled as one unit for speed. So a test reads the order from the table in `docs/sctp.md`, which therefore cannot go stale.
+The top-level layers are enforced by include paths, but `sctp/` is compiled as one unit for speed. So a test reads the order from the table in `src/sctp/README.md`, which therefore cannot go stale.
 
 ## Roles
 

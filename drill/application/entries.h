@@ -1,4 +1,4 @@
-// What the application's record adds to the reference peer's format. docs/judge.md says how it is read.
+// What the application's record adds to the reference peer's format. drill/judge/README.md says how it is read.
 #pragma once
 
 #include "formats.h"

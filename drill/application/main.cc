@@ -1,4 +1,4 @@
-// hitless-drill-application: the application of a drill. See docs/judge.md.
+// hitless-drill-application: the application of a drill. See drill/judge/README.md.
 #include <CLI/CLI.hpp>
 #include <iostream>
 

@@ -1,4 +1,4 @@
-"""Measures Hitless with the drill, and writes the figures into the documents. docs/performance.md says how."""
+"""Measures Hitless with the drill, and writes a report. drill/README.md says how."""
 
 from pathlib import Path
 

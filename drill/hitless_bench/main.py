@@ -1,4 +1,4 @@
-"""hitless-bench: from the command line to the results, and from the results to the documents."""
+"""hitless-bench: from the command line to the results, and from the results to the report."""
 
 import argparse
 import os
@@ -25,7 +25,7 @@ def main(tools, arguments):
         else:
             from .report import documents  # Only rendering needs matplotlib.
 
-            documents.render(store)
+            print(documents.render(store, options.results))
     except subprocess.CalledProcessError as error:
         print(f"hitless-bench: {error} Without git's history, give --commit and --first.", file=sys.stderr)
         return 2
@@ -33,7 +33,7 @@ def main(tools, arguments):
 
 
 def _parse(arguments):
-    parser = argparse.ArgumentParser(prog="hitless-bench", epilog="docs/performance.md says more.")
+    parser = argparse.ArgumentParser(prog="hitless-bench", epilog="drill/README.md says more.")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="measures whatever has not been measured yet")
     add = run.add_argument
@@ -49,9 +49,9 @@ def _parse(arguments):
     add("--terse", action="store_true", help="prints the new results at the end, in about 90 characters each")
     merge = commands.add_parser("merge", help="adds results from other files, or from what `run` printed")
     merge.add_argument("files", nargs="+", type=argparse.FileType(), metavar="FILE", help="- is the standard input")
-    render = commands.add_parser("render", help="writes the tables and plots into README.md and docs/")
+    render = commands.add_parser("render", help="writes the tables and plots as report.md, beside the results")
     for command in (run, merge, render):
-        command.add_argument("--results", type=Path, default=ROOT / "docs/results", metavar="DIR")
+        command.add_argument("--results", type=Path, default=ROOT / "build/bench/results", metavar="DIR")
     return parser.parse_args(arguments)
 
 

@@ -13,7 +13,7 @@ from .workload import schema
 _CORES_PER_MACHINE = 6
 _MISDEEDS = (*rogues.AS_PEER, *rogues.AS_STRANGER)
 _EPILOG = """Exits with 0 if the workload's expectations hold, with 1 if they do not, and with 2 for a bad file or a
-machine that cannot offer the load. docs/drill.md says more."""
+machine that cannot offer the load. drill/README.md says more."""
 
 
 def parse(arguments):

@@ -14,7 +14,7 @@ from .workload.workload import Workload
 class Setting:
     workload: Workload
     sandbox: Sandbox
-    folder: Path  # The run folder of docs/judge.md.
+    folder: Path  # The run folder of drill/judge/README.md.
     tools: Path  # The instruments: the peer, the application, the capture, the judge and the wire.
     gateways: Path  # The build under test.
     heading: dict = field(default_factory=dict)  # For the report: the name, description and scale of the workload.

@@ -1,4 +1,4 @@
-// hitless-judge: decides whether a run kept the promises. See docs/judge.md.
+// hitless-judge: decides whether a run kept the promises. See drill/judge/README.md.
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>

@@ -1,4 +1,4 @@
-// hitless-rogue: a peer, or a stranger, that misbehaves towards the drill's gateway. See docs/drill.md.
+// hitless-rogue: a peer, or a stranger, that misbehaves towards the drill's gateway. See drill/README.md.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

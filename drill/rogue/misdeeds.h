@@ -15,7 +15,7 @@ struct Misdeed {
   void (*step)(Caller& caller, uint64_t count, Instant now);
 };
 
-// By name. docs/drill.md says what each does.
+// By name. drill/README.md says what each does.
 const std::map<std::string, Misdeed>& Misdeeds();
 
 }  // namespace hitless::rogue

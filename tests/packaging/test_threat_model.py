@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 _ROOT = Path(__file__).resolve().parents[2]
-_MODEL = (_ROOT / "docs/threat-model.md").read_text()
+_MODEL = (_ROOT / "tests/security.md").read_text()
 
 
 def _tests():

@@ -11,7 +11,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 from scenarios import SCENARIOS
 
-PROMISES = Path(__file__).resolve().parents[2] / "docs/promises.md"
+PROMISES = Path(__file__).resolve().parents[2] / "tests/promises/promises.md"
 RESTARTS = "(`abort_*`, `init_from_gateway`, `tag_changed`, `association_failed`)"
 
 

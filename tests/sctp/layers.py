@@ -1,4 +1,4 @@
-"""Checks that each folder of src/sctp includes only those that docs/sctp.md lists before it."""
+"""Checks that each folder of src/sctp includes only those that src/sctp/README.md lists before it."""
 
 import re
 import sys
@@ -10,7 +10,7 @@ TOP = ""
 
 
 def layers():
-    return re.findall(r"^\| `(\w+)/` \|", (ROOT / "docs/sctp.md").read_text(), re.MULTILINE) + [TOP]
+    return re.findall(r"^\| `(\w+)/` \|", (ROOT / "src/sctp/README.md").read_text(), re.MULTILINE) + [TOP]
 
 
 def folder_of(path):
@@ -22,7 +22,7 @@ def violations():
     for source in sorted(SOURCES.rglob("*.[hc]*")):
         path = source.relative_to(SOURCES)
         if folder_of(path) not in order:
-            yield f"{path} is in a folder that docs/sctp.md does not list"
+            yield f"{path} is in a folder that src/sctp/README.md does not list"
             continue
         allowed = order[: order.index(folder_of(path)) + 1]
         for included in re.findall(r'^#include "(.+)"', source.read_text(), re.MULTILINE):

@@ -139,7 +139,7 @@ def _lean_peers(setting):
         or {"asconf", "stock"} & set(peers.profile)
     )
     if too_much:
-        raise CannotRun("--lean: this workload asks more of a peer than the lean one has; see docs/drill.md")
+        raise CannotRun("--lean: this workload asks more of a peer than the lean one has; see drill/README.md")
     shares = schedule.shares_of_peers(workload)
     order = sorted(range(peers.count), key=shares.__getitem__)
     witnessed = sum(shares[index] for index in order[: setting.witnesses])

@@ -1,4 +1,4 @@
-"""Builds the hosts and the networks that a run needs. docs/drill.md has the picture."""
+"""Builds the hosts and the networks that a run needs. drill/README.md has the picture."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,4 @@
-"""The plan: which address has which role, and when the load begins. docs/drill.md has an example."""
+"""The plan: which address has which role, and when the load begins. drill/README.md has an example."""
 
 import ipaddress
 import tomllib

@@ -1,4 +1,4 @@
-// hitless-capture: records what enters the peers' network, for the judge. See docs/judge.md.
+// hitless-capture: records what enters the peers' network, for the judge. See drill/judge/README.md.
 #include <net/ethernet.h>
 #include <pcap/pcap.h>
 

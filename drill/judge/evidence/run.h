@@ -1,4 +1,4 @@
-// What the drill says about a run: its manifest. docs/judge.md has the format.
+// What the drill says about a run: its manifest. drill/judge/README.md has the format.
 #pragma once
 
 #include <array>

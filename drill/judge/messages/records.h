@@ -6,7 +6,7 @@ namespace hitless::judge {
 
 void ReadPeers(const Run& run, Ledger& ledger);
 
-// Enters what took effect, and when it did. See "The application's record" in docs/judge.md.
+// Enters what took effect, and when it did. See "The application's record" in drill/judge/README.md.
 void ReadApplication(const Run& run, Ledger& ledger);
 
 }  // namespace hitless::judge

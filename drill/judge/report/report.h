@@ -6,7 +6,7 @@
 
 namespace hitless::judge {
 
-// docs/judge.md lists the keys.
+// drill/judge/README.md lists the keys.
 std::string JsonReport(const Verdict& verdict);
 
 // One page that needs no other file: the JSON report, the series over time, and the script that draws them.

@@ -258,3 +258,7 @@ In the first history its bytes must travel under that one TSN, as the next is ta
 The second looks like a loss in which the message could be cut anew. But the peer would keep whichever copy came first, and join the old chunk with the new ones after it, so that it reads a message that was never sent.
 
 Only to cut every message for the smallest MTU of all would avoid this, and a path can narrow below any size. The association fails, the log shows `message_cannot_pass`, and the sends come back.
+
+## The links of a successor are swapped
+
+[Its own entry](bug-exec-links-swapped.md) has the proof.

@@ -33,7 +33,24 @@ The library cannot know which event caused a send, so a worker that always has s
 - The waiting share shows in the age of the oldest unconsumed message, and `stuck_after_ms` replaces a worker that hangs.
 
 The simulator's worker never consumes a `PathChanged` by itself, and so held a newcomer up for good (`disks` seed 168 at c20f3c45). Real programs may do the same.
-So after the second, a notice no longer counts as a cause once the program has gone on to receive. That leaves a repeat for a program which works on a notice in the background for longer.
+So at first a notice no longer counted as a cause after the second, once the program had gone on to receive. That left a repeat for a program which works on a notice for longer. An `Answered` never counted at all.
+
+The rule now has no exception: **no event that may have caused a plain request is unconsumed when its worker yields.** `AnsweredNotice.*` are the tests.
+
+| what to do with a notice that the program leaves | result |
+| --- | --- |
+| Give it again | The repeat. |
+| Have the library consume every kind | A program that meant to answer an `Up` or to store a `SendFailed` in a later commit drops that work at `Deposed`, as it is told to. The repeat would become a loss. |
+| Wait for every kind | A worker with no association has no reason to commit, so one `Answered` would keep it from ever taking over a share. |
+| **Wait, but have the library consume `Answered` and `PathChanged`** | No program can count on an `Answered` coming again, since any commit consumes it. The next `Resumed` says how the addresses stand. |
+
+The wait for `Up`, `Down` and `SendFailed` is a limit. Take a worker that has received one, has sent plainly, and goes on without consuming it.
+
+1. The send was its answer, and it will consume the notice with the association's next message.
+2. The send had another cause, and it will answer the notice in a commit when its backend replies.
+
+The library sees the same calls. If the association moves and the notice comes again, the first history repeats a send. If it moves without, the second loses the answer. So it cannot move.
+The gateway logs `worker_holds_up_change`. A design that moved single associations would wait only with that one, at the price in the table of options above.
 
 We also considered letting a worker that has yielded hold several seats. All workers run the same program, so where one never yields, none does. Not built.
 The library of 1.0.0 cannot yield, and is deposed as before.

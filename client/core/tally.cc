@@ -21,22 +21,26 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
     HITLESS_ASSERT(number == cursor_ + consumed_.size());
   }
   const Message* const message = event.As<Message>();
+  const bool is_advice = !message && (event.As<Answered>() || event.As<PathChanged>());
   queues_[event.association()].taken.push_back(
-      {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr});
+      {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr, is_advice});
 }
 
-bool Tally::HoldsAnyThrough(mailbox::DeliveryNumber number, bool only_messages) const {
-  const auto counts = [&](const Taken& event) { return !only_messages || event.name != MessageName{}; };
-  const auto holds = [&](const auto& entry) {
-    return entry.first != 0 && std::ranges::any_of(entry.second.UpTo(number.value), counts);
-  };
-  return std::ranges::any_of(queues_, holds);
+Tally::Held Tally::HeldThrough(mailbox::DeliveryNumber number) const {
+  Held held = Held::kNothing;
+  for (const auto& [association, queue] : queues_) {
+    for (const Taken& event : queue.UpTo(number.value)) {
+      if (!event.is_advice) return Held::kWork;
+      held = Held::kOnlyAdvice;
+    }
+  }
+  return held;
 }
 
-std::vector<Progress> Tally::Everything() const {
+std::vector<Progress> Tally::Everything(uint64_t through) const {
   std::vector<Progress> progress;
   for (const auto& [association, queue] : queues_) {
-    if (association != 0) progress.push_back({association, UINT64_MAX});
+    if (association != 0) progress.push_back({association, through});
   }
   std::ranges::sort(progress, {}, &Progress::association);
   return progress;
@@ -54,7 +58,7 @@ size_t Tally::CountReleased(std::span<const Progress> progress) const {
   return count;
 }
 
-Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress) {
+Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, uint64_t answers) {
   mailbox::Selection selection;
   size_t reach = 0;
   const auto consume = [&](Association association, uint64_t through) {
@@ -89,7 +93,7 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress) {
     if (const auto kept = kept_.find(each.association); kept != kept_.end())
       kept->second.checkpoint = selection.checkpoints.back().bytes;
   }
-  consume(0, UINT64_MAX);  // as many as still fit: the caller has seen to it that all the others do
+  consume(0, answers);  // as many as still fit: the caller has seen to it that all the others do
   std::ranges::sort(selection.released);
   return MoveCursor(reach, std::move(selection));
 }

@@ -29,11 +29,17 @@ class Tally {
   void Reset(mailbox::DeliveryNumber committed);
   void OnTaken(const Event& event, uint64_t last_tsn);
 
-  // Whether an event of some association, up to that one, has been taken and not consumed.
-  bool HoldsAnyThrough(mailbox::DeliveryNumber number, bool only_messages) const;
-  std::vector<Progress> Everything() const;
+  // What has been taken and not consumed, among the events up to some number.
+  enum class Held : uint8_t {
+    kNothing,
+    kOnlyAdvice,  // Answered, which any commit consumes, and PathChanged, which the next Resumed restates
+    kWork,        // Only the application may consume these.
+  };
+  Held HeldThrough(mailbox::DeliveryNumber number) const;
+  std::vector<Progress> Everything(uint64_t through = UINT64_MAX) const;
   size_t CountReleased(std::span<const Progress> progress) const;
-  Step Consume(Ticket ticket, std::span<const Progress> progress);
+  // It also consumes the events of no association, up to `answers`.
+  Step Consume(Ticket ticket, std::span<const Progress> progress, uint64_t answers = UINT64_MAX);
   // The gateway delivers only so far beyond the cursor, so that must move even while nothing is consumed.
   bool is_far_behind() const { return consumed_.size() >= kMaxUncommittedEvents / 8; }
   Step SetAllAside() { return MoveCursor(consumed_.size(), {}); }
@@ -49,6 +55,7 @@ class Tally {
     MessageName name;  // all zero for a notice
     uint64_t last_tsn = 0;
     bool is_down = false;
+    bool is_advice = false;
   };
   struct Kept {
     uint64_t tags = 0;

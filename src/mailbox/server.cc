@@ -319,7 +319,7 @@ Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   const bool is_worker = candidate.candidacy->worker != WorkerId{};
   const bool has_seat = position.ShareOf(candidate.candidacy->worker).is_workers();
   // While there are workers, ReviewWorkers seats the newcomers.
-  if (!position.seats.empty() && (!has_seat || regrouping_since_.contains(candidate.application))) return kNever;
+  if (!position.seats.empty() && (!has_seat || IsAskingWorkers(candidate.application))) return kNever;
   const InstanceId holder = position.HolderOf(candidate.candidacy->worker);
   if (IsEarlierTry(candidate.candidacy->instance, holder)) {  // It was held up on a connection that has been given up.
     candidate.candidacy.reset();
@@ -416,8 +416,7 @@ void Server::Withdraw(Instant now) {
 void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
-  regrouping_since_.clear();
-  regrouping_postponed_.clear();
+  regroupings_.clear();
   ages_.clear();
   aside_queues_.clear();
   redeliveries_.clear();

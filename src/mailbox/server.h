@@ -83,6 +83,16 @@ class Server {
   Instant proven_at() const { return proven_at_; }
 
  private:
+  // All are asked to yield, and those that have are given no seat meanwhile.
+  struct Asking {
+    Instant until;
+  };
+  // These have not yielded in time. The others have their seats back until the last of these has.
+  struct Postponed {
+    std::set<WorkerId> slow;
+  };
+  using Regrouping = std::variant<Asking, Postponed>;
+
   std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
@@ -111,8 +121,9 @@ class Server {
   Instant ReviewWorkers(Instant now, const std::string& application, const Position& position);
   Instant ListStayingWorkers(Instant now, const std::string& application, const Position& position,
                              std::vector<WorkerId>& staying) const;
-  bool AskWorkersToYield(const std::string& application, const Position& position, std::span<const WorkerId> staying);
-  bool AwaitsYield(const std::string& application, std::span<const WorkerId> staying) const;
+  std::set<WorkerId> WorkersAtWork(const std::string& application, const Position& position,
+                                   std::span<const WorkerId> staying) const;
+  bool IsAskingWorkers(const std::string& application) const;
   void FillVacantSeats(const std::string& application, const Position& position, std::span<const WorkerId> staying,
                        std::span<const WorkerId> newcomers);
   void DeposeWorker(const std::string& application, WorkerId worker);
@@ -144,8 +155,7 @@ class Server {
   SendMemory send_memory_;
   Succession succession_;
   WorkerTimeout worker_timeout_;
-  std::map<std::string, Instant> regrouping_since_;  // the applications whose workers have been asked to yield
-  std::set<std::string> regrouping_postponed_;       // those whose workers go on, because one has not yielded in time
+  std::map<std::string, Regrouping> regroupings_;  // the applications whose workers are to change
   std::map<std::string, MessageAge> ages_;
   mutable std::map<std::string, AsideQueue> aside_queues_;  // each is made when it is first needed
   std::map<std::string, Redeliveries> redeliveries_;

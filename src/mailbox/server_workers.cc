@@ -48,8 +48,7 @@ void Server::Regroup(const std::string& application, std::vector<WorkerId> worke
   for (const auto& [id, connection] : connections_) {
     if (connection->attachment && connection->application == application) Depose(*connection);
   }
-  regrouping_since_.erase(application);
-  regrouping_postponed_.erase(application);
+  regroupings_.erase(application);
   BeforeOwnerChanges(application);
   log_.Write(
       Severity::kInfo, "application_owner_changed",
@@ -73,23 +72,32 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   const std::span<const WorkerId> staying = std::span(workers).first(staying_count);
   const std::span<const WorkerId> newcomers = std::span(workers).subspan(staying_count);
   if (staying.size() == position.seats.size() && newcomers.empty()) {
-    regrouping_since_.erase(application);
-    regrouping_postponed_.erase(application);
+    regroupings_.erase(application);
     return deadline;
   }
-  if (regrouping_postponed_.contains(application) && AwaitsYield(application, staying)) {
-    FillVacantSeats(application, position, staying, newcomers);
-    return deadline;
+  const Asking from_now{now + frame::YieldAsked::kPatience};
+  Regrouping& regrouping = regroupings_.try_emplace(application, from_now).first->second;
+  const std::set<WorkerId> at_work = WorkersAtWork(application, position, staying);
+  if (auto* const postponed = std::get_if<Postponed>(&regrouping)) {
+    std::erase_if(postponed->slow, [&](WorkerId worker) { return !at_work.contains(worker); });
+    if (!postponed->slow.empty()) {
+      FillVacantSeats(application, position, staying, newcomers);
+      return deadline;
+    }
+    regrouping = from_now;
   }
-  regrouping_postponed_.erase(application);
-  const Instant due = regrouping_since_.try_emplace(application, now).first->second + frame::YieldAsked::kPatience;
-  if (AskWorkersToYield(application, position, staying) && now < due) return std::min(deadline, due);
-  if (AwaitsYield(application, staying)) {
-    regrouping_since_.erase(application);
-    regrouping_postponed_.insert(application);
+  for (const auto& [id, connection] : connections_) {
+    if (connection->attachment && connection->application == application && at_work.contains(connection->instance))
+      connection->attachment->AskToYield();
+  }
+  const Instant due = std::get<Asking>(regrouping).until;
+  if (!at_work.empty() && now < due) return std::min(deadline, due);
+  if (!at_work.empty()) {
+    regrouping = Postponed{at_work};
     log_.Write(Severity::kWarning, "worker_holds_up_change",
-               fmt::format("A worker of '{}' has sent outside a commit, and has not consumed the cause. Until it has, "
-                           "no share changes, and that of a worker which has gone waits for a new one.",
+               fmt::format("A worker of '{}' has sent outside a commit, and has not consumed every message and notice "
+                           "that it had received by then. Until it has, no share changes, and that of a worker which "
+                           "has gone waits for a new one.",
                            application));
     return now;
   }
@@ -101,9 +109,9 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   return now;
 }
 
-// Returns whether one may still be at work. So may one that is not attached, because it has yet to resume here.
-bool Server::AskWorkersToYield(const std::string& application, const Position& position,
-                               std::span<const WorkerId> staying) {
+// Those that have yet to yield. That includes one which holds a seat and has not resumed here yet.
+std::set<WorkerId> Server::WorkersAtWork(const std::string& application, const Position& position,
+                                         std::span<const WorkerId> staying) const {
   std::set<WorkerId> at_work;
   for (const WorkerId worker : staying) {
     if (position.HolderOf(worker) != InstanceId{}) at_work.insert(worker);
@@ -111,18 +119,14 @@ bool Server::AskWorkersToYield(const std::string& application, const Position& p
   for (const auto& [id, connection] : connections_) {
     if (connection->application != application || !at_work.contains(connection->instance)) continue;
     const bool can_yield = connection->revision > 0;
-    if (connection->attachment && can_yield) connection->attachment->AskToYield();
     if (connection->candidacy || (connection->attachment && !can_yield)) at_work.erase(connection->instance);
   }
-  return !at_work.empty();
+  return at_work;
 }
 
-bool Server::AwaitsYield(const std::string& application, std::span<const WorkerId> staying) const {
-  return std::ranges::any_of(connections_, [&](const auto& entry) {
-    const Connection& connection = *entry.second;
-    return connection.attachment && connection.attachment->is_asked_to_yield() &&
-           connection.application == application && std::ranges::count(staying, connection.instance) > 0;
-  });
+bool Server::IsAskingWorkers(const std::string& application) const {
+  const auto found = regroupings_.find(application);
+  return found != regroupings_.end() && std::holds_alternative<Asking>(found->second);
 }
 
 // This changes nobody else's share, so nobody need yield for it.

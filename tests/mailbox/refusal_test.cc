@@ -125,7 +125,9 @@ TEST_F(Vouchers, OfALaterGenerationProvesNothingAgainstAnEarlierSeat) {
   bid({7}, {1});
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
   bid({8}, {2});
-  Run(1100ms);  // The first worker has not resumed, and is overruled.
+  Run(1100ms);
+  // The first worker has been silent while the second is heard, so it loses its seat.
+  for (int ping = 0; ping < 2; ++ping, Run(10ms)) Write(frame::Ping{.instance = {2}});
   ASSERT_EQ(a().replica->mailboxes.PositionOf("app").generation, 2);
   bid({7}, {1});
   Write(frame::Commit{.first = {1}, .selection = Selection{}});

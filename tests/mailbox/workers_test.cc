@@ -459,19 +459,59 @@ TEST_F(PlainWorker, ThatNeedsALaterMessageToFinishGetsItAfterOneSecond) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("answer"));
 }
 
-TEST_F(Workers, OneThatNeverConsumesANoticeHoldsUpAChangeOnlyUntilItReceivesAgain) {
-  Staff(1, 0);
-  Application& greeter = *workers.front().application;
-  const AssociationId id = a().replica->Open();
+// A worker answers a notice by a plain send, and leaves the notice unconsumed. Then another worker comes.
+class AnsweredNotice : public Workers {
+ protected:
+  AnsweredNotice() { Staff(1, 1); }
+  Application& first() { return *workers.front().application; }
+  size_t seats() { return a().replica->mailboxes.PositionOf("app").seats.size(); }
+  void AnswerAndHire() {
+    Run();
+    ASSERT_EQ(first().Receive().size(), 1);
+    ASSERT_EQ(first().Send(ids[0], "answer"), Status::kOk);
+    Hire();
+    Run(3s);
+    EXPECT_EQ(seats(), 1);
+  }
+  Lines HeardAfterTheChange() {
+    Run(100ms);
+    EXPECT_EQ(seats(), 2);
+    Lines heard;
+    for (Counter& worker : workers) {
+      for (const std::string& line : worker.application->Drain()) {
+        if (line != "deposed" && !line.starts_with("resumed")) heard.push_back(line);
+      }
+    }
+    return heard;
+  }
+  void Listen(uint16_t port) {
+    ASSERT_TRUE(first().core.Order(client::ToOrder(sctp::Order::Kind::kListen, port, port)));
+  }
+};
+
+TEST_F(AnsweredNotice, UpHoldsUpTheChangeUntilItIsConsumedAndNeverComesAgain) {
+  a().replica->Open();
+  AnswerAndHire();
+  for (int turn = 0; turn < 5; ++turn, Run(1s)) EXPECT_THAT(first().Receive(), IsEmpty());
+  EXPECT_EQ(first().Commit({}, ""), Status::kOk);
+  EXPECT_THAT(HeardAfterTheChange(), IsEmpty());
+}
+
+TEST_F(AnsweredNotice, PathChangedHoldsUpTheChangeOnlyUntilTheWorkerReceivesAndNeverComesAgain) {
+  a().replica->mailboxes.OnPathChanged("app", ids[0], IpAddress{}, /*up=*/false);
+  AnswerAndHire();
+  first().Receive();
+  EXPECT_THAT(HeardAfterTheChange(), IsEmpty());
+}
+
+TEST_F(AnsweredNotice, AnsweredNeverComesAgainThoughALaterOneDoes) {
+  a().config.permits = {{.application = "app"}};
+  Listen(3001);
+  AnswerAndHire();
+  a().replica->Record(OrderAnswered{"app", {.context = 7}});
   Run();
-  greeter.Receive();
-  ASSERT_EQ(greeter.Send(id, "hello"), Status::kOk);
-  Hire();
-  Run(3s);
-  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 1);
-  greeter.Receive();
-  Run(100ms);
-  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 2);
+  EXPECT_THAT(first().Receive(), ElementsAre("answered 7 0"));
+  EXPECT_THAT(HeardAfterTheChange(), ElementsAre("answered 7 0 (seen?)"));
 }
 
 TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {

@@ -262,3 +262,7 @@ Only to cut every message for the smallest MTU of all would avoid this, and a pa
 ## The links of a successor are swapped
 
 [Its own entry](bug-exec-links-swapped.md) has the proof.
+
+## A worker that leaves a notice holds up a change of shares
+
+[Its own entry](yielding-workers.md) has the proof.

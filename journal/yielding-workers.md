@@ -42,9 +42,10 @@ The rule now has no exception: **no event that may have caused a plain request i
 | Give it again | The repeat. |
 | Have the library consume every kind | A program that meant to answer an `Up` or to store a `SendFailed` in a later commit drops that work at `Deposed`, as it is told to. The repeat would become a loss. |
 | Wait for every kind | A worker with no association has no reason to commit, so one `Answered` would keep it from ever taking over a share. |
-| **Wait, but have the library consume `Answered` and `PathChanged`** | No program can count on an `Answered` coming again, since any commit consumes it. The next `Resumed` says how the addresses stand. |
+| Wait, but have the library consume `Answered` and `PathChanged` (cf17f64e) | We argued that any commit consumes an `Answered` anyway. But a worker may make no commit until it acts on it. |
+| **The same, but `Answered` only for a worker with no association** | Its commit could send nothing. The next `Resumed` says how the addresses stand. |
 
-The wait for `Up`, `Down` and `SendFailed` is a limit. Take a worker that has received one, has sent plainly, and goes on without consuming it.
+The wait for the other notices is a limit. Take a worker that has received one, has sent plainly, and goes on without consuming it.
 
 1. The send was its answer, and it will consume the notice with the association's next message.
 2. The send had another cause, and it will answer the notice in a commit when its backend replies.

@@ -37,6 +37,11 @@ Tally::Held Tally::HeldThrough(mailbox::DeliveryNumber number) const {
   return held;
 }
 
+bool Tally::HoldsAnswerThrough(mailbox::DeliveryNumber number) const {
+  const auto answers = queues_.find(0);
+  return answers != queues_.end() && !answers->second.UpTo(number.value).empty();
+}
+
 std::vector<Progress> Tally::Everything(uint64_t through) const {
   std::vector<Progress> progress;
   for (const auto& [association, queue] : queues_) {

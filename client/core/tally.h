@@ -32,10 +32,11 @@ class Tally {
   // What has been taken and not consumed, among the events up to some number.
   enum class Held : uint8_t {
     kNothing,
-    kOnlyAdvice,  // Answered, which any commit consumes, and PathChanged, which the next Resumed restates
+    kOnlyAdvice,  // PathChanged and Answered
     kWork,        // Only the application may consume these.
   };
   Held HeldThrough(mailbox::DeliveryNumber number) const;
+  bool HoldsAnswerThrough(mailbox::DeliveryNumber number) const;
   std::vector<Progress> Everything(uint64_t through = UINT64_MAX) const;
   size_t CountReleased(std::span<const Progress> progress) const;
   // It also consumes the events of no association, up to `answers`.

@@ -484,9 +484,6 @@ class AnsweredNotice : public Workers {
     }
     return heard;
   }
-  void Listen(uint16_t port) {
-    ASSERT_TRUE(first().core.Order(client::ToOrder(sctp::Order::Kind::kListen, port, port)));
-  }
 };
 
 TEST_F(AnsweredNotice, UpHoldsUpTheChangeUntilItIsConsumedAndNeverComesAgain) {
@@ -504,14 +501,29 @@ TEST_F(AnsweredNotice, PathChangedHoldsUpTheChangeOnlyUntilTheWorkerReceivesAndN
   EXPECT_THAT(HeardAfterTheChange(), IsEmpty());
 }
 
-TEST_F(AnsweredNotice, AnsweredNeverComesAgainThoughALaterOneDoes) {
-  a().config.permits = {{.application = "app"}};
-  Listen(3001);
+TEST_F(AnsweredNotice, AnsweredHoldsUpTheChangeUntilTheNextCommitAndNeverComesAgain) {
+  a().replica->Record(OrderAnswered{"app", {.context = 7}});
   AnswerAndHire();
+  for (int turn = 0; turn < 3; ++turn, Run(1s)) EXPECT_THAT(first().Receive(), IsEmpty());
+  EXPECT_EQ(first().Commit({}, ""), Status::kOk);
+  EXPECT_THAT(HeardAfterTheChange(), IsEmpty());
+}
+
+TEST_F(Workers, OneWithNoAssociationNeedNotCommitAnAnswerThatItHasActedOn) {
+  a().config.permits = {{.application = "app"}};
+  Staff(1, 0);
+  Application& asker = *workers.front().application;
+  a().replica->Record(OrderAnswered{"app", {.context = 6}});
+  Run();
+  ASSERT_THAT(asker.Receive(), ElementsAre("answered 6 0"));
+  ASSERT_TRUE(asker.core.Order(client::ToOrder(sctp::Order::Kind::kListen, 0, 3001)));
+  Hire();
+  Run(3s);
   a().replica->Record(OrderAnswered{"app", {.context = 7}});
   Run();
-  EXPECT_THAT(first().Receive(), ElementsAre("answered 7 0"));
-  EXPECT_THAT(HeardAfterTheChange(), ElementsAre("answered 7 0 (seen?)"));
+  EXPECT_THAT(asker.Receive(), ElementsAre("answered 7 0"));
+  Run(100ms);
+  EXPECT_THAT(asker.Drain(), ElementsAre("deposed", StartsWith("resumed"), "answered 7 0 (seen?)"));
 }
 
 TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {

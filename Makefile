@@ -9,7 +9,7 @@ BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers|lint)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test mutants promises bench stalls held acceptance package format lint clean
+.PHONY: all setup demo test slow-tests mutants promises bench stalls held acceptance package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -36,6 +36,10 @@ else
 	$(CTEST) --exclude-regex $(BUSY)
 endif
 	$(CTEST) --tests-regex $(BUSY)
+
+# The cases that take minutes, or show their bug only by chance. They need root and five idle cores.
+slow-tests: all
+	HITLESS_SLOW_TESTS=1 HITLESS_BIN=$(abspath $(BUILD))/bin /usr/bin/python3 -B -m pytest -rxX tests/drill/test_known_bugs.py
 
 # Plants bugs one by one, each in a copy of the tree, and demands that the tests catch them. MUTANTS may name some.
 mutants: setup

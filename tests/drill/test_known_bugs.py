@@ -1,6 +1,6 @@
 """Bugs that show only by chance, or in minutes. They need root and five idle cores.
 
-`--runxfail` runs the open ones, and HITLESS_SLOW_TESTS those that are mended.
+`make slow-tests` runs them. An open one may pass, but may fail only in its own way.
 """
 
 import os
@@ -11,27 +11,34 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 
+pytestmark = pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it is slow")
 
-def known(bug, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(run=False, reason=f"journal/bug-{bug}.md"))
+
+def known(bug, *values, shows="stall x"):
+    return pytest.param(*values, marks=pytest.mark.xfail(reason=f"journal/bug-{bug}.md", shows=shows))
 
 
 def mended(*values):
-    return pytest.param(*values, marks=pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it is slow"))
+    return pytest.param(*values)
+
+
+def check(command, **options):
+    done = subprocess.run(command, stdout=subprocess.PIPE, text=True, **options)
+    assert done.returncode == 0, done.stdout
 
 
 @pytest.mark.parametrize(
     "workload, seed",
     [
         mended("flood", 1),
-        known("unconfirmed-survivor", "unconfirmed-survivor", 2),
+        known("unconfirmed-survivor", "unconfirmed-survivor", 2, shows="ABORT"),
         mended("close-on-a-lost-network", 1),
         mended("large-messages", 1),
     ],
 )
 def test_drill_passes(workload, seed):
     drill = Path(os.environ["HITLESS_BIN"]) / "hitless-drill"
-    subprocess.run([drill, ROOT / f"tests/drills/known-bugs/{workload}.toml", "--seed", str(seed)], check=True)
+    check([drill, ROOT / f"tests/drills/known-bugs/{workload}.toml", "--seed", str(seed)])
 
 
 @pytest.mark.parametrize(
@@ -42,9 +49,9 @@ def test_drill_passes(workload, seed):
         known("factory-timers-without-adoption", "factory-timers", 81407),
         known("exec-catches-up-slowly", "exec-hot", 4),
         known("exec-catches-up-slowly", "exec-hurried", 2),
-        known("probation-leaves-a-hole", "lone-disk", 81408),
-        known("closes-that-meet-a-dead-path", "holding", 3101),
-        known("slow-handshake-spoils-round-trips", "slow-handshakes", 2),
+        known("probation-leaves-a-hole", "lone-disk", 81408, shows="in_sacked_lost"),
+        known("closes-that-meet-a-dead-path", "holding", 3101, shows="abort_from_peer x"),
+        known("slow-handshake-spoils-round-trips", "slow-handshakes", 2, shows="abort_from_peer x"),
         known("slowed-link-chokes-peers", "choked-link", 1),
         mended("slowed-link", 1),
         mended("close-plain", 173105),
@@ -60,27 +67,27 @@ def test_drill_passes(workload, seed):
     ],
 )
 def test_promises_are_kept(scenario, seed, tmp_path):
-    subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)
+    check([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)])
 
 
 @pytest.mark.parametrize(
     "workload, disk, runs",
     [
-        known("late-samples-lengthen-the-timeout", "factory-timers", "uneven_syncs", 100),
+        known("late-samples-lengthen-the-timeout", "factory-timers", "uneven_syncs", 100, shows=" waited "),
         mended("held-down", "slow_syncs", 40),
     ],
 )
 def test_drill_bears_slow_syncs(workload, disk, runs, tmp_path):
     library = tmp_path / f"{disk}.so"
-    subprocess.run(["c++", "-shared", "-fPIC", "-o", library, ROOT / f"tests/drills/known-bugs/{disk}.cc"], check=True)
+    check(["c++", "-shared", "-fPIC", "-o", library, ROOT / f"tests/drills/known-bugs/{disk}.cc"])
     drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / f"tests/drills/{workload}.toml"]
     for _ in range(runs):
-        subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)
+        check(drill, env={**os.environ, "LD_PRELOAD": str(library)})
 
 
 def simulate(kind, seed):
     simulator = Path(os.environ["HITLESS_BIN"]) / "hitless-sim"
-    subprocess.run([simulator, "--class", kind, "--seed", str(seed), "--seeds", "1"], check=True)
+    check([simulator, "--class", kind, "--seed", str(seed), "--seeds", "1"])
 
 
 @pytest.mark.parametrize("seed", [mended(3978)])

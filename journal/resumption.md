@@ -41,7 +41,21 @@ A successor goes on naming its predecessor until its first commit. We first mean
 
 A lone primary or a single gateway that boots now drops its calls, even after a clean stop. Its messages and its checkpoint come as a spool, which leaves out what was committed.
 Only peers with RFC 9260's timers outwait a boot. The same holds if a site's two machines lose power so far apart that one has gone on alone.
-A primary whose standby could still have taken over needs that machine back too. Version 1 left no note, so its WAL is resumed by its own rule; otherwise each upgrade of a single gateway would make a spool.
+A primary whose standby could still have taken over needs that machine back too.
+
+## The WAL of version 1
+
+Version 1 left no note, and to spool its WAL always would drop a single gateway's calls at each upgrade. So we first resumed it by that version's own rule.
+But then the backup that was taken before an upgrade served its ended lineage again after any boot.
+
+| evidence | a backup that it lets through |
+| --- | --- |
+| The last segment was written in this boot. | One that `cp` puts on a machine that has just booted, which is how a lost machine is usually rebuilt. |
+| That, and this version has left no note. | The same. It also refuses a second upgrade after a return to version 1. |
+| **The last gateway here was of version 1, began in this boot, and the last segment was written after that and not changed since.** | Only one that is put back, with no trace in its times, between that process and the next. That is [a limit](limits.md#two-logs-that-have-both-forgotten). |
+
+Version 1 leaves its socket in `run_dir` however it ends, and the kernel has dated that. This version clears the date of its own. Any other WAL of version 1 is spooled, whole; `tests/stored` puts one back in five ways.
+The times are the wall clock's, so a large step of that clock, or a `chown` of the WAL in mid-upgrade, costs a reported restart.
 
 ## Where an epoch ended
 

@@ -42,6 +42,7 @@ struct Context {
   size_t disk_room = SIZE_MAX;  // at the latest trial of the disk
   pair::LogStamp mate_reached;  // its disk, as we last heard; this outlasts the process, in our own WAL
   Instant booted_at = kLongAgo;
+  bool succeeds_version_one = false;  // The process before this one was of that version, and wrote the WAL.
   NoteKeeper revealed{membership, arbiter, watch, environment};
   LoadController load;
 };

@@ -30,7 +30,8 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
-  const pair::Remains remains = found.back().remains;
+  pair::Remains remains = found.back().remains;
+  if (!context_.succeeds_version_one) remains.of_version_one.reset();  // It may be a backup.
   auto current = found.end();
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 

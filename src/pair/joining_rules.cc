@@ -77,8 +77,8 @@ std::optional<Prospect> WeighResumption(const Config& config, const Arbiter& arb
   return !has_spoken && joining_for < mate.cold_start_after() ? std::optional(Prospect::kWait) : std::nullopt;
 }
 
-// Version 1 left no note, so an upgrade resumes its WAL as it would have itself, unless this version has gone on from
-// it.
+// Version 1 left no note. So the process that follows one of that version resumes its WAL as it would have itself,
+// unless this version has gone on from it.
 bool NamesWalOfVersionOne(const Config& config, const Record& record, const Remains& remains, const Revealed& note) {
   if (!remains.of_version_one || !remains.sound || (note.lineage == remains.lineage && note.epoch > remains.epoch))
     return false;

@@ -78,7 +78,7 @@ struct Remains {
   uint64_t home = 0;              // of the record under which it was last written; zero if that is not known
   std::optional<LogStamp> reach;  // if it is whole, and can be held against a note
   std::optional<Sharing> sharing;
-  std::optional<WalMark> of_version_one;  // in place of those two, for a whole WAL that has no stamps
+  std::optional<WalMark> of_version_one;  // in place of those two, for a whole WAL that version 1 has just written
 };
 
 }  // namespace hitless::pair

@@ -324,6 +324,13 @@ TEST_F(WalOfAnEarlierVersion, IsResumedThoughThisVersionRanBeforeItInTheSameBoot
   EXPECT_TRUE(IsResumed());
 }
 
+TEST_F(WalOfAnEarlierVersion, ThatMayBeABackupIsSpooledWhole) {
+  ForgetStamps(/*keeps_homes=*/true);
+  pair.succeeds_version_one = false;
+  EXPECT_FALSE(IsResumed());
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
 TEST_F(WalOfAnEarlierVersion, ThatDoesNotSayWhoWroteItIsSpooledWhole) {
   ForgetStamps(/*keeps_homes=*/false);
   EXPECT_FALSE(IsResumed());

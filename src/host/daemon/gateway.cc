@@ -5,6 +5,7 @@
 #include "host/system/allocator.h"
 #include "host/system/clock.h"
 #include "host/wal/disk_trial.h"
+#include "host/wal/predecessor.h"
 
 namespace hitless::host {
 namespace {
@@ -81,11 +82,14 @@ absl::Status Gateway::Start() {
                "The gateway " + std::string(note.status().message()) +
                    ", so it will not resume its WAL after a crash. Put `run_dir` on a tmpfs with room.");
   }
+  if (HasVersionOneJustWritten(config_.state_dir, config_.application_socket())) node_.RecallVersionOne();
   absl::Status status = wal_.Recover(
       [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
       [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
-  return status.ok() ? connections_.acceptor().Start(config_) : status;
+  if (status.ok()) status = connections_.acceptor().Start(config_);
+  if (status.ok()) MarkAsOfThisVersion(config_.application_socket());
+  return status;
 }
 
 absl::Status Gateway::MeetMateAndArbiter() {

@@ -71,10 +71,13 @@ Bytes Ipv6HeadersOf(const IpEnvelope& envelope, const Fragment& fragment) {
   Bytes headers;
   Writer writer(headers);
   writer.Put32(kVersion | uint32_t{envelope.dscp} << 22);
-  writer.Put16(kFragmentHeaderSize + fragment.size);
-  writer.Put16(static_cast<uint8_t>(IpProtocol::kIpv6Fragment) << 8 | envelope.hop_limit);
+  const bool is_whole = fragment.offset == 0 && fragment.is_last;  // Such a fragment may be dropped (RFC 8021).
+  const uint8_t next_header = is_whole ? ProtocolOf(envelope) : static_cast<uint8_t>(IpProtocol::kIpv6Fragment);
+  writer.Put16((is_whole ? 0 : kFragmentHeaderSize) + fragment.size);
+  writer.Put16(next_header << 8 | envelope.hop_limit);
   Append(headers, envelope.source.bytes());
   Append(headers, envelope.destination.bytes());
+  if (is_whole) return headers;
   writer.Put16(ProtocolOf(envelope) << 8);
   writer.Put16(fragment.offset | (fragment.is_last ? 0 : 1));
   writer.Put32(envelope.identification);
@@ -87,9 +90,10 @@ std::vector<Bytes> CutIntoFragments(const IpEnvelope& envelope, ByteView packet,
   const bool is_ipv4 = envelope.source.family() == Family::kIpv4;
   const size_t headers_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize + kFragmentHeaderSize;
   HITLESS_ASSERT(mtu >= headers_size + kFragmentUnit);
-  const size_t most = (mtu - headers_size) / kFragmentUnit * kFragmentUnit;
   const Bytes whole =
       envelope.udp ? WithUdpHeader(envelope, *envelope.udp, packet) : Bytes(packet.begin(), packet.end());
+  const bool fits = (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + whole.size() <= mtu;
+  const size_t most = fits ? whole.size() : (mtu - headers_size) / kFragmentUnit * kFragmentUnit;
   std::vector<Bytes> fragments;
   for (size_t offset = 0; offset < whole.size(); offset += most) {
     const Fragment fragment{offset, std::min(most, whole.size() - offset), offset + most >= whole.size()};

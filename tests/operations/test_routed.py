@@ -54,6 +54,7 @@ def start_with_router(make_site, router):
 
 
 def start_routed(site, router):
+    site.office.shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
     site.start()
     for gateway in (site.a, site.b):
         start_bird(gateway.host, gateway.config.parent)
@@ -161,7 +162,7 @@ def assert_that_repeated_trials_move_no_role(make_site, delay, trials):
     site = make_site(steering="adoption", peers=ROUTED)
     site.office.start("unshare", "--pid", "--kill-child", "sh", "-c", SLOW_TO_GIVE_BACK.replace("DELAY", str(delay)))
     start_routed(site, ROUTER.replace("protocol kernel {", "protocol kernel { kernel table 100;"))
-    site.office.shell("ip address add 192.0.2.9/24 dev switch; echo 1 >/proc/sys/net/ipv4/ip_forward")
+    site.office.shell("ip address add 192.0.2.9/24 dev switch")
     site.office.shell("echo 0 | tee /proc/sys/net/ipv4/conf/*/send_redirects")  # or the peer would bypass the router
     for gateway in (site.a, site.b):
         gateway.host.shell(f"ip route add 192.0.2.0/24 via {OFFICE}")
@@ -300,10 +301,11 @@ protocol bgp from gateways { neighbor fe80::b % switch as 65010; }
 """
 
 
-def test_router_may_be_link_local_and_ask_for_a_password(make_site):
+def start_link_local(make_site):
     peers = "--service 2001:db8::1,2001:db8::2 --router fe80::1,fe80::1 --local-as 65010 --router-as 65000"
     site = make_site(steering="adoption", peers=peers)
     site.office.shell("ip address flush dev switch scope link; ip address add fe80::1/64 dev switch nodad")
+    site.office.shell("echo 1 >/proc/sys/net/ipv6/conf/all/forwarding")
     for name, gateway in ("a", site.a), ("b", site.b):
         gateway.host.shell(f"ip address flush dev eth0 scope link; ip address add fe80::{name}/64 dev eth0 nodad")
         settings = '[bgp]\npassword_file = "bgp.password"\nhold_time_ms = 9000'
@@ -317,6 +319,11 @@ def test_router_may_be_link_local_and_ask_for_a_password(make_site):
     site.start_arbiter()
     site.a.start()
     site.b.start()
+    return site
+
+
+def test_router_may_be_link_local_and_ask_for_a_password(make_site):
+    site = start_link_local(make_site)
     eventually(lambda: site.a.status().get("protected") and site.b.status().get("protected"), 30)
     site.a.kill()
     eventually(lambda: site.office.shell("ip -6 route show proto bird").count("via fe80::b") == 2)

@@ -30,6 +30,7 @@ absl::Status Attachment::Prepare() {
     const auto matches = [&](const IpNetwork& network) { return network.address.family() == family; };
     if (std::any_of(own.begin(), own.end(), matches)) status.Update(interface_.HastenResolution(family));
   }
+  if (config_.bgp_backup) status.Update(interface_.AcceptLocalSources());
   if (config_.shadowing) status.Update(segment_.Join(ShadowMac(config_)));
   return status.ok() ? RemoveAddresses() : status;
 }

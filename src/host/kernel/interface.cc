@@ -137,15 +137,19 @@ absl::Status Interface::RemoveAddress(const IpAddress& address) {
   return error == 0 ? absl::OkStatus() : SystemError("remove " + address.ToString() + " from " + name_, error);
 }
 
-absl::Status Interface::PromoteSecondaries() {
+absl::Status Interface::PromoteSecondaries() { return TurnOn(IPV4_DEVCONF_PROMOTE_SECONDARIES, "promote_secondaries"); }
+
+absl::Status Interface::AcceptLocalSources() { return TurnOn(IPV4_DEVCONF_ACCEPT_LOCAL, "accept_local"); }
+
+absl::Status Interface::TurnOn(uint16_t ipv4_setting, const std::string& its_name) {
   Message message(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = index_});
   nlattr* families = mnl_attr_nest_start(message.get(), IFLA_AF_SPEC);
   nlattr* ipv4 = mnl_attr_nest_start(message.get(), AF_INET);
   nlattr* settings = mnl_attr_nest_start(message.get(), IFLA_INET_CONF);
-  mnl_attr_put_u32(message.get(), IPV4_DEVCONF_PROMOTE_SECONDARIES, 1);
+  mnl_attr_put_u32(message.get(), ipv4_setting, 1);
   for (nlattr* nest : {settings, ipv4, families}) mnl_attr_nest_end(message.get(), nest);
   const int error = Request(message);
-  return error == 0 ? absl::OkStatus() : SystemError("set promote_secondaries on " + name_, error);
+  return error == 0 ? absl::OkStatus() : SystemError("set " + its_name + " on " + name_, error);
 }
 
 absl::Status Interface::HastenResolution(Family family) {

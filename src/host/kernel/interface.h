@@ -31,6 +31,8 @@ class Interface {
 
   // Without this, removing the first IPv4 address of a subnet removes all the others too.
   absl::Status PromoteSecondaries();
+  // Without this, IPv4 drops what the mate sends from an address that this machine has too. IPv6 never does.
+  absl::Status AcceptLocalSources();
   // A survivor may have to ask for its peers' MACs while thousands of packets wait.
   absl::Status HastenResolution(Family family);
 
@@ -50,6 +52,7 @@ class Interface {
   Interface(std::string name, int index, Socket socket);
   using OnEntry = std::function<void(const nlmsghdr*)>;
   int Request(Message& message, OnEntry on_entry = nullptr);  // returns an errno
+  absl::Status TurnOn(uint16_t ipv4_setting, const std::string& its_name);
   void AwaitLocalRoute(const IpAddress& address);
 
   std::string name_;

@@ -44,7 +44,20 @@ absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
       if (also_bare_ip || UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
     }
   }
+  status.Update(OpenUplinks(KernelPart(config)));
   return status.ok() && config.packet_rings ? OpenRings(config) : status;
+}
+
+absl::Status PeerNetwork::OpenUplinks(const kernel::Config& config) {
+  if (!config.bgp_backup) return absl::OkStatus();
+  mates_addresses_ = config.service[Index(Other(config.side))];
+  for (size_t index = uplinks_.size(); index < config.routers.size(); ++index) {
+    const IpAddress& local = config.service[Index(config.side)][index].address;
+    absl::StatusOr<Uplink> uplink = Uplink::Open(config.interfaces[index], local, config.routers[index]);
+    if (!uplink.ok()) return uplink.status();
+    uplinks_.push_back(*std::move(uplink));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status PeerNetwork::OpenRings(const Config& config) {
@@ -79,6 +92,7 @@ absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string&
 }
 
 void PeerNetwork::FollowInterfaces() {
+  std::ranges::for_each(uplinks_, &Uplink::FollowInterface);
   for (const auto& [socket, rings] : rings_) {
     for (const auto& sender : rings.send) sender->FollowInterface();
     if (const absl::Status status = rings.receive->Attach(); !status.ok()) {
@@ -126,7 +140,10 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
-    if (datagram.mtu != 0 && socket->fragment_sender() >= 0) return SendInFragments(*socket, datagram, mark);
+    if (const Uplink* uplink = UplinkToMate(datagram.route))
+      return SendWithHeaders(*socket, datagram, mark, {uplink->descriptor(), uplink->router(), uplink->ReadMtu()});
+    if (datagram.mtu != 0 && socket->fragment_sender() >= 0)
+      return SendWithHeaders(*socket, datagram, mark, {socket->fragment_sender(), datagram.route.remote, datagram.mtu});
     const unsigned queue = sender_.QueueFor(datagram.route.remote);
     const auto rings = rings_.find(socket);
     FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
@@ -138,16 +155,23 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   }
 }
 
-void PeerNetwork::SendInFragments(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark) {
+const Uplink* PeerNetwork::UplinkToMate(const sctp::Route& route) const {
+  if (std::ranges::count(mates_addresses_, route.remote, &IpNetwork::address) == 0) return nullptr;
+  const auto found = std::ranges::find(uplinks_, route.local, &Uplink::local);
+  return found == uplinks_.end() ? nullptr : &*found;
+}
+
+void PeerNetwork::SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark,
+                                  const RawWay& way) {
   const sctp::Route& route = datagram.route;
   wire::IpEnvelope envelope{
       .source = route.local, .destination = route.remote, .dscp = datagram.dscp, .identification = ++last_fragmented_};
   if (datagram.hop_limit != 0) envelope.hop_limit = datagram.hop_limit;
   if (route.transport == sctp::Transport::kUdp) envelope.udp = {socket.udp_port(), route.remote_udp_port};
-  const sctp::Route bare{.local = route.local, .remote = route.remote, .transport = sctp::Transport::kIp};
-  const uint16_t mtu = std::max(datagram.mtu, sctp::kMinPathMtu);
+  const sctp::Route bare{.local = route.local, .remote = way.routed_as, .transport = sctp::Transport::kIp};
+  const uint16_t mtu = std::max(way.mtu, sctp::kMinPathMtu);
   for (const Bytes& fragment : wire::CutIntoFragments(envelope, datagram.packet, mtu)) {
-    sender_.Queue({{bare, fragment}, socket.fragment_sender(), mark, nullptr, sender_.threads().opening()});
+    sender_.Queue({{bare, fragment}, way.socket, mark, nullptr, sender_.threads().opening()});
   }
 }
 

@@ -9,6 +9,7 @@
 #include "host/packets/intake.h"
 #include "host/packets/packet_ring.h"
 #include "host/packets/packet_sender.h"
+#include "host/packets/uplink.h"
 #include "host/system/secure_random.h"
 #include "node/load_controller.h"
 
@@ -46,6 +47,13 @@ class PeerNetwork {
   static constexpr size_t kMostSockets = 4 * kFenceAddresses;  // with both transports, and rings
   static constexpr Duration kLag = 10ms;
 
+  // For packets whose IP headers are ours.
+  struct RawWay {
+    int socket = -1;
+    IpAddress routed_as;  // by the kernel
+    uint16_t mtu = 0;
+  };
+
   bool SendingLags(Instant now) const { return marked_at_ < now - kLag; }
   bool ReadForLoop(ReceiveSpace& space);
   std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
@@ -55,7 +63,9 @@ class PeerNetwork {
   absl::Status OpenRings(const Config& config);
   absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
   void AddIntake(int descriptor, Intake::Read read);
-  void SendInFragments(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark);
+  absl::Status OpenUplinks(const kernel::Config& config);
+  const Uplink* UplinkToMate(const sctp::Route& route) const;
+  void SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark, const RawWay& way);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 
   EventLoop& loop_;
@@ -66,6 +76,8 @@ class PeerNetwork {
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
   std::deque<PeerSocket> sockets_;
+  std::vector<Uplink> uplinks_;  // These two only on a routed site with adoption.
+  std::vector<IpNetwork> mates_addresses_;
   struct Rings {
     std::unique_ptr<ReceiveRing> receive;
     std::vector<std::unique_ptr<FrameSender>> send;  // by queue

@@ -18,6 +18,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   if (answer && answer->came_from_mate && sctp::SideOf(context_.config.sctp, datagram.route.remote) == self())
     return true;
   if (answer && answer->kind == kOurs) probes_.OnAnswer(*answer);
+  if (answer && answer->kind == kOurs) own_route_.OnDirectAnswer(datagram.route.local);
   if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
   if (answer && answer->came_from_mate) return true;
   if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self()))) {
@@ -27,12 +28,14 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   return DrivesAway(store, datagram);
 }
 
-// An answer that comes over the link has not passed our port. So it counts only while other peers test that.
+// An answer that comes over the link has not passed our port. So it counts only while other peers test that, or
+// if it is a router with a sound way to us that has chosen the mate.
 void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram) {
   const auto answer = prober_.Answered(store, datagram);
-  if (answer && answer->kind == sctp::Prober::Answer::Kind::kOurs && answer->from_mates_address &&
-      context_.peers.found().machines[Index(self())].is_answered)
-    probes_.OnAnswer(*answer);
+  if (!answer || answer->kind != sctp::Prober::Answer::Kind::kOurs) return;
+  const bool is_port_tested = answer->from_mates_address && context_.peers.found().machines[Index(self())].is_answered;
+  if (is_port_tested || has_sound_routers()) probes_.OnAnswer(*answer);
+  if (!answer->from_mates_address) own_route_.OnRelayedAnswer(datagram.route.local);
 }
 
 // A peer stays on a way that drops its large packets for as long as small DATA gets through, and returns to it when a
@@ -75,7 +78,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
   const bool mate_can_probe = context_.MateIsCurrent() && mate.speaks && mate.holds_own_address;
   port_.Step(store, prober_,
-             state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address &&
+             state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address && !host_.diverts &&
                  !context_.steering.Holds(Other(self())));
   TestApplications();
   needs_.Step(store.table());
@@ -201,6 +204,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
   findings.Set(Check::kPort, port_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
+  if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
   if (host_.between_route_trials == 0s) return;
   constexpr Duration kLongestRouteTrial = 3s;

@@ -5,6 +5,7 @@
 #include "node/confirmations.h"
 #include "node/context.h"
 #include "node/disk_trial.h"
+#include "node/own_route.h"
 #include "node/peer_probes.h"
 #include "node/port_check.h"
 #include "pair/audience.h"
@@ -66,6 +67,7 @@ class SelfTest {
   void TestApplications();
   bool CanProbe() const;
   bool MayTryRoute() const;
+  bool has_sound_routers() const { return !host_.bfd && (host_.route || host_.between_route_trials > 0s); }
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.is_late(); }
   bool tests_applications() const {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
@@ -83,6 +85,7 @@ class SelfTest {
                        }};
   PeerProbes probes_{context_, prober_};
   PortCheck port_{context_};
+  OwnRoute own_route_{context_};
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};

@@ -32,6 +32,7 @@ enum class Check : uint8_t {
   kLinkRate,
   kPort,
   kWayIn,
+  kOwnRoute,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -84,6 +85,7 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
     {"port", true, Lack::kSafeguard, "the {1}'s probes, or the large ones, do not reach the {0}'s service port",
      nullptr},
     {"way-in", true, Lack::kNothing, "a peer that takes only the {1}'s address does not reach the {0}", nullptr},
+    {"own-route", true, Lack::kSafeguard, "a router sends the {0}'s packets to the {1}", nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

@@ -87,6 +87,7 @@ class ProbedPair {
   std::function<bool(const Probe&)> is_answered;
   std::function<void()> on_tick = [] {};
   std::array<Duration, 2> round_trip{};  // by Side
+  std::optional<Side> all_routes_lead_to;
   std::array<int, 2> full_size_probes{};
   Duration now{};
 
@@ -112,8 +113,9 @@ class ProbedPair {
     const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600, address};
     full_size_probes[Index(from)] += probe.is_full_size ? 1 : 0;
     if (!is_answered(probe)) return;
-    questions_.push_back({address == from ? from : pair.announced_by[Index(address)], pair.last_source,
-                          pair.last_destination, chunk.value, now + round_trip[Index(from)]});
+    const Side holder = address == from ? from : pair.announced_by[Index(address)];
+    questions_.push_back({all_routes_lead_to.value_or(holder), pair.last_source, pair.last_destination, chunk.value,
+                          now + round_trip[Index(from)]});
   }
 
   std::map<IpAddress, Peer> peers_;

@@ -183,7 +183,6 @@ def test_repeated_trials_move_no_role_behind_a_router_that_is_slow_to_give_an_ad
     assert_that_repeated_trials_move_no_role(make_site, delay=1.9, trials=3)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-routes-taken-on-trust.md; it shows only in most runs")
 def test_repeated_trial_moves_no_role_behind_a_router_that_keeps_an_address_for_over_3_s(make_site):
     assert_that_repeated_trials_move_no_role(make_site, delay=7, trials=1)
 

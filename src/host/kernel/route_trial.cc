@@ -26,16 +26,12 @@ void RouteTrial::Repeat(Instant now) {
   if (stage_ != Stage::kProven) return;
   stage_ = Stage::kGreeting;
   began_at_ = ping_at_ = kLongAgo;
-  last_gave_back_in_ = std::exchange(giving_back_for_, 0s);
   proven_until_ = now + kTrial + kSlowestRouter;
 }
 
 void RouteTrial::OnAnswer(Instant now) {
   if (stage_ == Stage::kGivingBack) {
-    // A router that is slow, or was the last time, may also pause for longer before it has really given it back.
-    giving_back_for_ = now - proven_at_;
-    const Duration silence = kRoutersJitter + std::max(giving_back_for_, last_gave_back_in_) / 2;
-    diverts_until_ = std::max(diverts_until_, std::min(now + silence, began_at_ + kTrial + kSlowestRouter));
+    diverts_until_ = std::max(diverts_until_, std::min(now + kRoutersJitter, began_at_ + kTrial + kSlowestRouter));
     return;
   }
   socket_ = {};
@@ -47,9 +43,7 @@ void RouteTrial::OnAnswer(Instant now) {
 }
 
 Instant RouteTrial::Step(Instant now) {
-  // Silence shows nothing if this thread was too late to ping.
-  const bool was_late = stage_ == Stage::kGivingBack && proven(now) && now > ping_at_ + kRoutersJitter / 2;
-  if (IsAnswered() || was_late) OnAnswer(now);
+  if (IsAnswered()) OnAnswer(now);
   // A repeat pings on, to see when the address has gone back. At the first trial there may be no mate to take it.
   if (stage_ == Stage::kGivingBack && diverts(now) && !proven(now)) return diverts_until_;
   if (stage_ == Stage::kGivingBack && !diverts(now)) {

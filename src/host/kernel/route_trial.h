@@ -43,8 +43,6 @@ class RouteTrial {
   Instant proven_until_ = kLongAgo;
   Instant proven_at_ = kLongAgo;
   Instant ping_at_ = kLongAgo;
-  Duration giving_back_for_{};
-  Duration last_gave_back_in_{};
 };
 
 }  // namespace hitless::host::kernel

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "host/config/config.h"
+#include "host/kernel/config.h"
 #include "host/kernel/fence_state.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/frame_sender.h"

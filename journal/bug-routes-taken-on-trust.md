@@ -33,4 +33,4 @@ To the machine that tries, such a router looks the same as a mate that has lost 
 Attacked: behind a router that takes 0.3 s, a standby's restart moved the role; behind one that takes the route and drops the ping, the role moved every 5 s; and one slower than 1 s never passed. All three are mended. A cut that began in a trial moved the role within 0.4 s of its end. A pause of either machine in a trial lost nothing, and stalled for at most 0.7 s. The verdict on BFD held with two networks, an IPv6 router and, once mended, a spare for several pairs.
 The repeats were attacked at 3,000 messages a second, one a second, and also with lost pings that made them last: 54 kills, power cuts, pauses, cuts and switchovers, and 14 pauses of one gateway as a trial began, lost nothing and stalled for at most 1.4 s. Without a fault no role moved, at that interval or the default.
 
-**How it ended.** The proof of a route has an age, which the status shows, and `drain` has the trial repeated ([one verdict](one-verdict.md)). The needless switchover behind a slow router is still open.
+**How it ended.** The proof of a route has an age, which the status shows, and `drain` has the trial repeated ([one verdict](one-verdict.md)). The needless switchover behind a slow router [is mended](routed-probes.md).

@@ -151,14 +151,18 @@ This proof therefore has one more premise: a program that follows the guide of 1
 
 ## A release is forgotten
 
-This proof was [refuted](limits-challenged.md): the pair need not keep the later releases.
+Machine after machine is lost with a copy of another lineage, and is replaced. The application releases each lineage from the copy that is left. Any of those machines may return, and so may a backup of any disk, of which nobody has told the pair.
+So each lineage's releases may be needed, and they are independent of each other. The pair's storage is finite. After enough lineages, two histories therefore leave it in the same state:
 
-A machine is away with a spool. Meanwhile the application releases those messages from another copy, and then ever more of later lineages.
-The pair's storage is finite, and one application may take only a bounded part of it. So after enough releases, two histories that differ in whether one message was released leave the pair in the same state.
-When the machine returns, that message must be given in one of them, so it is given in both, flagged and under its name.
+1. A certain message was in the copy that was left, and was released.
+2. It was only in the lost machine's copy.
 
-To refuse further releases would leave SACKed messages waiting for a machine that may never return. Any design can only choose the bound.
-Ours is 5 MiB, because each snapshot restates the names in one piece. Messages take one range for each association, however many they are, so that is 190 lineages of 2,000 associations. Failed sends take a name each.
+When that machine returns, the message must be given in the second history, so it is given in both, flagged and under its name. To refuse further releases would leave SACKed messages waiting for a machine that may never return.
+
+This forces nothing for one lineage, however large, or for lineages that no absent machine has seen. An earlier proof claimed those too, and was [refuted](limits-challenged.md). [Both are mended](releases-are-kept.md).
+What a design can choose is the bound. Ours is about half of the gateway's memory for messages, or 65,536 lineages, and 5 MiB for the lineages that only a backup can hold.
+
+**What a design could improve.** A machine that a spare has replaced counts as absent for good, even if it has come back as a spare. A roll of such machines would free their lineages' share of the bound.
 
 ## A verdict is as old as its checks
 

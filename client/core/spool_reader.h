@@ -74,7 +74,8 @@ class SpoolReader {
   };
 
   struct PendingRelease {
-    frame::ReleaseSpool frame;
+    mailbox::ReleaseId id;
+    std::deque<mailbox::ReleasedNames> parts;
     Lineage in;  // whose log is to have it
     // It waits until this request is accepted. A commit may hold all that came of the released messages, and a deposed
     // owner's never takes effect.
@@ -83,11 +84,16 @@ class SpoolReader {
     bool is_followed_by_failure = false;  // The application waits for a later one, which was never asked.
     const Link* link = nullptr;           // where it was last asked, if anywhere
     uint64_t generation = 0;
+    size_t part = 0;  // the first that the log is not known to have
+    bool is_part_asked = false;
+
+    uint32_t parts_to_come() const { return static_cast<uint32_t>(parts.size() - part - 1); }
   };
 
   void On(const frame::SpoolOpened& opened) { pass_.opened = opened; }
   void On(const frame::SpoolBlocks& blocks);
   void On(const frame::SpoolGone&) { pass_.gone = true; }
+  void OnOutcomeOfPart(bool holds);
   void OnOutcome(bool holds);
   void TellOfFormerSpools(std::span<const Link> links);
   void FlushRelease(Link* link, const Session& session);

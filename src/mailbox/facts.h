@@ -182,10 +182,10 @@ struct Restated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
 
-using Fact =
-    std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
-                 Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated, Restated<Answered>,
-                 Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, SpoolReleased, ReleasesSettled>;
+using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
+                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
+                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed,
+                          SpoolReleased, ReleasesSettled, ReleasePartStored, ReleasesForgotten, ReleasePieceRestated>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -192,8 +192,11 @@ struct ReleaseSpool {
   InstanceId instance;
   uint64_t number = 0;  // ascends
   ReleasedNames names;
-  Epoch epoch;  // of the Role. In a later one the library may have been told that it has failed.
-  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number, self.names, self.epoch); }
+  Epoch epoch;                 // of the Role. In a later one the library may have been told that it has failed.
+  uint32_t parts_to_come = 0;  // Many names go in parts, each after the answer to the one before. The last decides all.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.instance, self.number, self.names, self.epoch, Appended(self.parts_to_come));
+  }
 };
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
@@ -433,7 +436,8 @@ struct ReleaseOutcome {
   static constexpr uint8_t kType = 54;
   uint64_t number = 0;
   bool holds = false;
-  static void Fields(auto& self, auto&& visit) { visit(self.number, self.holds); }
+  uint32_t parts_to_come = 0;  // as in the frame that it answers
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.holds, Appended(self.parts_to_come)); }
 };
 
 // That reading has ended, or could not begin. With zero, it answers a release that this node cannot decide.

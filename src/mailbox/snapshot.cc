@@ -16,6 +16,11 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
 }
 
 bool Snapshot::StepPayloads() {
+  if (auto piece = out_.takes_new_facts() ? store_.releases().NextToRestate(last_release_piece_) : std::nullopt) {
+    last_release_piece_ = piece->serial;
+    out_.Record(*std::move(piece));
+    return true;
+  }
   size_t emitted = 0;
   for (; !remainders_.empty(); remainders_.pop_back()) {
     Remainder& remainder = remainders_.back();

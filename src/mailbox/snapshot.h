@@ -35,6 +35,7 @@ class Snapshot {
   Recorder& out_;
   sctp::Reuser* const reuser_;
   std::vector<Remainder> remainders_;
+  uint64_t last_release_piece_ = 0;
 };
 
 }  // namespace hitless::mailbox

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "mailbox/spool_contents.h"
 
@@ -18,8 +19,7 @@ SpoolDigest DigestOfSend(AssociationId id, RequestNumber number, uint64_t contex
 SpoolDigest DigestOfSend(AssociationId id, const sctp::Send& send);
 SpoolDigest DigestOfCheckpoint(const SpoolBlock& block);
 
-// Some of what one lineage left for one application. It is bounded, and a name that finds no room is left out. That can
-// cost a flagged repeat, and never a message.
+// Some of what one lineage left for one application.
 struct ReleasedNames {
   // An association's messages cover its TSNs without gaps, so they normally take one of these.
   struct Range {
@@ -30,6 +30,9 @@ struct ReleasedNames {
     static void Fields(auto& self, auto&& visit) { visit(self.tags, self.tsns); }
   };
 
+  // A lineage may leave millions. So they are stored, sent and restated in pieces of about this many.
+  static constexpr size_t kInPiece = 1 << 14;
+  // Of any one fact.
   static constexpr size_t kMostRanges = 1 << 17;
   static constexpr size_t kMostItems = 1 << 18;
   static constexpr size_t kMostSpools = 1 << 10;
@@ -40,14 +43,27 @@ struct ReleasedNames {
   std::vector<SpoolDigest> spools;  // that need not be read again
 
   void AddMessage(uint64_t tags, sctp::Extent tsns);
-  void AddItem(SpoolDigest digest);
+  void AddItem(SpoolDigest digest) { items.push_back(digest); }
   void AddAll(const ReleasedNames& other);
-  bool HasMessage(uint64_t tags, sctp::Tsn first) const;
-  bool empty() const { return messages.empty() && items.empty() && spools.empty(); }
+  const Range* FindRange(uint64_t tags, sctp::Tsn first) const;
+  bool HasMessage(uint64_t tags, sctp::Tsn first) const { return FindRange(tags, first) != nullptr; }
+  // At least one piece. The last has the spools.
+  std::deque<ReleasedNames> Split() const;
+  size_t size() const { return messages.size() + items.size() + spools.size(); }
+  bool empty() const { return size() == 0; }
+  size_t bytes() const;  // about what it takes in memory
   bool IsWellFormed() const;
 
   friend bool operator==(const ReleasedNames&, const ReleasedNames&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.messages, self.items, self.spools); }
+};
+
+struct ReleaseId {
+  InstanceId instance;
+  uint64_t number = 0;  // that instance's own count
+
+  friend bool operator==(const ReleaseId&, const ReleaseId&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number); }
 };
 
 // A release has been decided. Nobody acts on it yet, because a successor may still go on without it.
@@ -59,6 +75,7 @@ struct SpoolReleased {
   uint64_t number = 0;      // that instance's own count
   ReleasedNames names;
 
+  ReleaseId id() const { return {instance, number}; }
   friend bool operator==(const SpoolReleased&, const SpoolReleased&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.sequence, self.application, self.instance, self.number, self.names);
@@ -72,48 +89,99 @@ struct ReleasesSettled {
   static void Fields(auto& self, auto&& visit) { visit(self.through); }
 };
 
-// All that one application has released, the least recently read lineage first.
-struct ApplicationReleases {
+// Precedes a SpoolReleased that has too many names for one fact. It counts only once that release is settled.
+struct ReleasePartStored {
+  static constexpr uint8_t kType = 112;
   std::string application;
-  std::vector<ReleasedNames> lineages;
-
-  friend bool operator==(const ApplicationReleases&, const ApplicationReleases&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.lineages); }
+  ReleaseId release;
+  ReleasedNames names;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.release, self.names); }
 };
 
+// The primary decides this: see spool/forgetting.h.
+struct ReleasesForgotten {
+  static constexpr uint8_t kType = 113;
+  std::string application;
+  Lineage lineage;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.lineage); }
+};
+
+// Only in snapshots. It takes effect with the ReleasesImage at their end, if that lists it.
+struct ReleasePieceRestated {
+  static constexpr uint8_t kType = 114;
+  uint64_t serial = 0;
+  std::string application;
+  std::optional<ReleaseId> awaits;
+  ReleasedNames names;
+  static void Fields(auto& self, auto&& visit) { visit(self.serial, self.application, self.awaits, self.names); }
+};
+
+// All the releases as a snapshot states them in one step, which is bounded.
+struct ReleasesImage {
+  // How a WAL from before there were pieces has the names. Only read.
+  struct OfApplication {
+    std::string application;
+    std::vector<ReleasedNames> lineages;
+    static void Fields(auto& self, auto&& visit) { visit(self.application, self.lineages); }
+  };
+  struct Pieces {
+    std::vector<uint64_t> serials;
+    std::vector<ReleasePieceRestated> oldest;  // Unless these are all, each piece has come in a fact of its own.
+    static void Fields(auto& self, auto&& visit) { visit(self.serials, self.oldest); }
+  };
+
+  uint64_t last = 0;
+  std::vector<OfApplication> whole;
+  std::deque<SpoolReleased> pending;
+  std::vector<ReleaseId> readers;
+  Pieces pieces;  // The record that has the image appends them.
+
+  static void Fields(auto& self, auto&& visit) { visit(self.last, self.whole, self.pending, self.readers); }
+};
+
+// It never leaves a name out, and forgets only what a fact tells it to. A copy shares the names.
 class Releases {
  public:
+  using Names = std::shared_ptr<const ReleasedNames>;
+  // A piece never changes. One that grows is replaced by another, under the highest serial number.
+  struct Piece {
+    std::string application;
+    std::optional<ReleaseId> awaits;  // the release that it is a part of, until that is settled
+    Names names;
+  };
+
   // Each returns false, and changes nothing, if the fact does not fit.
   [[nodiscard]] bool Apply(const SpoolReleased& fact);
   [[nodiscard]] bool Apply(const ReleasesSettled& fact);
+  [[nodiscard]] bool Apply(const ReleasePartStored& fact);
+  [[nodiscard]] bool Apply(const ReleasesForgotten& fact);
+  [[nodiscard]] bool Apply(const ReleasePieceRestated& fact);
+
+  // A snapshot restates pieces until there is no next one, and ends with the image in the same turn.
+  std::optional<ReleasePieceRestated> NextToRestate(uint64_t after) const;
+  ReleasesImage Image() const;
+  void Restate(ReleasesImage image);
 
   uint64_t last() const { return last_; }
   uint64_t settled() const { return pending_.empty() ? last_ : pending_.front().sequence - 1; }
-  // Only what is settled.
-  std::span<const ReleasedNames> Of(std::string_view application) const;
-  const ReleasedNames* Find(std::string_view application, const Lineage& lineage) const;
+  const std::map<uint64_t, Piece>& pieces() const { return pieces_; }  // by serial number
+  // Only what is settled, the oldest first.
+  std::vector<Names> Of(std::string_view application, const std::optional<Lineage>& lineage = std::nullopt) const;
   // Whether that instance's release is in the log. Nothing, if so many others have released since that it may have been
   // forgotten.
   std::optional<bool> Has(InstanceId instance, uint64_t number) const;
 
-  friend bool operator==(const Releases&, const Releases&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.last_, self.settled_, self.pending_, self.readers_); }
-
  private:
-  struct Reader {
-    InstanceId instance;
-    uint64_t number = 0;  // of its last release
-
-    friend bool operator==(const Reader&, const Reader&) = default;
-    static void Fields(auto& self, auto&& visit) { visit(self.instance, self.number); }
-  };
-
   void Settle(const SpoolReleased& release);
+  void DropPartsOfFailedReleases(const std::string& application, ReleaseId latest);
+  void Add(Piece piece);
 
   uint64_t last_ = 0;
-  std::vector<ApplicationReleases> settled_;
+  std::map<uint64_t, Piece> pieces_;
+  uint64_t last_serial_ = 0;
   std::deque<SpoolReleased> pending_;
-  std::vector<Reader> readers_;  // the least recent first
+  std::vector<ReleaseId> readers_;      // each one's last release, the least recent first
+  std::map<uint64_t, Piece> restated_;  // by the snapshot that is under way
 };
 
 }  // namespace hitless::mailbox

@@ -43,7 +43,7 @@ class Store : public sctp::User {
   // either the checkpoints, if that took effect, or else the messages.
   void SettleCommits(uint64_t index);
   const Releases& releases() const { return releases_; }
-  void RestateReleases(Releases releases) { releases_ = std::move(releases); }  // at the end of a snapshot
+  void RestateReleases(ReleasesImage image) { releases_.Restate(std::move(image)); }  // at the end of a snapshot
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
@@ -77,6 +77,9 @@ class Store : public sctp::User {
   bool Change(const PositionRestated& fact);
   bool Change(const SpoolReleased& fact) { return releases_.Apply(fact); }
   bool Change(const ReleasesSettled& fact) { return releases_.Apply(fact); }
+  bool Change(const ReleasePartStored& fact) { return releases_.Apply(fact); }
+  bool Change(const ReleasesForgotten& fact) { return releases_.Apply(fact); }
+  bool Change(const ReleasePieceRestated& fact) { return releases_.Apply(fact); }
   template <typename Content>
   bool Change(const Restated<Content>& fact);
 

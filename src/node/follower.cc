@@ -104,7 +104,7 @@ void Follower::AdvanceSnapshot() {
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
     Restate(SnapshotEnded{{},
                           log_.replica().associations.orphans(),
-                          log_.replica().mailboxes.releases(),
+                          log_.replica().mailboxes.releases().Image(),
                           {},
                           {log_.replica().associations.accounts().ReplicatedCounters()}});
     snapshot_.reset();

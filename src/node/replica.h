@@ -11,20 +11,20 @@ struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
   std::vector<spool::WalReach> resumptions;  // Only version 1 fills it.
   sctp::Orphans orphans;
-  mailbox::Releases releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
+  mailbox::ReleasesImage releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
   std::vector<sctp::NamedCounters> named_counters;  // only read
   sctp::PeersCounted counters;
   static void Fields(auto& self, auto&& visit) {
     visit(Appended(self.resumptions), Appended(self.orphans), Appended(self.releases), Appended(self.named_counters),
-          Appended(self.counters));
+          Appended(self.counters), Appended(self.releases.pieces));
   }
 };
 
 // Only in a WAL, ahead of its first snapshot. A WAL that never gets to the end of that still passes the releases on.
 struct ReleasesRestated {
   static constexpr uint8_t kType = 130;
-  mailbox::Releases releases;
-  static void Fields(auto& self, auto&& visit) { visit(self.releases); }
+  mailbox::ReleasesImage releases;
+  static void Fields(auto& self, auto&& visit) { visit(self.releases, Appended(self.releases.pieces)); }
 };
 
 struct Replica;

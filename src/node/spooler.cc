@@ -11,8 +11,9 @@ constexpr size_t kWalRoomPerByteHeld = 3;
 
 Spooler::Spooler(Context& context, mailbox::Outbox& gate, std::function<void(ConnectionId, ByteView)> answer)
     : context_(context),
-      coordinator_(gate, {[&context](spool::Order order) { context.environment.OrderSpool(std::move(order)); },
-                          std::move(answer)}) {}
+      coordinator_(
+          gate, context.environment,
+          {[&context](spool::Order order) { context.environment.OrderSpool(std::move(order)); }, std::move(answer)}) {}
 
 void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source) {
   InspectIfDue();  // The shelf must have read its folder first.
@@ -101,6 +102,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   if (situation.view.standing == spool::Standing::kPrimary) {
     if (circumstances.log && circumstances.log->takes_new_facts()) situation.log = circumstances.log;
     situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
+    situation.custody = CustodyOf(circumstances, situation.more_to_come);
   }
   coordinator_.Step(context_.watch.now(), situation);
 }
@@ -136,6 +138,19 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
       (context_.mate.alive() ? context_.mate.node_status().spools.in_memory : last_report_.digest != 0);
   view.calls = role != pair::Role::kPrimary && may_have_primary && has_business;
   return view;
+}
+
+spool::Custody Spooler::CustodyOf(const Circumstances& circumstances, bool more_to_come) const {
+  const pair::Config& pair = context_.config.pair;
+  const bool is_whole = pair.single || (context_.mate.alive() && context_.verdict.in_sync());
+  spool::Custody custody{
+      .are_all_present = is_whole && !more_to_come && !DiffersFromMate(),
+      .has_fixed_holders = !pair.has_spares(),
+      .memory = spool::MemoryForReleases(circumstances.receive_memory, context_.config.sctp.send_memory)};
+  const std::optional<pair::Record>& record = context_.arbiter.record();
+  if (record && record->same_holders.since != Epoch{})
+    custody.same_holders_since = {record->lineage.cluster_id, record->same_holders.since};
+  return custody;
 }
 
 bool Spooler::DiffersFromMate() const {

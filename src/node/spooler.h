@@ -71,6 +71,7 @@ class Spooler {
   bool MateHasMoreToGive(const Lineage& living) const;
   bool DiffersFromMate() const;
   spool::View ViewOf(const Circumstances& circumstances) const;
+  spool::Custody CustodyOf(const Circumstances& circumstances, bool more_to_come) const;
 
   Context& context_;
   spool::Coordinator coordinator_;

@@ -55,6 +55,14 @@ struct EpochEnds {
   friend bool operator==(const EpochEnds&, const EpochEnds&) { return true; }
 };
 
+// No side has changed hands since a lineage began with this epoch. So no displaced machine holds that lineage, or any
+// later one. Zero promises nothing. It travels like EpochEnds, and may be lost like them.
+struct SameHolders {
+  Epoch since;
+
+  friend bool operator==(const SameHolders&, const SameHolders&) { return true; }
+};
+
 // What the arbiter holds for a pair.
 struct Record {
   uint64_t sequence = 0;  // grows with every swap, and unlike a revision outlives the arbiter's store
@@ -70,13 +78,17 @@ struct Record {
   // A node that is joining has written the record again, to find out whether its primary lives: see Knock.
   bool knocked = false;
   EpochEnds epoch_ends;
+  SameHolders same_holders;
 
   // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
   // unheard, so `former` then names that lineage itself. In place of a WAL's mark it holds the sequence number of the
   // last restoration, and the count.
   uint64_t restorations() const { return is_restored() ? former->wal.position : 0; }
   bool is_restored() const { return former && former->lineage == lineage; }
-  void CountRestoration() { former = {lineage, {sequence, restorations() + 1}}; }
+  void CountRestoration() {
+    former = {lineage, {sequence, restorations() + 1}};
+    same_holders = {};
+  }
   // Its *home*: every restoration gives it another, even in the same store.
   uint64_t home() const { return arbiter + (is_restored() ? former->wal.id : 0); }
 

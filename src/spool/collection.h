@@ -36,6 +36,7 @@ struct Spool {
   uint64_t serial = 0;                  // changes when a better copy replaces it
   bool is_on_other_disk = false;        // as the pair's other machine last said
   std::optional<Lineage> passed_on_to;  // whose log has the releases in its head
+  size_t pieces_passed_on = 0;          // of those, to the living lineage's log
   bool is_finished = false;             // Nobody needs it any more, and it is about to be removed.
   bool is_cursor_unwritten = false;
   uint32_t failed_block = 0;  // the last that an error kept from being read

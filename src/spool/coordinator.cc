@@ -1,5 +1,7 @@
 #include "spool/coordinator.h"
 
+#include <fmt/core.h>
+
 namespace hitless::spool {
 namespace {
 
@@ -33,6 +35,7 @@ void Coordinator::OnReport(const Report& report) {
   offers_ = report.offers;
   if (!report.proposals.empty() || report.releases_seen != releases_seen_) proposals_ = report.proposals;
   releases_seen_ = report.releases_seen;
+  if (std::exchange(lineages_, report.lineages) != lineages_) nothing_to_forget_.reset();
   is_fetching_ = report.is_fetching;
   if (std::exchange(pieces_fetched_, report.pieces_fetched) != pieces_fetched_) held_up_since_ = kNever;
 }
@@ -48,13 +51,17 @@ void Coordinator::Step(Instant now, const Situation& situation) {
     return !is_primary ||
            std::visit([&](const auto& request) { return Advance(asked, request, situation); }, asked.request);
   });
-  if (situation.log != nullptr) Settle(situation);
+  if (situation.log != nullptr) {
+    Settle(situation);
+    Forget(situation);
+  }
   TellShelf(now, situation);
 }
 
 // The marks were those of another gate.
 void Coordinator::BeginTerm() {
   settlement_.reset();
+  nothing_to_forget_.reset();
   proposals_.clear();
   offers_.clear();
   held_up_since_ = kNever;
@@ -64,10 +71,13 @@ void Coordinator::BeginTerm() {
 // A new primary settles what its predecessor has left, too.
 void Coordinator::Settle(const Situation& situation) {
   const mailbox::Releases& releases = situation.store->releases();
-  if (settlement_ && settlement_->mark <= gate_.passed())
+  if (settlement_ && settlement_->mark <= gate_.passed()) {
     situation.log->Record(mailbox::ReleasesSettled{std::exchange(settlement_, std::nullopt)->through});
+    nothing_to_forget_.reset();
+  }
   if (releases_seen_ == releases.last()) {
     for (Report::Proposal& proposal : std::exchange(proposals_, {})) {
+      is_shelf_waiting_ = true;
       if (proposal.names.IsWellFormed())
         Record(situation, {.application = std::move(proposal.application), .names = std::move(proposal.names)});
     }
@@ -75,9 +85,23 @@ void Coordinator::Settle(const Situation& situation) {
   if (!settlement_ && releases.settled() < releases.last()) settlement_ = {gate_.Mark(), releases.last()};
 }
 
+// One lineage in a turn.
+void Coordinator::Forget(const Situation& situation) {
+  if (nothing_to_forget_ == situation.custody) return;
+  const auto chosen = NextToForget(situation.store->releases(), situation.custody, lineages_, *situation.view.living);
+  nothing_to_forget_ = chosen ? std::nullopt : std::optional(situation.custody);
+  if (!chosen) return;
+  situation.log->Record(chosen->fact);
+  if (!chosen->may_be_needed) return;
+  log_.Write(Severity::kWarning, "releases_forgotten",
+             fmt::format("There is no room to remember what '{}' has released of lineage {}. If a machine that is "
+                         "away has a copy of that lineage, its spool will repeat it.",
+                         chosen->fact.application, chosen->fact.lineage.number()));
+}
+
 void Coordinator::Record(const Situation& situation, mailbox::SpoolReleased fact) {
   fact.sequence = situation.store->releases().last() + 1;
-  has_removals_ = has_removals_ || !fact.names.spools.empty();
+  is_shelf_waiting_ = is_shelf_waiting_ || !fact.names.spools.empty();
   situation.log->Record(fact);
 }
 
@@ -117,7 +141,13 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
     const auto [failed_instance, failed_number] = last_failed_[asked.application];
     const bool has_failed = failed_instance == release.instance && release.number <= failed_number;
     const bool records = is_due && !has_failed && situation.log != nullptr && release.names.IsWellFormed();
-    if (records) Record(situation, {0, asked.application, release.instance, release.number, release.names});
+    if (records && release.parts_to_come > 0) {
+      situation.log->Record(
+          mailbox::ReleasePartStored{asked.application, {release.instance, release.number}, release.names});
+      nothing_to_forget_.reset();
+    } else if (records) {
+      Record(situation, {0, asked.application, release.instance, release.number, release.names});
+    }
     if (is_due && !records && !has_failed) last_failed_[asked.application] = {release.instance, release.number};
     // To take back a release that holds would lose its messages, so a doubt counts as a yes.
     asked.holds = records || is_recorded.value_or(true);
@@ -127,7 +157,7 @@ bool Coordinator::Advance(Asked& asked, const frame::ReleaseSpool& release, cons
   if (!asked.mark) asked.mark = gate_.Mark();
   if (gate_.passed() < *asked.mark) return false;
   Bytes answer;
-  AppendRecord(answer, frame::ReleaseOutcome{release.number, asked.holds});
+  AppendRecord(answer, frame::ReleaseOutcome{release.number, asked.holds, release.parts_to_come});
   outlets_.application(asked.connection, answer);
   return true;
 }
@@ -153,18 +183,21 @@ bool Coordinator::wants_turn() const {
 
 void Coordinator::TellShelf(Instant now, const Situation& situation) {
   view_ = situation.view;
-  if (orders_.empty() && !situation.is_concerned && !view_told_.calls) return;
+  // The shelf's copy would keep forgotten names in memory.
+  const bool has_forgotten =
+      situation.store != nullptr && situation.store->releases().pieces().size() < std::get<2>(releases_told_);
+  if (orders_.empty() && !situation.is_concerned && !view_told_.calls && !has_forgotten) return;
   TellView();
   if (situation.store != nullptr) {
     const mailbox::Releases& releases = situation.store->releases();
-    const std::pair version(view_.living, releases.settled());
+    const std::tuple version(view_.living, releases.settled(), releases.pieces().size());
     const bool is_urgent =
-        version.first != releases_told_.first || (has_removals_ && releases.settled() == releases.last());
+        view_.living != std::get<0>(releases_told_) || (is_shelf_waiting_ && releases.settled() == releases.last());
     if (version != releases_told_ && (is_urgent || now >= releases_told_at_ + kBetweenReleasesTold)) {
       outlets_.shelf(Released{std::make_shared<const mailbox::Releases>(releases)});
       releases_told_ = version;
       releases_told_at_ = now;
-      has_removals_ = has_removals_ && releases.settled() < releases.last();
+      is_shelf_waiting_ = is_shelf_waiting_ && releases.settled() < releases.last();
     }
   }
   for (Order& order : std::exchange(orders_, {})) outlets_.shelf(std::move(order));

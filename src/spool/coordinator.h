@@ -3,8 +3,9 @@
 #include <functional>
 #include <list>
 
+#include "base/event_log.h"
 #include "mailbox/service.h"
-#include "spool/orders.h"
+#include "spool/forgetting.h"
 
 namespace hitless::spool {
 
@@ -36,9 +37,11 @@ class Coordinator {
     // A machine within reach has a copy that the shelf has not got yet. It may have earlier messages, or releases.
     bool more_to_come = false;
     bool is_concerned = false;  // Some machine has spools, or may have. Otherwise the shelf is left alone.
+    Custody custody;
   };
 
-  Coordinator(mailbox::Outbox& gate, Outlets outlets) : gate_(gate), outlets_(std::move(outlets)) {}
+  Coordinator(mailbox::Outbox& gate, EventLog& log, Outlets outlets)
+      : gate_(gate), log_(log), outlets_(std::move(outlets)) {}
 
   void Ask(ConnectionId connection, const std::string& application, mailbox::frame::SpoolRequest request);
   void Hand(Keep keep);
@@ -68,6 +71,7 @@ class Coordinator {
 
   void BeginTerm();
   void Settle(const Situation& situation);
+  void Forget(const Situation& situation);
   // Each returns whether it is done with the request.
   bool Advance(Asked& asked, const mailbox::frame::OpenSpool& open, const Situation& situation);
   bool Advance(Asked& asked, const mailbox::frame::ReadSpool& read, const Situation& situation);
@@ -79,24 +83,27 @@ class Coordinator {
   void DecideOffers(Instant now, const Situation& situation);
 
   mailbox::Outbox& gate_;
+  EventLog& log_;
   Outlets outlets_;
   std::optional<std::pair<Lineage, Epoch>> term_;  // while the node is primary
   std::list<Asked> asked_;
   std::vector<Order> orders_;
   std::optional<Settlement> settlement_;
   std::map<std::string, std::pair<mailbox::InstanceId, uint64_t>> last_failed_;  // an owner's release, by application
-  bool has_removals_ = false;  // among the releases that the shelf has not been told of
+  bool is_shelf_waiting_ = false;             // for some release that it has not been told of
+  std::optional<Custody> nothing_to_forget_;  // under which that was last found, unless anything has changed since
 
   View view_;  // as of the last Step
 
   // What the shelf has been told.
   View view_told_;
-  std::pair<std::optional<Lineage>, uint64_t> releases_told_;
+  std::tuple<std::optional<Lineage>, uint64_t, size_t> releases_told_;  // how many were settled, and their pieces
   Instant releases_told_at_ = kLongAgo;
 
   // What it has last reported.
   std::map<std::string, Lineage> offers_;
   std::vector<Report::Proposal> proposals_;
+  LineagesOfApplications lineages_;
   uint64_t releases_seen_ = 0;
   bool is_fetching_ = false;
   uint64_t pieces_fetched_ = 0;

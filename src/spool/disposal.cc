@@ -15,6 +15,16 @@ constexpr size_t kMostFinishedRemembered = 4096;
 void Disposal::OnReleases(std::shared_ptr<const mailbox::Releases> releases) {
   releases_ = std::move(releases);
   advanced_.clear();
+  if (!filters_.empty()) outdated_filters_ = std::exchange(filters_, {});
+}
+
+const ReleaseFilter& Disposal::FilterOf(const Label& label) {
+  const Filters::key_type key(label.application, label.lineage.number());
+  if (!filters_.contains(key)) {
+    filters_.insert(outdated_filters_.extract(key));
+    filters_[key].Update(*releases_, label);
+  }
+  return filters_.at(key);
 }
 
 void Disposal::OnFinished(SpoolDigest edition) {
@@ -29,11 +39,11 @@ bool Disposal::IsFinished(const Label& label, SpoolDigest edition) const {
   });
 }
 
-bool Disposal::IsSpent(const Spool& spool) const {
+bool Disposal::IsSpent(const Spool& spool) {
   const Index& index = spool.index;
   if (index.is_spent() || IsFinished(index.label, index.Edition())) return true;
   if (!index.is_leftover() || advanced_.contains(spool.serial)) return false;
-  const ReleaseFilter released(*releases_, index.label);
+  const ReleaseFilter& released = FilterOf(index.label);
   return std::ranges::none_of(index.blocks, [&](const auto& entry) { return released.Awaits(entry.second); });
 }
 
@@ -54,6 +64,7 @@ void Disposal::Step() {
     }
   }
   LimitLeftovers();
+  if (collection_.spools().empty()) filters_ = outdated_filters_ = {};
   for (const SpoolDigest edition : std::set(collection_.removals())) {
     if (HasMark(*releases_, {}, edition)) collection_.ForgetRemoval(edition);
   }
@@ -62,8 +73,8 @@ void Disposal::Step() {
 // It passes only what the log names. So it stops at a block that cannot be read, which another copy may yet give.
 void Disposal::AdvanceCursor(Spool& spool) {
   const Index& index = spool.index;
-  if (index.is_leftover() || releases_->Find(index.label.application, index.label.lineage) == nullptr) return;
-  const ReleaseFilter released(*releases_, index.label);
+  const ReleaseFilter& released = FilterOf(index.label);
+  if (index.is_leftover() || released.empty()) return;
   Place place = index.cursor.before;
   for (; index.blocks.contains(place.block); place = {place.block + 1, 0}) {
     if (index.blocks.at(place.block).fragments) continue;
@@ -82,7 +93,7 @@ bool Disposal::KeepFragments(Spool& spool) {
   const SpoolId id{DigestOf(Mark::kLeftover, label.id).value};
   if (const Spool* const leftover = collection_.Find(id)) return leftover->state() != State::kWriting;
   if (finished_.contains(DigestOf(Mark::kRead, id))) return true;
-  const ReleaseFilter released(*releases_, label);
+  const ReleaseFilter& released = FilterOf(label);
   Blocks blocks;
   size_t size = 0;
   for (uint32_t number = 1; number <= label.blocks && size < kLargestLeftover; ++number) {

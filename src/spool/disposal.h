@@ -15,6 +15,7 @@ class Disposal {
   Disposal(Collection& collection, EventLog& log) : collection_(collection), log_(log) {}
 
   const mailbox::Releases& releases() const { return *releases_; }
+  const ReleaseFilter& FilterOf(const Label& label);  // good until the next OnReleases or Step
   void OnReleases(std::shared_ptr<const mailbox::Releases> releases);
   // Another machine has learnt so from the log, or from its operator.
   void OnFinished(SpoolDigest edition);
@@ -23,7 +24,7 @@ class Disposal {
   void Step();
 
  private:
-  bool IsSpent(const Spool& spool) const;
+  bool IsSpent(const Spool& spool);
   void AdvanceCursor(Spool& spool);
   bool KeepFragments(Spool& spool);  // false if it must be tried again
   void LimitLeftovers();
@@ -31,6 +32,10 @@ class Disposal {
   Collection& collection_;
   EventLog& log_;
   std::shared_ptr<const mailbox::Releases> releases_ = std::make_shared<mailbox::Releases>();
+  // By application and lineage. One that has not been asked for between two versions of the releases is dropped.
+  using Filters = std::map<std::pair<std::string, uint64_t>, ReleaseFilter>;
+  Filters filters_;
+  Filters outdated_filters_;
   std::set<SpoolDigest> finished_;  // beside those in the log
   std::set<uint64_t> advanced_;     // the serials of the spools whose cursors are up to date
 };

@@ -6,6 +6,16 @@ namespace {
 constexpr size_t kPieceSize = 512 * kKiB;
 constexpr int kInspectionsWithoutPiece = 5;
 
+void CutHead(const Index& index, exchange::Piece& piece) {
+  piece.cursor = index.cursor;
+  if (!index.head) return;
+  piece.head = {index.head->summary, index.head->branch};
+  uint32_t next = piece.answers.release_piece;
+  for (size_t size = 0; next < index.head->releases.size() && size < kPieceSize; ++next)
+    size += piece.head->releases.emplace_back(index.head->releases[next]).bytes();
+  if (next < index.head->releases.size()) piece.next = {.edition = piece.answers.edition, .release_piece = next};
+}
+
 }  // namespace
 
 // A block that turns out to be damaged changes the edition. The other machine then asks for the new one.
@@ -15,7 +25,8 @@ std::optional<exchange::Piece> CutPiece(Collection& collection, const exchange::
   if (found == collection.spools().end()) return std::nullopt;
   Spool& spool = found->second;
   exchange::Piece piece{.answers = want};
-  if (want.from == 0) std::tie(piece.head, piece.cursor) = std::tie(spool.index.head, spool.index.cursor);
+  if (want.from == 0) CutHead(spool.index, piece);
+  if (piece.next) return piece;
   auto next = spool.index.blocks.lower_bound(want.from);
   for (size_t size = 0; next != spool.index.blocks.end() && size < kPieceSize; ++next) {
     auto read = collection.Read(spool, next->first);
@@ -23,7 +34,7 @@ std::optional<exchange::Piece> CutPiece(Collection& collection, const exchange::
     if (block == nullptr) return std::nullopt;
     size += SizeOf(piece.blocks.emplace_back(std::move(*block)));
   }
-  if (next != spool.index.blocks.end()) piece.next = next->first;
+  if (next != spool.index.blocks.end()) piece.next = {want.edition, next->first};
   return piece;
 }
 
@@ -56,7 +67,9 @@ void Fetcher::OnPiece(exchange::Piece piece) {
   if (!incoming_ || piece.answers != incoming_->want) return;
   ++pieces_;
   incoming_->idle = 0;
-  if (piece.answers.from == 0) {
+  if (piece.head && incoming_->index.head) {
+    std::ranges::move(piece.head->releases, std::back_inserter(incoming_->index.head->releases));
+  } else if (piece.answers.from == 0) {
     incoming_->index.head = std::move(piece.head);
     incoming_->index.cursor = std::move(piece.cursor);
   }
@@ -66,7 +79,7 @@ void Fetcher::OnPiece(exchange::Piece piece) {
     incoming_->blocks[number] = std::move(block);
   }
   if (!piece.next) return Complete(*std::exchange(incoming_, std::nullopt));
-  incoming_->want.from = *piece.next;
+  incoming_->want = *piece.next;
 }
 
 // Two damaged copies may make a sound one.

@@ -26,18 +26,19 @@ struct Listed {
 
 struct Want {
   SpoolDigest edition;
-  uint32_t from = 0;  // a block, or zero for the beginning
+  uint32_t from = 0;           // a block, or zero for the head
+  uint32_t release_piece = 0;  // of the head, which may be too large for one message
 
   friend bool operator==(const Want&, const Want&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.edition, self.from); }
+  static void Fields(auto& self, auto&& visit) { visit(self.edition, self.from, self.release_piece); }
 };
 
 struct Piece {
   Want answers;
-  std::optional<Head> head;  // These two come only at the beginning.
+  std::optional<Head> head;  // with some of its releases. These two come only if the head is wanted.
   Cursor cursor;
   std::vector<mailbox::SpoolBlock> blocks;
-  std::optional<uint32_t> next;  // nothing at the end
+  std::optional<Want> next;  // nothing at the end
 
   static void Fields(auto& self, auto&& visit) { visit(self.answers, self.head, self.cursor, self.blocks, self.next); }
 };

@@ -29,11 +29,10 @@ std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
 Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(copy)) {
   const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
   const mailbox::Position& position = mailbox.position();
-  const std::span<const mailbox::ReleasedNames> releases = copy_.mailboxes->releases().Of(application);
   head_ = {.summary = {copy_.exact, position.owner, position.committed, position.last, position.last_request,
                        position.checkpoint},
-           .branch = copy_.associations->first_since_wal().value,
-           .releases = {releases.begin(), releases.end()}};
+           .branch = copy_.associations->first_since_wal().value};
+  for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
   TakeDeliveries(mailbox);
   for (const auto& [id, checkpoint] : mailbox.checkpoints()) remnants_[id].checkpoint = checkpoint;
   const sctp::TcbTable& table = copy_.associations->table();

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view kPartialSuffix = ".partial";
 constexpr size_t kPrefixSize = sizeof(SpoolId) + 2 * sizeof(uint32_t);
-constexpr size_t kMaxBodySize = 16 * kMiB;  // well above a head with all the releases that a log keeps
+constexpr size_t kMaxBodySize = 16 * kMiB;  // well above a head with the largest piece of releases
 
 enum class Kind : uint8_t { kHead, kBlock };
 
@@ -57,6 +57,7 @@ struct Frame {
   Label label;
   std::variant<Head, mailbox::SpoolBlock> content;
   size_t size = 0;
+  uint32_t release_pieces = 0;  // in all the frames of the head
 };
 
 std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
@@ -71,7 +72,8 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
     decoder(frame.content.emplace<mailbox::SpoolBlock>(), Appended(frame.label.wal_synced));
   } else {
     Head& head = std::get<Head>(frame.content);
-    decoder(head.summary, Appended(frame.label.wal_synced), Appended(head.branch), Appended(head.releases));
+    decoder(head.summary, Appended(frame.label.wal_synced), Appended(head.branch), Appended(head.releases),
+            Appended(frame.release_pieces));
   }
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
@@ -143,7 +145,13 @@ std::optional<SpoolDigest> EditionOfRemoval(std::string_view name) {
 }
 
 void AppendFrame(Bytes& out, const Label& label, const Head& head) {
-  AppendChecked(out, label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch, head.releases);
+  const auto pieces = static_cast<uint32_t>(head.releases.size());
+  auto next = head.releases.begin();
+  do {
+    std::vector<mailbox::ReleasedNames> some;
+    for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
+    AppendChecked(out, label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch, some, pieces);
+  } while (next != head.releases.end());
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
@@ -152,6 +160,7 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& bloc
 
 Index ReadIndex(Folder& folder, SpoolId id) {
   Index index{.label = {.id = id}};
+  uint32_t release_pieces = 0;
   for (std::optional<uint64_t> offset = 0; offset;) {
     std::optional<Frame> frame = ReadFrame(folder, id, *offset);
     if (!frame) {
@@ -161,11 +170,15 @@ Index ReadIndex(Folder& folder, SpoolId id) {
     index.label = frame->label;
     if (const auto* block = std::get_if<mailbox::SpoolBlock>(&frame->content)) {
       index.blocks[block->number] = Index::Entry::Of(*block, *offset);
+    } else if (index.head) {
+      std::ranges::move(std::get<Head>(frame->content).releases, std::back_inserter(index.head->releases));
     } else {
       index.head = std::get<Head>(std::move(frame->content));
+      release_pieces = frame->release_pieces;
     }
     index.file_size = *offset += frame->size;
   }
+  if (index.head && index.head->releases.size() < release_pieces) index.head.reset();
   ReadCursor(folder, index);
   return index;
 }

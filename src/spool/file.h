@@ -9,7 +9,8 @@
 // A spool on the disk is ID.spool, which has the same name on every machine that has a copy of it.
 //
 // It is a series of frames: the head, and then each block. A frame begins with the spool's id, its length and its
-// CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows.
+// CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows. A head with many
+// releases takes several frames, which differ only in those.
 //
 // ID.cursor says up to where all of it is known to have been released. The log decides that, so the file only spares
 // work, and informs whoever has nothing but the disk.

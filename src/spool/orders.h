@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mailbox/protocol.h"
 #include "spool/extract.h"
 #include "spool/status.h"
@@ -76,6 +78,8 @@ struct Discard {
 
 using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard>;
 
+using LineagesOfApplications = std::set<std::pair<std::string, uint64_t>>;
+
 struct Report {
   struct Answer {
     ConnectionId connection;
@@ -86,9 +90,10 @@ struct Report {
     mailbox::ReleasedNames names;
   };
 
-  std::vector<Status> spools;  // all that are yet to be read
-  bool incomplete = false;     // the folder may have more, which an error hides
-  bool has_files = false;      // of any kind, so that it wants inspections
+  std::vector<Status> spools;       // all that are yet to be read
+  bool incomplete = false;          // the folder may have more, which an error hides
+  bool has_files = false;           // of any kind, so that it wants inspections
+  LineagesOfApplications lineages;  // of which those have messages, fragments or releases
 
   Consignment seen;                 // the last whose spools are in that list
   std::vector<Consignment> safe;    // since the last report: all that they held is synced, or released

@@ -44,6 +44,9 @@ void Shelf::On(const Keep& keep) {
 
 void Shelf::On(const View& view) {
   if (view.standing != view_.standing || view.living != view_.living) readers_.clear();
+  for (auto& [id, spool] : collection_.spools()) {
+    if (view.living != view_.living) spool.pieces_passed_on = 0;
+  }
   if (view.calls && !view_.calls && conversation_ == Conversation::kResting) conversation_ = Conversation::kDue;
   if (view.wal_room == 0 && view_.wal_room > 0) collection_.TryAgainAtOnce();  // The node is leaving.
   view_ = view;
@@ -141,7 +144,23 @@ void Shelf::Review() {
   }
 }
 
-// The releases of one spool at a time, because those of the next could push its mark out of the log unseen.
+// Proposes the next piece of the releases in its head that the log lacks, and with the last one the spool's mark.
+void Shelf::PassOn(Spool& spool, SpoolDigest mark) {
+  const Label& label = spool.index.label;
+  const std::vector<mailbox::ReleasedNames>& pieces = spool.index.head->releases;
+  for (size_t& next = spool.pieces_passed_on; next < pieces.size(); ++next) {
+    const ReleaseFilter& known =
+        disposal_.FilterOf({.application = label.application, .lineage = pieces[next].lineage});
+    mailbox::ReleasedNames news = known.NewAmong(pieces[next]);
+    if (news.empty()) continue;
+    report_.proposals.push_back({label.application, std::move(news)});
+    if (next + 1 < pieces.size()) return;
+    break;
+  }
+  report_.proposals.push_back({label.application, {.lineage = label.lineage, .spools = {mark}}});
+}
+
+// For one spool at a time, since copies of a lineage pass on the same releases.
 void Shelf::ProposeWhatTheLogLacks() {
   const mailbox::Releases& releases = disposal_.releases();
   for (auto& [id, spool] : collection_.spools()) {
@@ -151,9 +170,7 @@ void Shelf::ProposeWhatTheLogLacks() {
     if (!index.head || index.head->releases.empty() || HasMark(releases, index.label, mark)) {
       spool.passed_on_to = view_.living;
     } else if (report_.proposals.empty()) {
-      for (const mailbox::ReleasedNames& names : index.head->releases)
-        report_.proposals.push_back({index.label.application, names});
-      report_.proposals.push_back({index.label.application, {.lineage = index.label.lineage, .spools = {mark}}});
+      PassOn(spool, mark);
     }
   }
   removals_.insert(collection_.removals().begin(), collection_.removals().end());
@@ -247,6 +264,10 @@ void Shelf::ReportSpools(Report& report) const {
       all = all && spool.is_on_other_disk;
     }
     report.in_memory = report.in_memory || (spool.draft && spool.IsDue(view_.living));
+    const std::string& application = spool.index.label.application;
+    report.lineages.emplace(application, spool.index.label.lineage.number());
+    for (size_t piece = 0; spool.index.head && piece < spool.index.head->releases.size(); ++piece)
+      report.lineages.emplace(application, spool.index.head->releases[piece].lineage.number());
     if (!spool.is_finished && !spool.index.is_leftover()) report.spools.push_back(StatusOf(spool.index, spool.state()));
   }
   for (const auto& [consignment, all] : is_copied) {

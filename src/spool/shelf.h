@@ -45,6 +45,7 @@ class Shelf {
   std::vector<const Spool*> SpoolsOf(const std::string& application, const Lineage& lineage) const;
   bool HasSomethingToGive(const std::vector<const Spool*>& spools);
   void Review();
+  void PassOn(Spool& spool, SpoolDigest mark);
   void ProposeWhatTheLogLacks();
 
   exchange::Message Introduce() const;

@@ -90,6 +90,13 @@ TEST_P(ArbiterTest, KeepsWhereEachEpochEnded) {
   EXPECT_EQ(Must(Client("pair")->Read()).record.value().epoch_ends.stamps, record.epoch_ends.stamps);
 }
 
+TEST_P(ArbiterTest, KeepsSinceWhenTheHoldersAreTheSame) {
+  pair::Record record = RecordOfEpoch(3);
+  record.same_holders.since = {2};
+  Must(TrySwap(*arbiter_, empty_, record));
+  EXPECT_EQ(Must(Client("pair")->Read()).record.value().same_holders.since, Epoch{2});
+}
+
 TEST_P(ArbiterTest, WipedItHasANewIdentityAndRefusesTheOldOnesSwaps) {
   server_->Kill();
   server_->Wipe();

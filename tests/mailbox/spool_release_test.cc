@@ -394,20 +394,6 @@ TEST_F(Spools, ForkedHistoriesGiveEachCopysCheckpoint) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
-TEST(Releases, AreForgottenOnlyWhenTheirMemoryIsFull) {
-  Releases releases;
-  const auto release = [&](uint32_t lineage, size_t sends) {
-    ReleasedNames names{.lineage = {.cluster_id = {lineage}}, .items = std::vector<SpoolDigest>(sends)};
-    names.AddMessage(7, {{1}, {1}});
-    ASSERT_TRUE(releases.Apply(SpoolReleased{.sequence = lineage, .application = "app", .names = names}));
-    ASSERT_TRUE(releases.Apply(ReleasesSettled{lineage}));
-  };
-  for (uint32_t lineage = 1; lineage <= 1000; ++lineage) release(lineage, 1);
-  EXPECT_THAT(releases.Of("app"), SizeIs(1000));
-  for (const uint32_t lineage : {1001, 1002}) release(lineage, ReleasedNames::kMostItems);
-  EXPECT_THAT(releases.Of("app"), SizeIs(1));
-}
-
 TEST(ReleasedNames, JoinRangesInAnyOrderAndKnowTheirHoles) {
   ReleasedNames some;
   ReleasedNames others;

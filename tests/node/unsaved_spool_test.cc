@@ -93,6 +93,25 @@ TEST_F(UnsavedSpool, MayBeOnAnyDiskUntilItsFolderHasBeenRead) {
   ExpectProtected(true);
 }
 
+TEST_F(UnsavedSpool, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBack) {
+  pair.Form();
+  RunFor(100ms);
+  pair.paused = Side::kB;
+  RunFor(1s);
+  const auto releases = [&](Side side) { return pair.node(side).copies().back()->mailboxes.releases(); };
+  constexpr uint32_t kLineages = 60;
+  for (uint32_t lineage = 0; lineage < kLineages; ++lineage) {
+    const mailbox::ReleasedNames names{.lineage = {lineage},
+                                       .items = std::vector<spool::SpoolDigest>(mailbox::ReleasedNames::kInPiece)};
+    pair.OnSpoolReport(Side::kA, {.proposals = {{"echo", names}}, .releases_seen = lineage});
+    pair.RunFor(20ms);
+  }
+  EXPECT_EQ(releases(Side::kA).pieces().size(), kLineages);
+  pair.paused.reset();
+  RunFor(5s);
+  for (const Side side : kSides) EXPECT_EQ(releases(side).pieces().size(), 39U) << "5 MiB of them";
+}
+
 TEST_F(UnsavedSpool, IsCopiedAgainToADiskThatHasLostIt) {
   LeaveTheLastCopyWithB();
   for (const Side side : kSides) {

@@ -57,6 +57,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool more_to_come = false;  // it claims to have a copy that is not spooled yet
   bool has_old_mate = false;
   uint64_t wal_room = 0;
+  spool::Custody custody;
   // The other machine, while the two can reach each other.
   Gateway* mate = nullptr;
   bool cut_off = false;  // from its mate and the arbiter
@@ -91,6 +92,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::optional<sctp::Engine> engine_;
   spool::Shelf shelf_{folder, *this};
   spool::Coordinator coordinator_{*this,
+                                  *this,
                                   {[this](spool::Order order) { shelf_.Execute(std::move(order)); },
                                    [this](ConnectionId id, ByteView answer) { server.OnSpoolAnswer(id, answer); }}};
   spool::Report report_;

@@ -1,0 +1,73 @@
+#include "spool/forgetting.h"
+
+namespace hitless::spool {
+namespace {
+
+constexpr size_t kKeptForBackups = 5 * kMiB;
+constexpr size_t kLeastMemoryForReleases = 256 * kMiB;
+constexpr size_t kMostReleasePieces = 1 << 16;  // Each release looks at them all.
+
+struct Remembered {
+  Lineage lineage;
+  size_t bytes = 0;
+  size_t pieces = 0;
+  uint64_t last_serial = 0;
+};
+
+std::optional<Forgetting> ChooseLineage(const std::string& application, std::vector<Remembered> lineages,
+                                        const Custody& custody, const LineagesOfApplications& held,
+                                        const Lineage& living) {
+  std::ranges::sort(lineages, {}, &Remembered::last_serial);
+  const auto is_held = [&](const Remembered& one) { return held.contains({application, one.lineage.number()}); };
+  const auto is_needless = [&](const Remembered& one) { return !is_held(one) && !custody.MayBeElsewhere(one.lineage); };
+  Remembered all;
+  size_t needless = 0;
+  for (const Remembered& one : lineages) {
+    all.bytes += one.bytes;
+    all.pieces += one.pieces;
+    if (is_needless(one)) needless += one.bytes;
+  }
+  const bool is_full = all.bytes > custody.memory || all.pieces > kMostReleasePieces;
+  if (needless > (is_full ? 0 : kKeptForBackups))
+    return Forgetting{{application, std::ranges::find_if(lineages, is_needless)->lineage}};
+  if (!is_full) return std::nullopt;
+
+  // The later a lineage is, the fewer of the absent machines can have seen it. The one that is being read goes last.
+  const auto is_dispensable = [&](const Remembered& one) {
+    return std::tuple(&one != &lineages.back(), !is_held(one), one.lineage.cluster_id == living.cluster_id,
+                      one.lineage.first_epoch);
+  };
+  return Forgetting{{application, std::ranges::max_element(lineages, {}, is_dispensable)->lineage}, true};
+}
+
+}  // namespace
+
+bool Custody::MayBeElsewhere(const Lineage& lineage) const {
+  const bool began_since = same_holders_since && same_holders_since->cluster_id == lineage.cluster_id &&
+                           same_holders_since->first_epoch <= lineage.first_epoch;
+  return !are_all_present || !(has_fixed_holders || began_since);
+}
+
+// At worst each message is the smallest, and takes a range of its own.
+size_t MemoryForReleases(size_t receive_memory, size_t send_memory) {
+  return kLeastMemoryForReleases + receive_memory / sctp::Charge(1) * sizeof(mailbox::ReleasedNames::Range) +
+         send_memory / sctp::Charge(1) * sizeof(SpoolDigest);
+}
+
+std::optional<Forgetting> NextToForget(const mailbox::Releases& releases, const Custody& custody,
+                                       const LineagesOfApplications& held, const Lineage& living) {
+  std::map<std::string_view, std::map<uint64_t, Remembered>> by_application;
+  for (const auto& [serial, piece] : releases.pieces()) {
+    Remembered& one = by_application[piece.application][piece.names->lineage.number()];
+    one = {piece.names->lineage, one.bytes + piece.names->bytes(), one.pieces + 1, serial};
+  }
+  for (const auto& [application, by_number] : by_application) {
+    std::vector<Remembered> lineages;
+    for (const auto& [number, one] : by_number) lineages.push_back(one);
+    if (auto chosen = ChooseLineage(std::string(application), std::move(lineages), custody, held, living))
+      return chosen;
+  }
+  return std::nullopt;
+}
+
+}  // namespace hitless::spool

@@ -1,0 +1,139 @@
+// No release is forgotten for its size, or while a machine that may need it is away.
+#include "mailbox/snapshot.h"
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+constexpr size_t kManySends = ReleasedNames::kMostItems + 1000;
+
+class ManyReleases : public Spools {
+ protected:
+  // The owner has read all but the last two sends.
+  ManyReleases() {
+    wal = a().replica->log;
+    for (uint64_t number = 1; number <= kManySends; ++number)
+      AppendRecord(wal, Returned{"app", id, {{100 + number}, number, {Payload(AsBytes("x"))}}});
+    Lose();
+    Succeed();
+    ComeBack(wal, /*exact=*/false);
+    application->Receive();
+    EXPECT_EQ(Read(kManySends).size(), kManySends);
+  }
+
+  size_t CountAsSuccessor() {
+    Succeed();
+    application->Receive();
+    return Read().size();
+  }
+
+  static constexpr size_t kUpAndLastTwo = 3;
+  Bytes wal;
+};
+
+TEST_F(ManyReleases, HoldForALateCopyEvenAfterTheirOwnLineageHasEnded) {
+  Release();
+  const Bytes second = b().replica->log;
+  Reboot(0);
+  Reboot(1);
+  a().Serve(now, {.cluster_id = 1, .first_epoch = {9}}, {9});
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  for (int copy = 0; copy < 2; ++copy) b().Spool(now, kSecond, kSecond.first_epoch, second, /*exact=*/false);
+  EXPECT_EQ(CountAsSuccessor(), kUpAndLastTwo);
+  size_t items = 0;
+  for (const Releases::Names& piece : a().replica->mailboxes.releases().Of("app")) items += piece->items.size();
+  EXPECT_LE(items, kManySends) << "two copies pass each name on once";
+}
+
+TEST_F(ManyReleases, OneThatIsCutOffBetweenItsPartsReleasesNothing) {
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  while (b().replica->mailboxes.releases().pieces().size() < 3) Run(1ms);
+  Application* const paused = std::exchange(application, nullptr);
+  paused->silent = true;
+  application = &StartOwner({.auto_commit = false});
+  paused->silent = false;
+  Run(600ms);
+  EXPECT_EQ(paused->core.SpoolRelease(), Status::kNoSpool);
+  application->Receive();
+  EXPECT_EQ(Read().size(), kManySends + 2);
+}
+
+class Forgetting : public ::testing::Test {
+ protected:
+  static Lineage Nth(uint32_t number) { return {.cluster_id = 1, .first_epoch = {number}}; }
+
+  // A mebibyte of names, for each of those lineages.
+  void Release(uint32_t first, uint32_t last) {
+    for (uint32_t lineage = first; lineage <= last; ++lineage) {
+      for (int piece = 0; piece < 8; ++piece) ReleasePiece(lineage, ReleasedNames::kInPiece);
+      Forget();
+    }
+  }
+  void ReleasePiece(uint32_t lineage, size_t size) {
+    const uint64_t sequence = releases().last() + 1;
+    const ReleasedNames names{.lineage = Nth(lineage), .items = std::vector(size, SpoolDigest{sequence})};
+    replica.Record(SpoolReleased{.sequence = sequence, .application = "app", .names = names});
+    replica.Record(ReleasesSettled{sequence});
+  }
+  void Forget() {
+    while (const auto chosen = spool::NextToForget(releases(), custody, held, Nth(1000))) {
+      replica.Record(chosen->fact);
+      warnings += chosen->may_be_needed ? 1 : 0;
+    }
+  }
+  const Releases& releases() const { return replica.mailboxes.releases(); }
+  bool Remembers(uint32_t lineage) const { return !releases().Of("app", Nth(lineage)).empty(); }
+
+  Replica replica;
+  spool::Custody custody{.has_fixed_holders = true, .memory = 10 * kMiB};
+  spool::LineagesOfApplications held;
+  int warnings = 0;
+};
+
+TEST_F(Forgetting, SparesWhatAnAbsentMateMayHoldThroughAnyNumberOfLaterLineages) {
+  Release(1, 30);
+  EXPECT_TRUE(Remembers(1));
+  EXPECT_TRUE(Remembers(30));
+  EXPECT_LE(releases().pieces().size(), 80U);
+  EXPECT_GT(warnings, 0);
+  custody.are_all_present = true;
+  Forget();
+  EXPECT_FALSE(Remembers(1));
+}
+
+TEST_F(Forgetting, SparesWhatADisplacedMachineMayHoldAndWhatIsNotReadToItsEnd) {
+  custody = {.are_all_present = true, .same_holders_since = Nth(3), .memory = 10 * kMiB};
+  held = {{"app", Nth(4).number()}};
+  Release(1, 30);
+  for (const uint32_t lineage : {1, 2, 4, 30}) EXPECT_TRUE(Remembers(lineage)) << lineage;
+  for (const uint32_t lineage : {3, 5}) EXPECT_FALSE(Remembers(lineage)) << lineage;
+  EXPECT_EQ(warnings, 0);
+}
+
+TEST_F(Forgetting, SnapshotRestatesThePiecesOneAtATimeWhileTheyChange) {
+  Release(1, 9);
+  Replica follower;
+  Snapshot snapshot(replica.mailboxes, follower);
+  for (uint32_t step = 0; snapshot.StepPayloads(); ++step) {
+    EXPECT_LT(follower.log.size(), 256 * kKiB);
+    replica.log.clear();
+    if (step % 20 == 0 && step < 100) Release(10 + step, 10 + step);
+    if (step % 7 == 0) ReleasePiece(1, 3);
+    follower.Replay(replica.log);
+    follower.log.clear();
+  }
+  const ReleasesImage image = releases().Image();
+  EXPECT_LT(EncodedSize(image, image.pieces), 2 * kMiB);
+  follower.mailboxes.RestateReleases(image);
+  const auto are_equal = [](const Releases::Names& one, const Releases::Names& other) { return *one == *other; };
+  EXPECT_TRUE(std::ranges::equal(follower.mailboxes.releases().Of("app"), releases().Of("app"), are_equal));
+}
+
+TEST(ReleasesImage, OfAWalFromBeforeThePiecesStillOpens) {
+  Releases releases;
+  releases.Restate({.last = 1, .whole = {{"app", {{.lineage = kFirst, .items = {{7}}}}}}});
+  EXPECT_THAT(releases.Of("app", kFirst), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -16,3 +16,6 @@ A node that is merely overloaded keeps its role.
 A node that has handed over does not offer its cores for ten minutes, because what starved it may follow the role.
 
 **Spare capacity.** The loop's busy time misleads: it was 53% at 25,000 messages/s and 42% at 150,000. `Headroom` leaves out the fixed cost of each turn, and adds what the standby sends for the primary. It has not been calibrated against a measured peak, and knows nothing of the I/O threads or of a smaller mate.
+
+**A standby that its own primary starves.** On five cores the rig gives both gateways the same two. Its scenario `holding` then cost the standby in two runs of two, always while the peers filled the backlog.
+We first suspected the limit on how long packets wait, but they waited 90 ms at most. The standby said that it was starved, took only 55 MB/s, and was dropped after 2 s of that, as the rule demands. On nine cores the same seed passed.

@@ -44,7 +44,7 @@ and a send that stays in the network until 4 s after the boot can take a new one
 
 - This is a limit only given that demand. Never to resume after a boot is exact, and [was built](resumption.md).
 - To wait for both disks leaves two that forget together, as two of one model do. To write to the arbiter before each release stops the traffic whenever that is away.
-- A WAL of version 1 has the same two histories at its upgrade, since that version left nothing else. So has a backup that is put back with `cp`, which has the file times of a live WAL. One that keeps its times from before the boot could be refused, and is a known issue.
+- A WAL of version 1 has the same two histories at its upgrade, which must keep a single gateway's calls. That version notes outside its disk only [when it began](resumption.md#the-wal-of-version-1). So its last write looks like that of a `cp` which has put a backup there since it died, in the same boot.
 - A duplicate that the network made draws the same SACK as a forgotten send, so for two minutes it ends the call.
 - With the arbiter away and only one disk working, the end of an association is on that disk alone. The second history would revive its backlog, so that is called *unknown*.
 - A closing peer that answers only with SHUTDOWN does so alike if it has no gap, and if it holds a forgotten send and its SACKs are lost. So its waiting sends come back.

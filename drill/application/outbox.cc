@@ -11,26 +11,44 @@ constexpr size_t kMostFromOneQueue = 128;
 constexpr size_t kMostInBatch = 2048;
 constexpr size_t kMostBytesInBatch = 1 << 20;
 
+constexpr uint16_t kStepToNoHead = UINT16_MAX;
+
 }  // namespace
 
-void Outbox::WriteBookmark(std::vector<Position>& bookmark) const {
-  bookmark.assign(1, cursor_);
-  for (const uint32_t association : ready_) bookmark.push_back(queues_[association].messages.front());
-  for (const uint32_t association : blocked_) bookmark.push_back(queues_[association].messages.front());
+Outbox::Bookmark Outbox::BookmarkAt(Position cursor) {
+  return {static_cast<uint16_t>(cursor), static_cast<uint16_t>(cursor >> 16)};
 }
 
-void Outbox::Restore(std::span<const Position> bookmark) {
-  while (has_blocked()) Drop(*blocked_.begin());
-  while (has_ready()) Drop(ready_.front());
-  const std::set<Position> heads(bookmark.begin(), bookmark.end());
-  for (cursor_ = *heads.begin(); cursor_ < bookmark.front();) {
+Outbox::Bookmark Outbox::MakeBookmark() const {
+  std::vector<Position> heads;
+  for (const uint32_t association : ready_) heads.push_back(NextOf(association));
+  for (const uint32_t association : blocked_) heads.push_back(NextOf(association));
+  std::ranges::sort(heads, std::greater());
+  Bookmark bookmark = BookmarkAt(cursor_);
+  Position at = cursor_;
+  for (const Position head : heads) {
+    for (; at - head >= kStepToNoHead; at -= kStepToNoHead) bookmark.push_back(kStepToNoHead);
+    bookmark.push_back(static_cast<uint16_t>(std::exchange(at, head) - head));
+  }
+  return bookmark;
+}
+
+void Outbox::Restore(const Bookmark& bookmark) {
+  for (Queue& queue : queues_) queue.messages.clear();
+  ready_.clear();
+  blocked_.clear();
+  queued_ = 0;
+  const Position end = bookmark.at(0) | Position{bookmark.at(1)} << 16;
+  std::set<Position> heads;
+  cursor_ = end;
+  for (const uint16_t step : std::span(bookmark).subspan(2)) {
+    cursor_ -= step;
+    if (step != kStepToNoHead) heads.insert(cursor_);
+  }
+  while (cursor_ < end) {
     const bool was_queued = heads.contains(cursor_) || !queues_[schedule_[cursor_].association].messages.empty();
     was_queued ? QueueNext() : SkipNext();
   }
-}
-
-const peer::Entry* Outbox::Next() const {
-  return at_end() || ready_.size() + blocked_.size() >= kMostQueues ? nullptr : &schedule_[cursor_];
 }
 
 void Outbox::QueueNext() {

@@ -14,17 +14,21 @@ class Outbox {
  public:
   using Position = uint32_t;  // In the schedule.
 
-  // A bookmark has one position for each queue that is not empty, and must fit in a checkpoint.
-  static constexpr size_t kMostQueues = 16000;
+  // The cursor, and then the steps back from it to the head of each queue: enough to rebuild the queues from the
+  // schedule.
+  using Bookmark = std::vector<uint16_t>;
+  // So that it fits in a checkpoint, with a backlog of 170 million.
+  static constexpr size_t kMostQueuesInBookmark = 30000;
 
   Outbox(std::span<const peer::Entry> schedule, size_t associations) : schedule_(schedule), queues_(associations) {}
 
-  // The cursor, and then the head of each queue: enough to rebuild the queues from the schedule.
-  void WriteBookmark(std::vector<Position>& bookmark) const;
-  void Restore(std::span<const Position> bookmark);
+  static Bookmark BookmarkAt(Position cursor);  // with nothing queued
+  Bookmark MakeBookmark() const;
+  void Restore(const Bookmark& bookmark);
+  bool bookmark_is_full() const { return ready_.size() + blocked_.size() >= kMostQueuesInBookmark; }
 
-  // The message at the cursor; null at the end, and while no more queues can be started.
-  const peer::Entry* Next() const;
+  // The message at the cursor; null at the end.
+  const peer::Entry* Next() const { return at_end() ? nullptr : &schedule_[cursor_]; }
   void QueueNext();
   void SkipNext() { ++cursor_; }
 

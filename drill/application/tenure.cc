@@ -42,7 +42,7 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
 Tenure::Checkpoint Tenure::NoteCheckpoint(std::span<const uint8_t> bytes, Kind kind, int64_t now_ns) {
   Checkpoint checkpoint{};
   if (!bytes.empty()) {
-    if (bytes.size() <= sizeof checkpoint || bytes.size() % sizeof(Outbox::Position) != 0) {
+    if (bytes.size() <= sizeof checkpoint || bytes.size() % sizeof bookmark_[0] != 0) {
       throw std::runtime_error("the checkpoint is not one that this program wrote");
     }
     std::memcpy(&checkpoint, bytes.data(), sizeof checkpoint);
@@ -58,10 +58,10 @@ Tenure::Checkpoint Tenure::NoteCheckpoint(std::span<const uint8_t> bytes, Kind k
 
 void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
   const Checkpoint inherited = NoteCheckpoint(checkpoint, kResumed, now_ns);
-  bookmark_.assign(1, 0);
+  bookmark_ = Outbox::BookmarkAt(0);
   if (!checkpoint.empty()) {
     checkpoint = checkpoint.subspan(sizeof inherited);
-    bookmark_.resize(checkpoint.size() / sizeof(Outbox::Position));
+    bookmark_.resize(checkpoint.size() / sizeof bookmark_[0]);
     std::memcpy(bookmark_.data(), checkpoint.data(), checkpoint.size());
   }
   checkpoint_.counts = inherited.counts;
@@ -88,8 +88,7 @@ void Tenure::InheritShare(const client::Resumed& resumed, int64_t now_ns) {
                          .size = static_cast<uint32_t>(commit),
                          .kind = kInherited});
   }
-  bookmark_.assign(1, share_->FindFirstPosition());
-  outbox_.Restore(bookmark_);
+  outbox_.Restore(Outbox::BookmarkAt(share_->FindFirstPosition()));
 }
 
 // Once state is lost, another instance may play or have played the same part of the schedule, in a history that we know

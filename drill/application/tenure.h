@@ -102,6 +102,7 @@ class Tenure {
   bool CollectConfirmations();
   bool HasRoom() const;
   bool MaySend(int64_t now_ns) const { return orders_.origin_ns && now_ns >= no_room_until_ns_; }
+  const peer::Entry* NextToQueue() const { return !share_ && outbox_.bookmark_is_full() ? nullptr : outbox_.Next(); }
   bool IsFarBehind(int64_t now_ns) const;
   bool QueueWhatIsDue(int64_t now_ns);
   client::Status Commit();
@@ -127,7 +128,7 @@ class Tenure {
   bool uncommitted_ = true;
   std::deque<Unconfirmed> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;
-  size_t width_ = Outbox::kMostQueues;  // Of the next batch, in associations.
+  size_t width_ = Outbox::kMostQueuesInBookmark;  // Of the next batch, in associations.
   int64_t resting_until_ns_ = 0;
   int64_t no_room_until_ns_ = 0;  // For any send.
   int64_t held_until_ns_;         // What fell due before this was not late by this program's own doing.
@@ -137,7 +138,7 @@ class Tenure {
   std::vector<Outbox::Position> batch_;
   std::vector<client::Outgoing> sends_;
   std::vector<uint8_t> payloads_;
-  std::vector<Outbox::Position> bookmark_;
+  Outbox::Bookmark bookmark_;
   std::vector<uint8_t> checkpoint_bytes_;
 };
 

@@ -44,7 +44,7 @@ std::optional<int64_t> Tenure::Work() {
       for (int steps = 1; QueueWhatIsDue(now_ns) && IsFarBehind(now_ns) && steps < kMostQueueings;) ++steps;
       if (!uncommitted_ && !(outbox_.has_ready() && MaySend(now_ns))) break;
       deposed = Commit() == Status::kNotOwner;
-      resting_until_ns_ = now_ns + kRestNs * workers_ + kRestPerQueueNs * std::ssize(bookmark_);
+      resting_until_ns_ = now_ns + kRestNs * workers_ + kRestPerQueueNs * (std::ssize(bookmark_) - 1);
     }
   }
   return deposed ? std::nullopt : std::optional(NextWork(now_ns));
@@ -80,14 +80,14 @@ bool Tenure::HasRoom() const {
 // A short backlog is sent oldest first. In a long one, a quiet association must not wait behind all the others.
 bool Tenure::IsFarBehind(int64_t now_ns) const {
   constexpr int64_t kFarNs = 200'000'000;
-  const peer::Entry* message = outbox_.Next();
+  const peer::Entry* message = NextToQueue();
   return message != nullptr && orders_.origin_ns && *orders_.origin_ns + message->due_ns < now_ns - kFarNs;
 }
 
 // Returns whether there may be more.
 bool Tenure::QueueWhatIsDue(int64_t now_ns) {
   for (size_t count = 0; count < kMostQueuedAtOnce && !must_commit();) {
-    const peer::Entry* message = outbox_.Next();
+    const peer::Entry* message = NextToQueue();
     if (message == nullptr && !outbox_.at_end()) held_until_ns_ = now_ns;
     if (message == nullptr || !orders_.origin_ns || *orders_.origin_ns + message->due_ns > now_ns) return false;
     if (share_ && !share_->Plays(*message, outbox_.cursor(), *orders_.origin_ns)) {
@@ -128,7 +128,7 @@ Status Tenure::Commit() {
     unconfirmed_.push_back({result.ticket, checkpoint_.commit, bytes + checkpoint_bytes_.size()});
     unconfirmed_bytes_ += unconfirmed_.back().bytes;
     uncommitted_ = false;
-    width_ = std::min(2 * width_, Outbox::kMostQueues);
+    width_ = std::min(2 * width_, Outbox::kMostQueuesInBookmark);
     return result.status;
   }
   if (result.status != Status::kQueueFull && result.status != Status::kNotOwner) {
@@ -185,8 +185,9 @@ size_t Tenure::PrepareSends(int64_t now_ns) {
   return bytes;
 }
 
+// A worker's queues begin at the places in its associations' checkpoints.
 void Tenure::PrepareCheckpoint() {
-  outbox_.WriteBookmark(bookmark_);
+  bookmark_ = share_ ? Outbox::BookmarkAt(outbox_.cursor()) : outbox_.MakeBookmark();
   const auto bookmark = std::as_bytes(std::span(bookmark_));
   checkpoint_bytes_.resize(sizeof checkpoint_ + bookmark.size());
   std::memcpy(checkpoint_bytes_.data(), &checkpoint_, sizeof checkpoint_);
@@ -198,7 +199,7 @@ int64_t Tenure::NextWork(int64_t now_ns) const {
   if (!HasRoom()) return next_ns;
   if (uncommitted_) return resting_until_ns_;
   if (outbox_.has_ready() && orders_.origin_ns) return std::max(resting_until_ns_, no_room_until_ns_);
-  if (const peer::Entry* message = outbox_.Next(); message != nullptr && orders_.origin_ns) {
+  if (const peer::Entry* message = NextToQueue(); message != nullptr && orders_.origin_ns) {
     next_ns = std::min(next_ns, *orders_.origin_ns + message->due_ns);
     if (share_) next_ns = std::max(next_ns, now_ns + kRestNs * workers_);  // Most likely it is another's.
   }

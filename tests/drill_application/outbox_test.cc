@@ -24,7 +24,7 @@ TEST(Outbox, GivesEachMessageOnceAndInOrderThroughRefusalsAndRestarts) {
   std::mt19937 random(1);
   const std::vector<peer::Entry> schedule = DrawSchedule(random);
   Outbox outbox(schedule, kAssociations);
-  std::vector<Outbox::Position> committed_bookmark{0};
+  Outbox::Bookmark committed_bookmark = Outbox::BookmarkAt(0);
   std::vector<uint64_t> next_id(kAssociations);
   std::vector<Outbox::Position> batch;
   size_t committed = 0;
@@ -40,7 +40,7 @@ TEST(Outbox, GivesEachMessageOnceAndInOrderThroughRefusalsAndRestarts) {
     } else {
       for (const Outbox::Position at : batch) ASSERT_EQ(outbox[at].id, next_id[outbox[at].association]++);
       committed += batch.size();
-      outbox.WriteBookmark(committed_bookmark);
+      committed_bookmark = outbox.MakeBookmark();
     }
   }
   EXPECT_EQ(committed, schedule.size());
@@ -54,6 +54,22 @@ TEST(Outbox, ABlockedAssociationHoldsUpNoOther) {
   std::vector<Outbox::Position> batch;
   outbox.Take(2, batch);
   EXPECT_EQ(batch, std::vector<Outbox::Position>{1});
+}
+
+TEST(Outbox, BookmarkOfTheMostQueuesFitsInACheckpointAndRestoresEachHead) {
+  constexpr uint32_t kQueues = Outbox::kMostQueuesInBookmark;
+  std::vector<peer::Entry> schedule;
+  for (uint32_t association = 0; association < kQueues; ++association) {
+    const size_t run = association < 3 ? UINT16_MAX - 1 + association : 1 + association % 7;
+    schedule.insert(schedule.end(), run, {.association = association});
+  }
+  Outbox outbox(schedule, kQueues), restored(schedule, kQueues);
+  while (outbox.Next() != nullptr) outbox.QueueNext();
+  const Outbox::Bookmark bookmark = outbox.MakeBookmark();
+  EXPECT_LT(std::span(bookmark).size_bytes(), 60 * 1024);
+  restored.Restore(bookmark);
+  EXPECT_EQ(restored.queued(), schedule.size());
+  EXPECT_EQ(restored.MakeBookmark(), bookmark);
 }
 
 }  // namespace

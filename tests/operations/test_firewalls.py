@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from far_peer import FarPeer, load_rules
 from networks import (
     BLACK_HOLE,
@@ -40,10 +39,7 @@ def test_large_messages_pass_a_path_that_drops_large_packets(make_site, stack):
     expect_to_survive(start_site(make_site, BLACK_HOLE), "crash", stack, size=3000)
 
 
-BY_CHANCE = pytest.mark.xfail(run=False, reason="docs/known-issues.md; it shows in about one run of five")
-
-
-@pytest.mark.parametrize("stack", ["usrsctp", pytest.param("linux", marks=BY_CHANCE)])
+@EVERY_STACK
 def test_large_messages_pass_a_path_that_narrows_under_them(make_site, stack):
     site = start_site(make_site)
     site.start()

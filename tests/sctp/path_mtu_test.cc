@@ -19,6 +19,7 @@ class BlackHole : public ::testing::Test, protected GatewayAndPeer {
   void Run(Duration duration) {
     for (const Instant end = gateway.now() + duration; gateway.now() < end; gateway.Advance(10ms)) {
       std::erase_if(gateway.sent, [&](const SentPacket& packet) {
+        if (packet.route.local == spared) return false;
         return packet.mtu != 0 ? drops_fragments || packet.mtu > mtu : packet.bytes.size() > PacketSizeFor(mtu);
       });
       const bool had_data = NoteData();
@@ -38,6 +39,7 @@ class BlackHole : public ::testing::Test, protected GatewayAndPeer {
 
   uint16_t mtu = 1500;
   bool drops_fragments = true;
+  std::optional<IpAddress> spared;  // the path from this address
   uint32_t received = 0;
 
  private:
@@ -98,6 +100,20 @@ TEST_F(BlackHole, ThatOpensUnderALargeMessageIsPassedByIpFragments) {
   Run(3s);
   EXPECT_TRUE(AllAcknowledged());
   EXPECT_FALSE(Logged("message_cannot_pass"));
+}
+
+// Each chunk then times out only once, and the next returns to the narrow path, which has answered a heartbeat.
+TEST_F(BlackHole, IsFoundThoughEveryChunkThatItSwallowsIsResentOnAnotherPath) {
+  Open();
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Run(1s);
+  mtu = 1400;
+  drops_fragments = false;
+  spared = kSideB;
+  Send(50, 1400);
+  Run(3s);
+  EXPECT_TRUE(Logged("path_is_narrow"));
+  EXPECT_TRUE(AllAcknowledged());
 }
 
 TEST_F(BlackHole, MessageThatCannotPassIsReportedAndFailsItsAssociationOnAPair) {

@@ -76,9 +76,18 @@ void Association::FlushReceiver(Bundler& bundler) {
   if (probation_ && receiver_.hides_gaps()) probation_->OnGapsHidden();
 }
 
+// A chunk may time out only once on a narrow path, because it is resent on another. The next chunk returns there as
+// soon as a heartbeat is answered. So each timeout has its own path searched.
+//
 // The SACKs for smaller chunks keep clearing the association's errors, so one that cannot pass needs its own count.
 void Association::SuspectPathMtu() {
-  const bool cannot_pass = !MtuProbes(context_, tcb_).OnRepeatedTimeout(paths_.RouteOf(paths_.Best()));
+  MtuProbes probes(context_, tcb_);
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    if (paths_.destinations()[index].timed_out_at == context_.now)
+      probes.OnTimeout(paths_.RouteOf(paths_.DataPathTo(index)));
+  }
+  if (sender_.timeouts_of_earliest() == 1) return;
+  const bool cannot_pass = !probes.OnRepeatedTimeout(paths_.RouteOf(paths_.Best()));
   const uint16_t limit = std::min<uint16_t>(tcb_.group.association_max_retransmissions, UINT8_MAX - 1);
   if (cannot_pass && sender_.timeouts_of_earliest() > limit) paths_.GiveUp();
 }
@@ -87,7 +96,7 @@ void Association::ExpireTimers() {
   const uint32_t silences = paths_.silences();
   const uint8_t timeouts = sender_.timeouts_of_earliest();
   sender_.ExpireTimers();
-  if (timeouts > 0 && sender_.timeouts_of_earliest() > timeouts) SuspectPathMtu();
+  if (sender_.timeouts_of_earliest() > timeouts) SuspectPathMtu();
   closer_.ExpireTimer();
   if (sends_heartbeats()) heartbeats_.ExpireTimers();
   // The path of the handshake may have failed before its end. The peer then answers on no other, until it has that.

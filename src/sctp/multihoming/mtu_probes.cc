@@ -30,10 +30,14 @@ void MtuProbes::KeepFresh(const Route& route) {
   }
 }
 
+void MtuProbes::OnTimeout(const Route& route) {
+  if (tcb_.outbound.bytes() > kMinPathMtu) SearchIfOlderThan(kShortestBetweenSearches, route);
+}
+
 bool MtuProbes::OnRepeatedTimeout(const Route& route) {
   const SendQueue& queue = tcb_.outbound;
   if (queue.bytes() <= kMinPathMtu) return true;
-  SearchIfOlderThan(kShortestBetweenSearches, route);
+  OnTimeout(route);
   const uint16_t limit = context_.path_mtus.LimitOf(route);
   const size_t size = queue.PayloadSizeAt(queue.position().acknowledged.next());
   if (limit == 0 || size <= tcb_.FragmentSizeFor(limit)) return true;

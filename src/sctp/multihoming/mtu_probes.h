@@ -17,7 +17,8 @@ class MtuProbes {
 
   // For a path that DATA would take. It is searched when it is first used, and every ten minutes after that.
   void KeepFresh(const Route& route);
-  // The earliest chunk has timed out again. Returns false if it can pass only as IP fragments.
+  void OnTimeout(const Route& route);  // of DATA on that path
+  // The earliest chunk has timed out again, and will take this path. Returns false if it can pass only as IP fragments.
   bool OnRepeatedTimeout(const Route& route);
 
   static bool IsProbe(const HeartbeatInfo& info) { return info.padding != 0; }

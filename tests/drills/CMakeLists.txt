@@ -26,8 +26,6 @@ foreach(kind nat firewall one-address black-hole cloud host-firewall)
   add_drill(${kind} middleboxes --middlebox ${kind})
   add_drill(${kind}-linux middleboxes-linux --middlebox ${kind})
 endforeach()
-# It shows an open bug, but only by chance: see docs/known-issues.md.
-set_tests_properties(drills/black-hole-linux PROPERTIES DISABLED ON)
 add_drill(random-nat middleboxes-udp --middlebox random-nat)
 add_drill(exec kill --exec)
 hitless_drill(lean pause --lean 1)

@@ -79,10 +79,17 @@ class Host:
             program.start()
 
     def run(self, *command):
-        """Runs a command as an operator would, and returns its exit status and all that it printed."""
-        with self.entered():
-            done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-        return done.returncode, (done.stdout + done.stderr).strip()
+        """Runs a command as an operator would, and returns its exit status and all that it printed.
+
+        A command may be a fault, which the next must not overtake on a busy machine. So it has the drill's priority,
+        and a session of its own, since Linux shares the processors among sessions first.
+        """
+        pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with self.entered(), subprocess.Popen(command, **pipes, text=True, start_new_session=True) as process:
+            with contextlib.suppress(PermissionError):
+                os.setpriority(os.PRIO_PROCESS, process.pid, os.getpriority(os.PRIO_PROCESS, os.getpid()))
+            output = "".join(process.communicate())
+        return process.returncode, output.strip()
 
     def freeze(self, frozen):
         if frozen == self.frozen:

@@ -111,7 +111,9 @@ void Pair::RepeatSlowChecks(const Node& leaving) {
 void Pair::RetryOldRoutes() {
   for (const Node& node : nodes) {
     const auto is_old = [&](const Json& check) {
-      return check.at("check") == "route" && check.at("node") == node.name && check.at("age_ms") > kFreshRoute / 1ms;
+      const bool has_trials =
+          check.at("check") == "route" || (check.at("check") == "way-in" && check.at("result") == "passed");
+      return has_trials && check.at("node") == node.name && check.at("age_ms") > kFreshRoute / 1ms;
     };
     if (!node.protected_pair() || std::ranges::none_of(node.status->value("checks", Json::array()), is_old)) continue;
     if (!node.client.Command("/try-route").ok()) continue;

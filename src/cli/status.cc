@@ -121,7 +121,7 @@ void PrintUntested(const Json& status) {
   for (const Json& check : status.value("checks", Json::array())) {
     if (check.at("check") == "some-peers" && check.at("result") == "nothing-to-test")
       PrintRow("untested", Text(check.at("node")) + "'s way to the peers: no association can show it");
-    if (check.at("check") == "way-in")
+    if (check.at("check") == "way-in" && check.at("result") == "nothing-to-test")
       PrintRow("untested", "the way to " + Text(check.at("node")) + " from a peer that takes only its mate's address");
     if (check.at("check") == "route" && check.at("result") == "passed") {
       PrintRow("route", fmt::format("{}'s to its mate's address was last tried {} ago", Text(check.at("node")),

@@ -145,6 +145,11 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   peer.seen_in_pass = pass_;
   peer.seen_at = context_.watch.awake();
   peer.is_required |= pass_ <= first_pass_;
+  const size_t narrowed = tcb.lowered_mtu != 0 ? tcb.max_packet_size() : SIZE_MAX;
+  if (narrowed <= peer.narrowest || peer.narrowest_in_pass + 1 < pass_) {
+    peer.narrowest = narrowed;
+    peer.narrowest_in_pass = pass_;
+  }
   const std::optional<Side> was_unheard = std::exchange(peer.unheard, std::nullopt);
   for (const Side side : {Other(self()), self()}) {
     if (heard[Index(side)]) peer.heard_in_pass[Index(side)] = pass_;
@@ -219,6 +224,7 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   if (since < kLeastPause) return false;
   if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;
+  if (context_.steering.loan().draws() && table_.CameInAt(peer) < table_.came_in_since) return true;
   // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
   const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, peer.name);
   if (last == nullptr) return FindEstablished(store, peer.association, peer.name) != nullptr;
@@ -315,7 +321,8 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   const bool is_stateless = tcb == nullptr || (sctp::HasCarriedNothing(*tcb) && peer.any.rows[0].IsSilentToBoth());
   const auto send_round = [&](const sctp::Tcb* on, const Way& way, pair::ProbeTally& tally) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
-    const bool any_size_will_do = &tally == &peer.from_mates_address;
+    const bool any_size_will_do =
+        &tally == &peer.from_mates_address || (peer.Shuns(self()) && context_.steering.loan().draws());
     if (tally.failures() > 0 || any_size_will_do) Send(store, on, peer, way, /*full_size=*/false);
     tally.OnSent(watch, context_.mate.extra_timeout());
     return true;
@@ -342,7 +349,8 @@ bool PeerProbes::Send(const sctp::Store& store, const sctp::Tcb* tcb, const Peer
     has_way |= route.has_value();
     if (!route || !can_send()) continue;
     const Instant now = context_.watch.now();
-    tcb != nullptr ? prober_.Ask(store, *tcb, *route, now, full_size) : prober_.Ask(peer, *route, now, full_size);
+    tcb != nullptr ? prober_.Ask(store, *tcb, *route, now, full_size, peer.narrowest)
+                   : prober_.Ask(peer, *route, now, full_size);
   }
   return has_way;
 }
@@ -372,6 +380,15 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
   if (!answer.stateless) Count(news, peer);
   if (peer.any.rows[row].tally.OnAnswer(watch, answer.asked_at, answer.full_size, uncounted))
     Report(peer, peer.any, answer.stateless, Outcome::kAnswered);
+}
+
+void PeerProbes::OnDirectAnswer(const sctp::Prober::Answer& answer) {
+  const auto found = answer.from_mates_address ? table_.peers.find(PeerTable::KeyOf(answer.peer)) : table_.peers.end();
+  Way* const way = found != table_.peers.end() ? found->second.WayTo(answer.remote) : nullptr;
+  if (way == nullptr) return;
+  const AwakeTime now = context_.watch.awake();
+  if (answer.full_size) way->came_in_at = now;
+  if (std::exchange(way->any_came_in_at, now) < table_.came_in_since) table_.came_in_at = now;
 }
 
 void PeerProbes::Settle(Peer& peer, Way& way) {

@@ -29,6 +29,7 @@ class PeerProbes {
 
   void Step(const sctp::Store& store, State state);
   void OnAnswer(const sctp::Prober::Answer& answer);
+  void OnDirectAnswer(const sctp::Prober::Answer& answer);  // as well, if the mate has not passed it on
   void OnMatesSamples();
   // Until there has been an association, one who begins a handshake will do for a witness.
   void NoteCaller(const sctp::Datagram& datagram);

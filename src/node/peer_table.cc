@@ -126,6 +126,10 @@ void PeerTable::Judge(Peer& peer) {
     for (const Row& row : way.rows) Judge(peer, row, /*is_required=*/false);
     FollowBlame(peer, way);
   }
+  survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
+  const Row& any = peer.any.rows[0];
+  const bool is_known = any.latest(Other(self_)) == Outcome::kAnswered || any.failures(Other(self_)) > kQuickRetries;
+  survey_.awaits_mate |= !is_known && CameInAt(peer) == kLongAgoAwake;
   if (!SuspectsWall(peer)) return;
   // If the primary's own address is in doubt, it first shows that its probes get out at all.
   const bool may_borrow = peer.unheard != self_ || (peer.from_mates_address.has_answered() &&
@@ -149,7 +153,6 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     const bool is_doubted = is_blamed || (row.Doubts(side, now) && stands);
     const bool takes_only_small = is_doubted && latest == Outcome::kOnlySmall;
     machine.misses_peers |= is_blamed;
-    machine.is_shunned |= peer.Shuns(side);
     machine.fails_by_size |= is_blamed && takes_only_small;
     machine.is_answered |= is_required && latest == Outcome::kAnswered && !peer.Shuns(side);
     machine.may_be_walled_off = machine.may_be_walled_off.value_or(true) && !MayBlame(peer, side);
@@ -194,6 +197,18 @@ bool PeerTable::SuspectsWall(const Peer& peer) const {
          row.latest(Other(*peer.unheard)).value_or(Outcome::kSilent) != Outcome::kSilent;  // Its path may be narrow.
 }
 
+AwakeTime PeerTable::CameInAt(const Peer& peer) const {
+  AwakeTime oldest = kNeverAwake;
+  if (!peer.is_required || !peer.Shuns(self_)) return oldest;
+  for (const Way& way : peer.ways) {
+    const Row& row = way.rows[0];
+    const bool is_narrow = row.failures(Other(self_)) > kQuickRetries;
+    const bool is_dead = is_narrow && row.latest(Other(self_)) == Outcome::kSilent;
+    if (way.should_work && !is_dead) oldest = std::min(oldest, is_narrow ? way.any_came_in_at : way.came_in_at);
+  }
+  return oldest;
+}
+
 pair::PeerReach PeerTable::of(Side side) const {
   const Survey::OfMachine& machine = found_.machines[Index(side)];
   pair::PeerReach found = static_cast<const pair::PeerReach&>(machine);
@@ -221,7 +236,6 @@ void PeerTable::NoteFindings(Side side, const pair::PeerReach& reach, pair::Find
     findings.Set(check, {has_failed ? kFailed : otherwise, age, lasts});
     return has_failed;
   };
-  if (found_.machines[Index(side)].is_shunned) findings.Set(kWayIn, {kNothingToTest, pair::Finding::kLongest, lasts});
   if (fails(kLoss, reach.half_works, silence) || fails(kPeers, reach.reach == pair::Reach::kCutOff, silence)) return;
   if (reach.reach == pair::Reach::kUntested) return findings.Set(kPeers, {kUntested, silence, lasts});
   if (fails(kSomePeers, reach.misses_peers, std::max(reach.unproven_for, silence))) return;

@@ -40,6 +40,8 @@ class PeerTable {
     std::array<Row, 2> rows;          // on an association, and stateless
     // Since when this machine has been blamed for passing only small packets.
     std::optional<AwakeTime> narrow_since;
+    // When an answer to the mate's address last came straight to this machine: one of any size, and a full-size one.
+    AwakeTime any_came_in_at = kLongAgoAwake, came_in_at = kLongAgoAwake;
   };
   struct Peer : sctp::Prober::Target {
     Way* WayTo(const IpAddress& remote);
@@ -58,6 +60,10 @@ class PeerTable {
     std::optional<Side> unheard;              // if none had, where addresses move
     Wall wall = Wall::kUnknown;               // of that address
     pair::ProbeTally from_mates_address;      // for finding that out
+    // Its associations take up a narrow path's MTU one by one. All are probed at the smallest size that any has taken
+    // up, or the choice of association would decide a probe's fate, and pass for loss.
+    size_t narrowest = SIZE_MAX;
+    uint64_t narrowest_in_pass = 0;
 
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;
@@ -71,7 +77,6 @@ class PeerTable {
   struct Survey {
     struct OfMachine : pair::PeerReach {
       bool fails_by_size = false;
-      bool is_shunned = false;
       bool is_answered = false;               // at its own address, on an association
       std::optional<bool> may_be_walled_off;  // by every peer, if there is any
       AwakeTime proven_at = kNeverAwake;
@@ -84,7 +89,9 @@ class PeerTable {
     bool does_better =
         false;  // This machine reaches a peer for which the mate is blamed, and which has not died since.
     bool suspects_wall = false;
-    sctp::Ways broken_ways;  // those of this machine's that are silent, unlike the mate's
+    AwakeTime came_in_at = kNeverAwake;  // the oldest, of the live ways that shun this machine
+    bool awaits_mate = false;            // to know what size of answer one of those should bring
+    sctp::Ways broken_ways;              // those of this machine's that are silent, unlike the mate's
   };
 
   static constexpr size_t kPeersPerStep = 1050;
@@ -114,6 +121,7 @@ class PeerTable {
   }
   bool MayBeWalledOff(Side side) const { return found_.machines[Index(side)].may_be_walled_off == true; }
   bool SuspectsWall(const Peer& peer) const;
+  AwakeTime CameInAt(const Peer& peer) const;  // as in Survey
   // With very many peers, everything takes so many times as long.
   int64_t slowdown() const { return 1 + static_cast<int64_t>(peers.size() / kPeersPerStep); }
 
@@ -122,6 +130,8 @@ class PeerTable {
   pair::LossComparison loss;
   std::array<AwakeTime, 2> answered_at{kLongAgoAwake, kLongAgoAwake};  // by Side
   AwakeTime received_at = kLongAgoAwake;
+  // For WayInCheck: since when each way that shuns this machine is to have come in, and when the latest of them did.
+  AwakeTime came_in_since = kLongAgoAwake, came_in_at = kLongAgoAwake;
   Instant proven_at = kLongAgo;  // when this machine's latest probe that has been answered had left
 
  private:

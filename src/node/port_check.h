@@ -26,6 +26,7 @@ class PortCheck {
     if (full_size) times.first->second = context_.watch.awake();
   }
 
+  bool was_ever_reached() const { return !heard_at_.empty(); }
   pair::Finding finding() const {
     using enum pair::Result;
     AwakeTime oldest = context_.watch.awake();

@@ -21,6 +21,7 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   if (answer && answer->kind == kOurs) own_route_.OnDirectAnswer(datagram.route.local);
   if (answer && answer->kind == kPortProbe) port_.OnProbe(datagram, answer->full_size);
   if (answer && answer->came_from_mate) return true;
+  if (answer && answer->kind == kOurs) probes_.OnDirectAnswer(*answer);
   if (answer && answer->kind == kMates && !context_.steering.Holds(Other(self()))) {
     prober_.PassToMate(datagram, context_.config.digests.udp_port);
     relay_(datagram);
@@ -28,13 +29,14 @@ bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   return DrivesAway(store, datagram);
 }
 
-// An answer that comes over the link has not passed our port. So it counts only while other peers test that, or
-// if it is a router with a sound way to us that has chosen the mate.
+// An answer that comes over the link has not passed our port. So it counts only while other peers test that, or trials
+// of the way in where the mate cannot, or if it is a router with a sound way to us that has chosen the mate.
 void SelfTest::OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram) {
   const auto answer = prober_.Answered(store, datagram);
   if (!answer || answer->kind != sctp::Prober::Answer::Kind::kOurs) return;
-  const bool is_port_tested = answer->from_mates_address && context_.peers.found().machines[Index(self())].is_answered;
-  if (is_port_tested || has_sound_routers()) probes_.OnAnswer(*answer);
+  const bool is_tried = way_in_.HasTrials() && !port_.was_ever_reached();
+  const bool is_port_tested = is_tried || context_.peers.found().machines[Index(self())].is_answered;
+  if ((answer->from_mates_address && is_port_tested) || has_sound_routers()) probes_.OnAnswer(*answer);
   if (!answer->from_mates_address) own_route_.OnRelayedAnswer(datagram.route.local);
 }
 
@@ -75,6 +77,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
+  way_in_.Step(state == PeerProbes::State::kProbing && context_.verdict.ReachesAllPeers(self()), probes_.round_trip());
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
   const bool mate_can_probe = context_.MateIsCurrent() && mate.speaks && mate.holds_own_address;
   port_.Step(store, prober_,
@@ -120,7 +123,7 @@ PeerProbes::State SelfTest::StateOfProbes() const {
   using enum PeerProbes::State;
   if (!paired_as_) return kUnpaired;
   // While the mate tries its route, the answers to our probes go there. If BFD is down, the fault is ours after all.
-  const bool is_excused = !tests_peers() || (mate_fitness().diverts && !host_.bfd);
+  const bool is_excused = !tests_peers() || (mate_fitness().diverts && !host_.bfd) || way_in_.MateDiverts();
   if (CanProbe()) return is_excused ? kExcused : kProbing;
   // A primary whose lease has lapsed is waiting for its standby, and a former primary keeps quiet for a moment.
   return is_excused || paired_as_ == pair::Role::kPrimary || context_.membership.keeps_quiet() ? kWaiting : kBarred;
@@ -191,7 +194,8 @@ pair::Steering::Probed SelfTest::probed() const {
           .has_flaw = has_flaw,
           .does_better = table.found().does_better || !context_.MateIsCurrent(),
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
-          .mate = ReachOf(Other(self()))};
+          .mate = ReachOf(Other(self())),
+          .wants_loan = way_in_.wants_loan()};
 }
 
 pair::Fitness SelfTest::mate_fitness() const {
@@ -203,6 +207,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Note(Check::kFence, !host_.fence, 0s, kBetweenLooksAtRules);
   findings.Note(Check::kAddress, !needs_.unknown_address() && !(needs_.bare_ip() && host_.socket));
   findings.Set(Check::kPort, port_.finding());
+  findings.Set(Check::kWayIn, way_in_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
   if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);

@@ -8,6 +8,7 @@
 #include "node/own_route.h"
 #include "node/peer_probes.h"
 #include "node/port_check.h"
+#include "node/way_in_check.h"
 #include "pair/audience.h"
 #include "pair/giving_way.h"
 #include "sctp/engine.h"
@@ -43,7 +44,10 @@ class SelfTest {
 
   void OnHostFaults(HostFaults faults) { host_ = faults; }
   void AskPeers() { probes_.AskNow(); }
-  void TryRoute(Instant now) { route_doubted_at_ = now; }
+  void TryRoute(Instant now) {
+    route_doubted_at_ = now;
+    way_in_.Doubt();
+  }
   bool WantsRouteTrial() const;
   const AssociationNeeds& needs() const { return needs_; }
   DiskTrial& disk() { return disk_; }
@@ -86,6 +90,7 @@ class SelfTest {
   PeerProbes probes_{context_, prober_};
   PortCheck port_{context_};
   OwnRoute own_route_{context_};
+  WayInCheck way_in_{context_};
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};

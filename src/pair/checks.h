@@ -84,7 +84,8 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      "messages have been waiting for seconds, because the link or the {1} is too slow for the load", nullptr},
     {"port", true, Lack::kSafeguard, "the {1}'s probes, or the large ones, do not reach the {0}'s service port",
      nullptr},
-    {"way-in", true, Lack::kNothing, "a peer that takes only the {1}'s address does not reach the {0}", nullptr},
+    {"way-in", true, Lack::kSafeguard, "a peer that takes only the {1}'s address does not reach the {0}",
+     "the {0} has yet to show that a peer which takes only the {1}'s address reaches it"},
     {"own-route", true, Lack::kSafeguard, "a router sends the {0}'s packets to the {1}", nullptr},
 });
 

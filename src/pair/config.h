@@ -67,6 +67,7 @@ struct Config {
   bool shadowing = false;
   // At most, from when an address is lent until the peers' packets follow it. The host derives it from the method.
   Duration address_move = kAddressMove;
+  bool moves_by_hook = false;  // Neither machine may then get an address's packets while it moves.
 
   // Messages outlive the death of both machines. A configuration file has it on, unless it says otherwise. It is off
   // only here, so that each test chooses. See journal/bug-both-machines-die.md for its cost.

@@ -87,6 +87,8 @@ struct NodeStatus {
   std::optional<Verdict> verdict;  // from a primary
   std::optional<Vote> vote;        // from a joining node; it holds for `reading`
   Samples samples;
+  bool asks_for_loan = false;  // see Loan
+  bool grants_loan = false;
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -110,6 +112,7 @@ struct NodeStatus {
     // What d15bcc54 lacks.
     visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
           Appended(self.vote), Appended(self.samples), Appended(self.processor), Appended(self.overdrawn));
+    append(self.asks_for_loan, self.grants_loan);
   }
 };
 

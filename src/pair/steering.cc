@@ -30,6 +30,7 @@ void Steering::OnRoleChanged(Role role, Reason reason, bool standby_reaches_peer
 
 void Steering::Step(bool linked, const Probed& probed) {
   const bool serving = role_ == Role::kPrimary || following();
+  StepLoan(linked, probed.wants_loan);
   if (!serving) {
     Hold(config_.side, false);
     Hold(Other(config_.side), false);
@@ -44,6 +45,18 @@ void Steering::Step(bool linked, const Probed& probed) {
   } else {
     StepFollower();
   }
+}
+
+void Steering::StepLoan(bool linked, bool is_wanted) {
+  const NodeStatus& mate = mate_.node_status();
+  const bool is_settled = role_ == Role::kPrimary
+                              ? mate.role == Role::kStandby && lends_ && mate.hears_segment
+                              : role_ == Role::kStandby && mate.role == Role::kPrimary && mate.lends_address;
+  const bool is_possible = is_settled && both_adopt() && linked && mate_.alive() && mate.holds_own_address;
+  const bool drew = loan_.draws(), lent = loan_.lends();
+  loan_.Step(role_, is_possible, is_wanted);
+  if (loan_.draws() && !drew) changed_[Index(Other(config_.side))] = true;  // We may not yet have let go of it.
+  if (lent && !loan_.lends() && Holds(config_.side)) changed_[Index(config_.side)] = true;
 }
 
 void Steering::StepPrimary(bool linked, const Probed& probed) {
@@ -72,15 +85,21 @@ void Steering::StepPrimary(bool linked, const Probed& probed) {
   if (!std::exchange(was_linked_, linked) && linked) changed_[Index(config_.side)] = true;
   if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();
   Hold(config_.side, true);
-  Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kAddressMove));
+  Hold(other, !lends_ || loan_.draws() || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kAddressMove));
+  AnnounceOnceMateLetsGo();
 }
 
 void Steering::StepFollower() {
   const NodeStatus& mate = mate_.node_status();
   if (mate.role != Role::kPrimary) return;
   Hold(config_.side, mate.lends_address);
-  Hold(Other(config_.side), false);
-  // While both held it, a peer that asked may have believed the primary.
+  Hold(Other(config_.side), loan_.draws());
+  AnnounceOnceMateLetsGo();
+}
+
+// While both held our address, a peer that asked may have believed the mate.
+void Steering::AnnounceOnceMateLetsGo() {
+  const NodeStatus& mate = mate_.node_status();
   if (std::exchange(mate_held_ours_, mate.holds_mate_address) && !mate.holds_mate_address && Holds(config_.side)) {
     changed_[Index(config_.side)] = true;
   }
@@ -97,6 +116,7 @@ bool Steering::PollSegmentProbe() {
 }
 
 void Steering::FillIn(NodeStatus& node_status) const {
+  loan_.FillIn(node_status);
   node_status.lends_address = lends_ || !adopting();
   node_status.holds_own_address = Holds(config_.side);
   node_status.holds_mate_address = Holds(Other(config_.side));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pair/hold_down.h"
+#include "pair/loan.h"
 #include "pair/mate.h"
 
 namespace hitless::pair {
@@ -28,6 +29,7 @@ class Steering {
     bool does_better = false;  // It reaches a peer that the mate misses.
     bool borrows = false;      // It needs the mate's address for a moment, to probe from that.
     PeerReach mate;
+    bool wants_loan = false;  // A standby may too.
   };
   // `linked`: relayed packets would reach the primary.
   void Step(bool linked, const Probed& probed);
@@ -40,6 +42,7 @@ class Steering {
   // Whether the primary decides who has the follower's address.
   bool adopting() const;
 
+  const Loan& loan() const { return loan_; }
   bool Holds(Side side) const { return holds_[Index(side)]; }
   // Whether the host must be told Holds(side), because it has changed or is worth announcing again.
   bool PollChanged(Side side) { return std::exchange(changed_[Index(side)], false); }
@@ -49,6 +52,8 @@ class Steering {
  private:
   void StepPrimary(bool linked, const Probed& probed);
   void StepFollower();
+  void StepLoan(bool linked, bool is_wanted);
+  void AnnounceOnceMateLetsGo();
   void Hold(Side side, bool hold);
   bool following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
 
@@ -61,6 +66,7 @@ class Steering {
   std::array<bool, 2> changed_{};
   bool lends_ = false;
   HoldDown hold_down_{config_, watch_};
+  Loan loan_{watch_, mate_};
   bool mate_held_ours_ = false;
   bool was_linked_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;

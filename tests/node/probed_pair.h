@@ -19,6 +19,7 @@ class ProbedPair {
     int peer = 0;
     bool is_full_size = false;
     Side address = from;  // whose it is sent from
+    size_t size = 0;
   };
 
   explicit ProbedPair(int peers = 1, bool adoption = false, std::optional<Side> never_answered = std::nullopt) {
@@ -40,6 +41,13 @@ class ProbedPair {
     peers_[pair.peer].number = number;
     peers_[pair.peer].tag = pair.Open(dialled).value();
   }
+  // With the peer that was added last.
+  void AddAssociation(Side dialled) {
+    pair.peer = peers_.rbegin()->first;
+    const uint16_t first_port = std::exchange(pair.peer_port, pair.peer_port + 1 + more_tags_.size());
+    more_tags_[pair.peer_port] = pair.Open(dialled).value();
+    pair.peer_port = first_port;
+  }
   void Run(Duration duration) {
     for (; duration > 0s; duration -= pair.tick) {
       for (Question& question : std::exchange(questions_, {})) {
@@ -58,8 +66,10 @@ class ProbedPair {
   void RepeatLastAnswer(Side to) {
     const Question& question = last_answers_[Index(to)];
     pair.peer = question.peer;
-    pair.FromPeer(to, peers_[question.peer].tag, {sim::ChunkType::kHeartbeatAck, 0, question.information},
-                  question.local);
+    const uint32_t tag = more_tags_.contains(question.port) ? more_tags_[question.port] : peers_[question.peer].tag;
+    const uint16_t first_port = std::exchange(pair.peer_port, question.port);
+    pair.FromPeer(to, tag, {sim::ChunkType::kHeartbeatAck, 0, question.information}, question.local);
+    pair.peer_port = first_port;
   }
   // The first peer gives the primary something to answer.
   void SendHeartbeat() {
@@ -85,6 +95,7 @@ class ProbedPair {
 
   fuzz::SmallPair pair;
   std::function<bool(const Probe&)> is_answered;
+  bool follows_announcements = false;  // even with the answers to a machine's own address
   std::function<void()> on_tick = [] {};
   std::array<Duration, 2> round_trip{};  // by Side
   std::optional<Side> all_routes_lead_to;
@@ -104,21 +115,24 @@ class ProbedPair {
     IpAddress peer;
     Bytes information;
     Duration answered_at{};
+    uint16_t port = 0;  // the peer's
   };
 
   void OnPacket(Side from, const sim::Packet& packet) {
     const sim::Chunk& chunk = packet.chunks.front();
     if (chunk.type != sim::ChunkType::kHeartbeat) return;
     const Side address = pair.last_source.octets.back() == 1 ? Side::kA : Side::kB;
-    const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600, address};
+    const Probe probe{from, peers_[pair.last_destination].number, chunk.value.size() > 600, address,
+                      packet.Build().size()};
     full_size_probes[Index(from)] += probe.is_full_size ? 1 : 0;
     if (!is_answered(probe)) return;
-    const Side holder = address == from ? from : pair.announced_by[Index(address)];
+    const Side holder = address == from && !follows_announcements ? from : pair.announced_by[Index(address)];
     questions_.push_back({all_routes_lead_to.value_or(holder), pair.last_source, pair.last_destination, chunk.value,
-                          now + round_trip[Index(from)]});
+                          now + round_trip[Index(from)], packet.destination_port});
   }
 
   std::map<IpAddress, Peer> peers_;
+  std::map<uint16_t, uint32_t> more_tags_;  // of further associations, by the peer's port
   std::vector<Question> questions_;
   std::array<Question, 2> last_answers_;
 };

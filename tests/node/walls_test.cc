@@ -16,6 +16,7 @@ class BehindAWall : public testing::TestWithParam<Side> {
   void Form(int peers) {
     site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
     site_->pair.reaches_mate = [](Side, size_t) { return true; };
+    site_->follows_announcements = true;
     SetFilter([](const ProbedPair::Probe&) { return true; });
     for (int peer = 0; peer < peers; ++peer) site_->AddPeer(Other(GetParam()));
   }
@@ -31,6 +32,14 @@ class BehindAWall : public testing::TestWithParam<Side> {
     site_->Run(3s);
     EXPECT_FALSE(IsEver(!is_protected, 12s)) << site_->verdict().WhyUnprotected();
   }
+  bool IsLent() const { return site_->pair.announced_by[Index(Other(GetParam()))] == GetParam(); }
+  // The machine that the first peer ignores drops what that peer sends it, and nothing else.
+  void FilterWayIn(bool only_large = false) {
+    SetFilter([=, this](const ProbedPair::Probe& probe) {
+      return probe.peer != 0 || !IsLent() || (only_large && !probe.is_full_size);
+    });
+  }
+  std::vector<std::string> WayInFlaw() const { return {GetParam() == Side::kA ? "primary-way-in" : "standby-way-in"}; }
 
   std::unique_ptr<ProbedPair> site_;
 };
@@ -40,7 +49,7 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
   for (const int peers : {1, 2}) {
     Form(peers);
     ExpectSteadily(true);
-    EXPECT_EQ(site_->verdict().of(GetParam())[pair::Check::kWayIn].result(), pair::Result::kNothingToTest);
+    EXPECT_EQ(site_->verdict().of(GetParam())[pair::Check::kWayIn].result(), pair::Result::kPassed);
     const Side standby = Other(site_->primary());
     ASSERT_EQ(site_->pair.Switchover(site_->primary()), std::nullopt);
     ExpectSteadily(true);
@@ -56,9 +65,28 @@ TEST_P(BehindAWall, PairIsProtectedThoughThePathToThePeerIsNarrowToo) {
   ExpectSteadily(true);
 }
 
+// Only one of them has searched the path, and the others have had nothing to send since.
+TEST_P(BehindAWall, PairIsProtectedThoughOnlySomeAssociationsHaveTakenUpTheNarrowPathsMtu) {
+  Form(0);
+  SetFilter([](const ProbedPair::Probe& probe) { return probe.size <= sctp::PacketSizeFor(1400); });
+  site_->AddPeer(Other(GetParam()));
+  for (int more = 0; more < 3; ++more) site_->AddAssociation(Other(GetParam()));
+  site_->Run(500ms);
+  site_->AddAssociation(Other(GetParam()));
+  ExpectSteadily(true);
+}
+
+TEST_P(BehindAWall, MachinesNeedNeverHaveReachedEachOther) {
+  site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
+  SetFilter([](const ProbedPair::Probe&) { return true; });
+  site_->AddPeer(Other(GetParam()));
+  ExpectSteadily(true);
+}
+
 TEST_P(BehindAWall, MachinesNeedNotReachEachOtherIfAnotherPeerTestsTheirPorts) {
   for (const int peers : {1, 2}) {
     Form(peers);
+    site_->Run(3s);  // The first trial of the way in tests the port too.
     site_->pair.reaches_mate = [](Side, size_t) { return false; };
     ExpectSteadily(peers == 2);
   }
@@ -76,6 +104,50 @@ TEST_P(BehindAWall, MachineWhosePortTakesNoLargePacketsIsReported) {
   ExpectSteadily(true);
   site_->pair.reaches_mate = [](Side from, size_t size) { return from == GetParam() || size < 600; };
   ExpectSteadily(false);
+}
+
+TEST_P(BehindAWall, MachineThatDropsOnlyThatPeersPacketsIsReportedWithinTheStatedAge) {
+  for (const int peers : {1, 2}) {
+    Form(peers);
+    ExpectSteadily(true);
+    FilterWayIn();
+    site_->Run(site_->verdict().of(GetParam())[pair::Check::kWayIn].lasts());
+    EXPECT_FALSE(IsEver(true, 12s));
+    EXPECT_EQ(site_->verdict().FlawNames(), WayInFlaw());
+    SetFilter([](const ProbedPair::Probe&) { return true; });
+    EXPECT_TRUE(IsEver(true, 5s));
+    ExpectSteadily(true);
+    EXPECT_EQ(site_->primary(), Side::kA);
+  }
+}
+
+TEST_P(BehindAWall, MachineThatDropsOnlyThatPeersLargePacketsIsReportedAtOnceToAnOperator) {
+  Form(2);
+  ExpectSteadily(true);
+  FilterWayIn(/*only_large=*/true);
+  site_->pair.AskForTrials(GetParam());
+  site_->Run(25ms);
+  EXPECT_FALSE(IsEver(true, 5s));
+  EXPECT_EQ(site_->verdict().FlawNames(), WayInFlaw());
+}
+
+TEST_P(BehindAWall, SoundPairLendsTheAddressBrieflyAndSeldomAndStaysProtected) {
+  Form(1);
+  ExpectSteadily(true);
+  Duration lent{};
+  site_->on_tick = [&] { lent += IsLent() ? ProbedPair::kTick : 0s; };
+  EXPECT_FALSE(IsEver(false, 3min)) << site_->verdict().WhyUnprotected();
+  EXPECT_GT(lent, 0s);
+  EXPECT_LT(lent, 150ms);
+}
+
+TEST_P(BehindAWall, LenderTakesItsAddressBackFromABorrowerThatFreezes) {
+  Form(1);
+  ExpectSteadily(true);
+  site_->pair.AskForTrials(GetParam());
+  ASSERT_TRUE(site_->Ever([&] { return IsLent(); }, 1s));
+  site_->pair.paused = GetParam();
+  EXPECT_TRUE(site_->Ever([&] { return !IsLent(); }, 500ms));
 }
 
 // Its probes from the primary's address would all be answered, and passed on.

@@ -10,10 +10,13 @@ constexpr Duration kLatentFaultLasts = 12s;
 constexpr Duration kSoundPairIsProtectedWithin = 5s;
 constexpr Duration kBetweenLooksAtVerdict = 20ms;
 
+// But for that of the way in, which is minutes. An operator's command has that check made again.
 Duration LongestStatedAge(const pair::Verdict& verdict) {
   Duration longest{};
   for (const Side side : kSides) {
-    for (const pair::Finding& finding : verdict.of(side).list()) longest = std::max(longest, finding.lasts());
+    pair::Findings findings = verdict.of(side);
+    findings.Set(pair::Check::kWayIn, {});
+    for (const pair::Finding& finding : findings.list()) longest = std::max(longest, finding.lasts());
   }
   return longest;
 }
@@ -48,6 +51,7 @@ void Faults::CrashBehindLatentFault() {
   least_length_ = kLatentFaultLasts;
   if (fault != nullptr) (this->*fault)(*machine);
   least_length_ = 0s;
+  if (machine->gateway() != nullptr) machine->gateway()->AskForTrials();
 
   for (Instant unprotected_at = run_.now(); run_.now() < ends; run_.Until(run_.now() + kBetweenLooksAtVerdict)) {
     if (!WhyUnprotected(site_).empty()) {

@@ -229,7 +229,8 @@ void ReadPair(Section& file, Config& config) {
     section.Read("shadowing", pair.shadowing);
     section.Read("hook", config.kernel.hook);
     pair.adoption |= pair.shadowing;
-    if (!config.kernel.hook.empty()) pair.address_move += kernel::kHookTimeLimit;
+    pair.moves_by_hook = !config.kernel.hook.empty();
+    if (pair.moves_by_hook) pair.address_move += kernel::kHookTimeLimit;
   });
   pair.wal_always = true;
   file.Table("wal", [&](Section& section) {

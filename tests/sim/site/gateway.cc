@@ -206,6 +206,10 @@ void Gateway::AskForSwitchover() {
   });
 }
 
+void Gateway::AskForTrials() {
+  Post(Source::kOperator, [this] { node_->TryRoute(machine_.now()); });
+}
+
 void Gateway::AskToStop() {
   asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
   Post(Source::kOperator, [this] { node_->Stop(machine_.now()); });

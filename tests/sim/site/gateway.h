@@ -26,6 +26,7 @@ class Gateway final : public Program, private node::Environment {
   void AcceptSpoolCall(Bytes message, std::function<void(Bytes)> reply);
   void AskForSwitchover();
   void AskForHandBack();
+  void AskForTrials();
   void AskToStop();
   void SetHostLoad(node::HostLoad load);
   void ResetConnections(Wire wire);

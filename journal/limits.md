@@ -200,6 +200,18 @@ It ends 1.5 s after the peer's last answer if no association is left, and comes 
 A peer's firewall passes only the primary's address. The site drops what the standby sends from that address, or admits nobody but such peers to its port.
 A sound standby then gets just what one without a route, or with a closed port, would. Short of handing it the live address, we can only say "untested", which is true of both.
 
+## A filter hides behind an address that a hook moves
+
+A peer takes only A's address, and a hook moves the addresses.
+
+1. The pair is sound.
+2. Something between that peer and B drops the peer's packets, and no others.
+
+The peer sends only to A's address, so no packet meets that filter until the network has moved the address to B. On a segment or by BGP, [we move it for a trial](lending-the-dialled-address.md).
+A hook may take 5 s each way, and may leave the address with neither machine meanwhile, as one does that detaches a cloud's interface. It may also fail, and earlier runs promise nothing of the next.
+So in the first history a trial can stall every peer for over 3 s, and end associations, with no failure at all. To say "unprotected" for good is wrong there too.
+The pair says "protected", and the status lists that way as untested.
+
 ## A filter hides while there is no association
 
 Neither machine has ever had a packet from the other on the peers' network, and no peer is there.

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000d;
+inline constexpr uint32_t kChannelVersion = 0x4858000e;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -74,12 +74,19 @@ struct Inbound {
     kArrival,  // on a listening socket: there is an association to accept
     kWake,     // the socket has an error
   };
-  uint64_t serial = 0;
+  uint64_t serial = 0;  // It grows from record to record, through all sockets.
   Kind kind = Kind::kMessage;
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
   SocketAddress from{};
   bool ends_gracefully = false;  // a notification that says so, which is withheld like a message
+};
+
+// The message that a thread has read last, if it has neither written nor come back to wait since.
+struct Turn {
+  uint64_t serial = 0;  // zero if there is none
+  sctp_assoc_t association = 0;
+  uint32_t holds_others = 0;  // nonzero if the thread has not written once for each of its earlier reads
 };
 
 struct Outbound {
@@ -88,6 +95,7 @@ struct Outbound {
   sctp_sndrcvinfo info{};
   uint64_t step = 0;        // of Commons::steps, taken before the write
   uint32_t by_address = 0;  // nonzero if it is for the peer, whichever association that has
+  Turn turn;
 };
 
 using WriteOutbox = Outbox<Outbound>;
@@ -250,6 +258,7 @@ struct Commons {
 
   FenceCommons fence;
   WriteOutbox outbox;
+  uint64_t last_serial;
   std::atomic<uint32_t> feeds;  // grows after any of the backlogs has
   std::array<Backlog, kSlots> backlogs;
 

@@ -56,9 +56,10 @@ class Outbox {
   // Returns whether the caller must wake the sidecar.
   bool Post(const Cell& cell) {
     const Attention needed = cell.receipt == Receipt::kAwaited ? Attention::kAtOnce : Attention::kSoon;
-    posted_[IndexOf(cell) / 64] |= BitOf(IndexOf(cell));
+    PostQuietly(cell);
     return attention_ < needed && attention_.exchange(Attention::kAtOnce) < Attention::kAtOnce;
   }
+  void PostQuietly(const Cell& cell) { posted_[IndexOf(cell) / 64] |= BitOf(IndexOf(cell)); }
   void Free(const Cell& cell) { claimed_[IndexOf(cell) / 64] &= ~BitOf(IndexOf(cell)); }
 
   // The rest is the sidecar's. A cell stays posted unless `take` returns true.

@@ -27,6 +27,9 @@ Result NextSize(const Handle& handle);  // FIONREAD
 void BeginWork(uint32_t socket);
 bool IsAtWork();
 void EndWork();
+void BeginTurn(const Inbound& message);  // It has had the whole of that.
+const Turn& CurrentTurn();
+void EndTurn();  // It has written.
 void ForgetWorkBeforeExec();
 // Before this process reads or sends, so that the sidecar will notice if it dies.
 void Join();

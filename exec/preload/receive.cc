@@ -168,6 +168,7 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
       const uint64_t step = TheCommons().steps;
       Remove(handle, header, takes);
       slot.last_read_began.store(step, std::memory_order_release);
+      if (is_message) BeginTurn(header);
       TrimIfAsked(handle);
     }
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;

@@ -256,9 +256,11 @@ Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> b
   const bool is_fenced = commons.fences_sends;
   Cell* const cell = ClaimCell(handle, header, buffers);
   header.step = ++commons.steps;
+  header.turn = CurrentTurn();
   const Result written =
       cell ? Post(handle, *cell, header, buffers, is_fenced) : WriteToSocket(handle, header, buffers, flags);
   if (written < 0) return written;
+  EndTurn();
   ++commons.steps;
   if (commons.muted) return -ECONNRESET;
 
@@ -323,11 +325,25 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   return written;
 }
 
+// A write that comes too late for the association of the thread's last read is still its answer. An empty cell says so.
+void NoteLateSend() {
+  Commons& commons = TheCommons();
+  ++commons.late_sends;
+  const Turn& last = CurrentTurn();
+  const AssociationSlot& asker = commons.SlotOf(last.association);
+  if (last.serial == 0 || (asker.id == last.association && !asker.closing)) return;
+  if (Cell* const cell = commons.outbox.Claim()) {
+    cell->header = {.turn = last};
+    commons.outbox.PostQuietly(*cell);
+  }
+  EndTurn();
+}
+
 }  // namespace
 
 Result Send(const Handle& handle, const msghdr& message, int flags) {
   const Result result = Submit(handle, message, flags);
-  if (result == -EPIPE || result == -ESHUTDOWN) ++TheCommons().late_sends;
+  if (result == -EPIPE || result == -ESHUTDOWN) NoteLateSend();
   if (result != -EPIPE) return result;
   if (const int error = handle.slot().early_error.exchange(0)) return -error;
   if (const int error = handle.slot().error.exchange(0)) return -error;

@@ -10,6 +10,8 @@ namespace {
 
 thread_local std::atomic<Work>* work_entry = nullptr;
 thread_local pid_t working_thread = 0;
+thread_local Turn turn;
+thread_local uint64_t unanswered_reads = 0, reads_in_a_row = 0;
 std::atomic<pid_t> joined = 0;  // A child of vfork shares this with its parent.
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
@@ -61,10 +63,26 @@ bool IsAtWork() { return work_entry != nullptr; }
 
 // The sidecar frees the entry of a thread that it cannot find, as in another PID namespace.
 void EndWork() {
+  turn = {};
   std::atomic<Work>* const entry = std::exchange(work_entry, nullptr);
   if (Work work = entry ? entry->load() : Work{}; entry && work.thread == working_thread) {
     entry->compare_exchange_strong(work, {});
   }
+}
+
+// A thread that reads several messages in a row collects them, so its next write may answer any.
+void BeginTurn(const Inbound& message) {
+  constexpr uint64_t kMostInARow = 3;
+  turn = {message.serial, message.info.sinfo_assoc_id, unanswered_reads++ != 0};
+  if (++reads_in_a_row > kMostInARow) turn = {};
+}
+
+const Turn& CurrentTurn() { return turn; }
+
+void EndTurn() {
+  turn = {};
+  reads_in_a_row = 0;
+  unanswered_reads -= unanswered_reads != 0 ? 1 : 0;
 }
 
 void ForgetWorkBeforeExec() {

@@ -46,8 +46,10 @@ Move Classify(Protocol protocol, ByteView message) {
 
 bool IsOpaqueTraffic(Protocol protocol, ByteView message) {
   constexpr uint32_t kTransferClass = 1;  // RFC 4666, 3.1.2
-  if (protocol == Protocol::kM3ua && NumberAt(message, 4, 4) == message.size()) {
-    return NumberAt(message, 2, 1) == kTransferClass;
+  if (protocol == Protocol::kM3ua) {
+    const size_t stated = NumberAt(message, 4, 4);  // 3.1.4: it may leave out the last padding.
+    const bool is_m3ua = stated != 0 && (stated == message.size() || (stated + 3) / 4 * 4 == message.size());
+    return !is_m3ua || NumberAt(message, 2, 1) == kTransferClass;
   }
   return ErrandOf(protocol, message) == Errand::kOpaque && Classify(protocol, message).kind == Move::Kind::kOther;
 }

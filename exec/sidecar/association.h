@@ -23,6 +23,7 @@ struct Write {
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
   bool by_address = false;
   bool early = false;  // its send has returned during the handshake
+  Turn turn;
 
   size_t charge() const { return payload.size() + sizeof *this; }
 };

@@ -21,6 +21,11 @@ constexpr Duration kTrialLasts = 1s;
 
 }  // namespace
 
+Balance::Ordinal Balance::OnRead(uint64_t serial) {
+  turns_.OnRead(++reads_, serial);
+  return reads_;
+}
+
 void Balance::CountWrites(Instant now, uint64_t reads) {
   const uint64_t writes = std::exchange(writes_, 0);
   if (habit_ == Habit::kAnswers) {
@@ -45,6 +50,8 @@ bool Balance::Close(Instant now, Rest rest) {
   const bool is_between_rests = rest == Rest::kWhole && rested_through_ + 1 == first;
   CountWrites(now, reads_ + 1 - first);
   HITLESS_ASSERT(owed() <= reads_);
+  turns_.Close();
+  if (owed() == 0) turns_.ForgetReads();
   if (owed() != owed_before) steady_since_ = reads_;
   if (owed() < owed_before && prompt_from_ != UINT64_MAX) prompt_from_ = reads_ + kSteadyReads;
   if (reads_ - steady_since_ >= (owed() == 0 ? kAnswersThatShowAHabit : kSteadyReads)) {
@@ -77,10 +84,18 @@ bool Balance::Close(Instant now, Rest rest) {
   return false;
 }
 
+bool Balance::IsAnsweredInTurn(Ordinal first, Ordinal last) const {
+  return turns_.Covers(first) && last <= closed_through_ - owed() && !turns_.HasUnanswered(first, last);
+}
+
+bool Balance::IsAnswered(const Batch& batch) const {
+  if (turns_.Covers(batch.first)) return IsAnsweredInTurn(batch.first, batch.last);
+  return batch.last <= closed_through_ - owed() && batch.put_by_through <= answered_late_ &&
+         batch.least_owed <= batch.owed_before;
+}
+
 bool Balance::IsOwed(Instant now, const Batch& batch) const {
-  const bool is_answered = batch.last <= closed_through_ - owed() && batch.put_by_through <= answered_late_ &&
-                           batch.least_owed <= batch.owed_before;
-  if (!is_answered && batch.least_owed != 0) return true;
+  if (!IsAnswered(batch) && batch.least_owed != 0) return true;
   if (IsUncertain(batch) && now < batch.closed_at + kOverdueAfter && reads_ - batch.last < presumes_after_) return true;
   if (batch.last <= rested_through_ || now >= sleeper_at_ + kSleeperLasts) return false;
   return batch.first == rested_through_ + 1 || (!is_one_for_one() && reads_ - batch.last < kMostQueued);
@@ -94,12 +109,18 @@ bool Balance::Review(Instant now) {
   }
   const bool gives_up = overdue > answered_late_ + kMostOverdue;
   if (gives_up) ExpectNoAnswers(now);
+  presumed_.clear();
   std::erase_if(owed_, [&](const Batch& batch) {
     if (IsOwed(now, batch)) return false;
-    presumed_ += IsUncertain(batch) ? batch.last + 1 - batch.first : 0;
+    if (IsUncertain(batch)) presumed_.push_back(batch);
     return true;
   });
   return gives_up;
+}
+
+bool Balance::HasPresumed(Ordinal read) const {
+  const auto batch = std::ranges::lower_bound(presumed_, read, {}, &Batch::last);
+  return batch != presumed_.end() && batch->first <= read;
 }
 
 void Balance::ExpectNoAnswers(Instant now) {
@@ -119,7 +140,7 @@ Balance::Standing Balance::Of(Ordinal read, size_t threads, bool is_answered_by_
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
   if (read > closed_through_) return Standing::kOwed;
   if (batch != owed_.end() && batch->first <= read &&
-      !(is_answered_by_its_link && is_one_for_one() && batch->least_owed != 0)) {
+      !((is_answered_by_its_link || IsAnsweredInTurn(read, read)) && is_one_for_one() && batch->least_owed != 0)) {
     return Standing::kOwed;
   }
   return is_one_for_one() && read + threads <= closed_through_ - owed() ? Standing::kFinished : Standing::kAnswered;

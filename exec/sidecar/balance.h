@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
+#include "sidecar/turns.h"
 
 namespace hitless::exec {
 
@@ -20,6 +22,9 @@ namespace hitless::exec {
 //
 // If the program has shown that it answers at once, and has answered nothing late, that is enough. Otherwise the batch
 // must also be 30 s or 16,384 reads old, and is then only *presumed* answered.
+//
+// In a program that answers in turn (see Turns), a read needs only its own write, and to be answered in the first
+// order.
 class Balance {
  public:
   using Ordinal = uint64_t;  // of a read, from 1; zero for a message that needs no answer
@@ -37,8 +42,9 @@ class Balance {
   // A `one_way` program owes no answers.
   explicit Balance(bool one_way = false) : habit_(one_way ? Habit::kOneWay : Habit::kAnswers) {}
 
-  Ordinal OnRead() { return ++reads_; }
+  Ordinal OnRead(uint64_t serial = 0);
   void OnWritten() { ++writes_; }
+  void OnTurnEnded(const Turn& turn) { turns_.OnWritten(turn); }
   void OnSleeper(Instant now) { sleeper_at_ = now; }
   void OnIdle() { rested_through_ = closed_through_; }  // The sleepers have gone, and it rests.
   // At a commit that has all those reads and writes. Returns whether earlier batches have ceased to be owed.
@@ -50,10 +56,15 @@ class Balance {
 
   // Presumes sooner from now on, for want of room. Returns false if it cannot.
   bool PresumeSooner() { return (presumes_after_ /= 2) != 0; }
-  uint64_t TakePresumed() { return std::exchange(presumed_, 0); }
+  // By the last review.
+  bool has_presumed() const { return !presumed_.empty(); }
+  bool HasPresumed(Ordinal read) const;
 
   // `is_answered_by_its_link`: that association has had a write for each of its own reads up to this one.
   Standing Of(Ordinal read, size_t threads, bool is_answered_by_its_link = false) const;
+  // It is finished as soon as its thread has come back for more.
+  bool HasHadItsOnlyAnswer(Ordinal read) const { return is_one_for_one() && IsAnsweredInTurn(read, read); }
+  bool answers_in_turn() const { return turns_.Covers(reads_); }
   bool has_owed() const { return !owed_.empty(); }
   Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing
   bool has_unrested() const { return rested_through_ != reads_; }
@@ -76,12 +87,16 @@ class Balance {
   };
 
   void CountWrites(Instant now, uint64_t reads);
+  bool IsAnswered(const Batch& batch) const;
+  bool IsAnsweredInTurn(Ordinal first, Ordinal last) const;
   bool IsOwed(Instant now, const Batch& batch) const;
   bool IsUncertain(const Batch& batch) const {
-    return batch.least_owed != 0 && (!batch.is_prompt || batch.answered_late_before != answered_late_);
+    return batch.least_owed != 0 && !turns_.Covers(batch.first) &&
+           (!batch.is_prompt || batch.answered_late_before != answered_late_);
   }
 
   Habit habit_;
+  Turns turns_;
   std::deque<Batch> owed_;
   Ordinal reads_ = 0;
   Ordinal closed_through_ = 0;
@@ -91,7 +106,7 @@ class Balance {
   uint64_t put_by_ = 0;
   uint64_t answered_late_ = 0;
   uint64_t presumes_after_ = 16384;
-  uint64_t presumed_ = 0;
+  std::vector<Batch> presumed_;
   Ordinal steady_since_ = 0;  // The number of answers that are owed has not changed since that read.
   Ordinal prompt_from_ = UINT64_MAX;
   uint64_t answers_in_a_row_ = 0;  // since a write that answered nothing

@@ -236,6 +236,8 @@ void Commits::Commit(Kind kind) {
   if (context_.can_commit()) {
     Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
+    const bool has_all_writes = context_.now > retry_at_ + kStalledAfter && !uplink.has_writes_left_out();
+    if (!has_rested && has_all_writes && !context_.succession.is_over()) context_.unfinished.FinishAnsweredInTurn();
     context_.unfinished.BeforeCommit(has_rested);
     // The program need not wait while the commit is made. What it does meanwhile is collected only afterwards.
     if (has_rested && context_.succession.Is<Serving>()) {

@@ -242,7 +242,7 @@ void Inflow::OnMessageRead(Record& record) {
   const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
   if (is_request) context_.forwards.OnRequestRead(record.payload);
   const Balance::Ordinal ordinal =
-      IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association) : 0;
+      IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association, record.header.serial) : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);
 }
 

@@ -48,13 +48,19 @@ void Outflow::CollectPosted() {
     Cell& cell = *posted_.front();
     posted_.pop_front();
     const Outbound& header = cell.header;
+    if (header.size == 0) {
+      context_.unfinished.OnFailedAnswer(header.turn);
+      outbox.Free(cell);
+      continue;
+    }
     Socket* const socket = context_.sockets.Find(cell.socket);
     const bool is_taken = socket && socket->slot.cookie == cell.cookie && header.size <= cell.bytes.size();
     if (is_taken) {
       Take(*socket, {.info = header.info,
                      .payload = {cell.bytes.begin(), cell.bytes.begin() + header.size},
                      .step = header.step,
-                     .by_address = header.by_address != 0});
+                     .by_address = header.by_address != 0,
+                     .turn = header.turn});
     } else {
       ++context_.counters.writes_lost;
     }
@@ -173,7 +179,7 @@ void Outflow::Queue(Association& association, Write write) {
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);
-    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten(association, write.step);
+    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten(association, write);
   }
   association.unanswered.OnWritten(errand);
   if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);
@@ -204,6 +210,8 @@ bool Outflow::SendOwn(Association& association, Letter letter, bool unordered) {
 
 void Outflow::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
   ++context_.counters.sends_failed;
+  if (write.turn.serial != 0 && write.turn.association == association.id)
+    context_.unfinished.OnFailedAnswer(write.turn);
   if (!context_.sockets.LastOf(association)) return context_.inflow.Skip(association, sequence);
   if (sequence == 0) ++context_.commons.late_sends;  // It was never committed, and its sender is given no error.
   Socket& socket = *context_.sockets.LastOf(association);

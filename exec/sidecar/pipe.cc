@@ -33,6 +33,7 @@ std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
   }
   Write write{room.header.info, {room.bytes.begin(), room.bytes.begin() + inline_size}, room.header.step};
   write.by_address = room.header.by_address != 0;
+  write.turn = room.header.turn;
   write.payload.resize(size);
   const auto rest = static_cast<ssize_t>(size - inline_size);
   if (rest != 0 && pread(file.get(), &write.payload[inline_size], rest, 0) != rest) return std::nullopt;
@@ -138,7 +139,7 @@ bool Pipe::Transmit(Record& record) {
     slot_->idle = true;
     if (record.error == 0 && slot_->sleepers == 0) return true;  // There is nothing for poll to report.
   }
-  record.header.serial = last_serial_ + 1;
+  record.header.serial = ++commons_->last_serial;
   record.header.size = record.payload.size();
   const size_t inline_size = std::min(record.payload.size(), kMaxInline);
   iovec pieces[] = {{&record.header, sizeof record.header}, {record.payload.data(), inline_size}};
@@ -160,7 +161,7 @@ bool Pipe::Transmit(Record& record) {
     return false;
   }
   ++slot_->records;
-  ++last_serial_;
+  last_serial_ = record.header.serial;
   return true;
 }
 

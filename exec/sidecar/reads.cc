@@ -116,7 +116,10 @@ bool Reads::OnRest(const Balance& balance) {
   return changed;
 }
 
-size_t Reads::CountUnfinished() const { return std::ranges::count_if(entries_, AwaitsRest); }
+size_t Reads::CountUnfinished(const std::function<bool(Balance::Ordinal)>& which) const {
+  return std::ranges::count_if(entries_,
+                               [&](const Entry& each) { return AwaitsRest(each) && (!which || which(each.ordinal)); });
+}
 
 bool Reads::OnUnanswerable() {
   const size_t before = fresh_;
@@ -209,6 +212,18 @@ bool Reads::Review(Instant now, const Balance& balance, size_t threads, Spared s
                              (standing == Balance::Standing::kAnswered && entry.state == Standing::kHeld);
     if (!is_finished && now < entry.read_at + allowed) continue;
     if (standing == Balance::Standing::kOwed) park(entry);
+    Finish(entry);
+    changed = true;
+  }
+  return changed;
+}
+
+bool Reads::FinishAnsweredInTurn(const Balance& balance, bool spares_last) {
+  bool changed = false;
+  for (Entry& entry : entries_) {
+    if (!AwaitsRest(entry) || (spares_last && &entry == &entries_.back())) continue;
+    if (!balance.HasHadItsOnlyAnswer(entry.ordinal) || balance.Of(entry.ordinal, 0) == Balance::Standing::kOwed)
+      continue;
     Finish(entry);
     changed = true;
   }

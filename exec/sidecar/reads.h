@@ -81,7 +81,7 @@ class Reads {
   bool OnUnanswerable();                // The association has ended.
   bool HasRepeatable() const;
   bool has_fresh() const { return fresh_ != 0; }
-  size_t CountUnfinished() const;  // of the fresh and the held
+  size_t CountUnfinished(const std::function<bool(Balance::Ordinal)>& which = {}) const;  // of the fresh and the held
 
   Plan PlanFor(const Terms& terms) const;
   void OnCommitted(const Terms& terms, const Plan& plan);
@@ -89,6 +89,7 @@ class Reads {
   // stays unanswered is in time handed to `park`, and consumed too. Returns whether the next commit has more to say.
   bool Review(Instant now, const Balance& balance, size_t threads, Spared spared,
               const std::function<void(const Entry&)>& park);
+  bool FinishAnsweredInTurn(const Balance& balance, bool spares_last);  // Returns whether there was any.
   // Has the fresh and the held messages count as finished, and hands each to `take`.
   void TakeUnfinished(auto&& take) {
     for (Entry& entry : entries_) {

@@ -21,17 +21,18 @@ void Unfinished::BeforeTraffic() {
                  may_be_calling ? Sleepers::Moment::kStartUp : Sleepers::Moment::kIdle);
 }
 
-Balance::Ordinal Unfinished::OnRead(Association& association) {
+Balance::Ordinal Unfinished::OnRead(Association& association, uint64_t serial) {
   if (!std::exchange(association.is_read_since_rest, true)) read_since_rest_.push_back(association.shared_from_this());
-  return balance_.OnRead();
+  return balance_.OnRead(serial);
 }
 
 // A thread that takes its messages in turn has read the next before we learn of its answer to the last.
-void Unfinished::OnWritten(Association& association, uint64_t step) {
+void Unfinished::OnWritten(Association& association, const Write& write) {
   balance_.OnWritten();
+  balance_.OnTurnEnded(write.turn);
   if (!answers_by_link_) return;
   Socket* const socket = association.socket;
-  const bool has_read_since = socket && socket->associations.size() == 1 && socket->slot.last_read_began >= step;
+  const bool has_read_since = socket && socket->associations.size() == 1 && socket->slot.last_read_began >= write.step;
   if (socket) context_.inflow.CollectReads(*socket);
   answers_by_link_ = association.reads.OnOpaqueWrite(has_read_since);
 }
@@ -50,8 +51,22 @@ bool Unfinished::ConfirmRest() {
   return finding != Finding::kRunner && context_.commons.steps == context_.commits.collected();
 }
 
+void Unfinished::FinishAnsweredInTurn() {
+  constexpr Duration kEvery = 2ms;
+  if (!balance_.answers_in_turn() || context_.now < finished_at_ + kEvery) return;
+  finished_at_ = context_.now;
+  std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
+  std::ranges::sort(at_work);
+  std::erase_if(read_since_rest_, [&](const AssociationRef& each) {
+    const bool is_at_work = each->last_socket && std::ranges::binary_search(at_work, each->last_socket->first);
+    if (each->reads.FinishAnsweredInTurn(balance_, is_at_work)) context_.uplink->Note(*each);
+    return !(each->is_read_since_rest = each->reads.has_fresh());
+  });
+}
+
 void Unfinished::BeforeCommit(bool has_rested) {
   const bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
+  NoteMaybeLost();
   if (!has_rested) return;
   for (const AssociationRef& association : read_since_rest_) association->is_read_since_rest = false;
   if (has_answered_earlier) {
@@ -77,9 +92,7 @@ bool Unfinished::Tick(Instant last_read) {
     idle_at_ = is_idle ? context_.now : kLongAgo;
   }
   const size_t parked = parked_.size();
-  const bool gives_up = balance_.Review(context_.now);
-  ReleaseAnswered();
-  if (gives_up) {
+  if (ReviewBalance()) {
     context_.counters.reads_written_off += parked - parked_.size();
     Log("The program leaves its messages unanswered, so they count as finished when it rests. See --one-way.");
   }
@@ -95,9 +108,31 @@ bool Unfinished::Tick(Instant last_read) {
   std::erase_if(read_since_rest_,
                 [](const AssociationRef& each) { return !(each->is_read_since_rest = each->reads.has_fresh()); });
   KeepWithinLimits();
-  const uint64_t unproven = context_.counters.reads_written_off + context_.counters.reads_presumed_answered;
-  context_.uplink->checkpoint().maybe_lost = std::min<uint64_t>(unproven, UINT32_MAX);
+  NoteMaybeLost();
   return is_due;
+}
+
+// Returns whether it has given up expecting answers. Most reads of a presumed batch have had some sign of their own.
+bool Unfinished::ReviewBalance() {
+  const bool gives_up = balance_.Review(context_.now);
+  if (balance_.has_presumed()) {
+    const auto is_presumed = [&](Balance::Ordinal read) { return balance_.HasPresumed(read); };
+    size_t presumed = std::ranges::count_if(parked_, is_presumed, &Parked::ordinal);
+    for (const AssociationRef& each : context_.uplink->Unconsumed())
+      presumed += each->reads.CountUnfinished(is_presumed);
+    context_.counters.reads_presumed_answered += presumed;
+    maybe_held_ += presumed;
+  }
+  if (gives_up) maybe_held_for_good_ += std::exchange(maybe_held_, 0);
+  ReleaseAnswered();
+  return gives_up;
+}
+
+// A program holds no more messages than it owes answers.
+void Unfinished::NoteMaybeLost() {
+  maybe_held_ = std::min(maybe_held_, balance_.owed());
+  const uint64_t unproven = context_.counters.reads_written_off + maybe_held_for_good_ + maybe_held_;
+  context_.uplink->checkpoint().maybe_lost = std::min<uint64_t>(unproven, UINT32_MAX);
 }
 
 bool Unfinished::Review(Association& association, Instant now, bool is_at_work) {
@@ -137,13 +172,12 @@ void Unfinished::KeepWithinLimits() {
   const auto is_over = [&] {
     return parked_.size() + parked_requests_.size() > kMostParked || parked_bytes_ > kMostParkedBytes;
   };
-  while (is_over() && !parked_.empty() && balance_.PresumeSooner()) {
-    balance_.Review(context_.now);
-    ReleaseAnswered();
-  }
-  context_.counters.reads_presumed_answered += balance_.TakePresumed();
+  while (is_over() && !parked_.empty() && balance_.PresumeSooner()) ReviewBalance();
   if (!is_over()) return;
-  if (!parked_.empty()) balance_.ExpectNoAnswers(context_.now);
+  if (!parked_.empty()) {
+    balance_.ExpectNoAnswers(context_.now);
+    maybe_held_for_good_ += std::exchange(maybe_held_, 0);
+  }
   for (const Parked& parked : std::exchange(parked_, {})) WriteOff(parked);
   while (is_over()) WriteOff(parked_requests_.extract(parked_requests_.begin()).mapped());
 }
@@ -174,6 +208,7 @@ void Unfinished::FinishAll() {
 void Unfinished::Abandon() {
   for (const AssociationRef& association : std::exchange(read_since_rest_, {})) association->is_read_since_rest = false;
   balance_ = Balance(context_.settings.one_way);
+  maybe_held_for_good_ += std::exchange(maybe_held_, 0);
   parked_.clear();
   parked_requests_.clear();
   parked_bytes_ = 0;

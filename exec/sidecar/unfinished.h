@@ -18,12 +18,15 @@ class Unfinished {
 
   void BeforeTraffic();  // It is about to be given a message that may need an answer.
   bool has_had_traffic() const { return has_had_traffic_; }
-  Balance::Ordinal OnRead(Association& association);
+  Balance::Ordinal OnRead(Association& association, uint64_t serial);
   void OnWritten() { balance_.OnWritten(); }  // too late for its association
-  void OnWritten(Association& association, uint64_t step);
+  void OnWritten(Association& association, const Write& write);
+  void OnFailedAnswer(const Turn& turn) { balance_.OnTurnEnded(turn); }
   void OnDiameterAnswer(Association& association, const Write& answer);
 
   bool ConfirmRest();  // False if a thread has woken since the program was found at rest.
+  // For a program that does not rest. The library must have taken all writes up to the last commit.
+  void FinishAnsweredInTurn();
   void BeforeCommit(bool has_rested);
   // Returns whether a commit is due.
   bool Tick(Instant last_read);
@@ -44,6 +47,8 @@ class Unfinished {
   };
   using RequestId = std::pair<client::Association, uint32_t>;  // with the hop-by-hop identifier
 
+  bool ReviewBalance();
+  void NoteMaybeLost();
   bool Review(Association& association, Instant now, bool is_at_work);
   void Park(const Association& association, const Reads::Entry& entry);
   void Release(const Parked& parked);
@@ -58,11 +63,15 @@ class Unfinished {
   bool has_had_traffic_ = false;
   Balance::Rest rest_ = Balance::Rest::kWhole;
   Instant idle_at_ = kLongAgo;
+  Instant finished_at_ = kLongAgo;
   size_t threads_ = 1;
   std::vector<AssociationRef> read_since_rest_;
   std::deque<Parked> parked_;
   std::multimap<RequestId, Parked> parked_requests_;
   size_t parked_bytes_ = 0;
+  // Of the reads that were presumed answered, the program may still hold so many. Its answers can lower the first.
+  uint64_t maybe_held_ = 0;
+  uint64_t maybe_held_for_good_ = 0;
 };
 
 }  // namespace hitless::exec

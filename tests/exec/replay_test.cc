@@ -337,6 +337,13 @@ TEST(Recognition, GoesByPayloadProtocolThenByTheOpeningRequest) {
   EXPECT_EQ(Recognize(ng_setup, 0, 1, 2), Protocol::kNone);
 }
 
+TEST(Recognition, OnlyAWholeM3uaMessageIsUpkeep) {
+  EXPECT_FALSE(IsOpaqueTraffic(Protocol::kM3ua, Bytes{1, 0, 0, 0, 0, 0, 0, 8}));
+  EXPECT_FALSE(IsOpaqueTraffic(Protocol::kM3ua, Bytes{1, 0, 3, 3, 0, 0, 0, 13, 0, 9, 0, 5, 7, 0, 0, 0}));
+  EXPECT_TRUE(IsOpaqueTraffic(Protocol::kM3ua, Bytes{1, 0, 0, 0, 0, 233, 3, 0}));
+  EXPECT_TRUE(IsOpaqueTraffic(Protocol::kM3ua, Bytes{1, 0, 1, 1, 0, 0, 0, 8}));
+}
+
 TEST(Recognition, APortAloneIsNoEvidence) {
   Bytes exchange = Diameter(257, 1), accounting = Diameter(271, 1);
   exchange[3] = exchange.size();

@@ -34,6 +34,14 @@ if os.fork() == 0:
     while os.getppid() == parent: pass
     os._exit(0)
 """
+# After its first 40 it keeps 8 requests open, and reads one for each that it answers.
+WINDOW = """
+ours, held = listening().accept()[0], []
+while message := ours.recv(2000):
+    held.append(message)
+    if int(message) < 40 or len(held) == 8:
+        ours.send(held.pop(held.index(min(held, key=lambda each: int(each) * 37 % 100))))
+"""
 PROGRAMS = {
     "sleeping workers": WORKERS % "ours.send(message)",
     "workers that write more than they read": WORKERS % "[ours.send(each) for each in [b'-1'] * 9 + [message]]",
@@ -41,6 +49,7 @@ PROGRAMS = {
     "uneven timers": TIMERS % "number * 37 % 100 / 300",
     "a timer for some": TIMERS % "0.3 * (number % 10 == 0)",
     "a few far slower than the rest": TIMERS % "0.8 if number % 25 == 24 else 0.02",
+    "a fixed number open and no rest": SPINNER + WINDOW,
     "one put by": TIMERS % "100 * (number == 5)",
     "one put by and no rest": SPINNER + TIMERS % "100 * (number == 5)",
 }
@@ -101,6 +110,33 @@ while True: threading.Thread(target=serve, args=[door.accept()[0]]).start()
     eventually(lambda: set(peer.got() + aside.payloads()) == set(sent))
     print(len(aside.payloads()), "set aside")
     assert len(aside.payloads()) < 50
+
+
+@pytest.mark.parametrize("target", ["ours", "links[links.index(ours) - 1]"], ids=["server", "relay"])
+def test_threads_that_never_rest_have_little_set_aside_but_what_they_passed_over(run, peer, port, aside, target):
+    text = f"""
+def serve(ours):
+    while message := ours.recv(100):
+        int(message) % 100 == 99 or {target}.send(message)
+door = listening()
+links = [door.accept()[0] for _ in range(3)]
+for each in links: threading.Thread(target=serve, args=[each]).start()
+time.sleep(100)
+"""
+    first, links = run(SPINNER + text), [peer.connect(port) for _ in range(3)]
+    sent = [b"%d" % number for number in range(1250)]
+    for number, each in enumerate(sent):
+        peer.send(links[number % 3], each)
+        if number == 50:
+            peer.await_messages(51)
+    passed_over = sent[99::100]
+    peer.await_messages(len(sent) - len(passed_over))
+    first.stop()
+    run(text)
+    for each in links:
+        peer.send(each, b"-2")
+    eventually(lambda: peer.got().count(b"-2") == 3 and set(passed_over) <= set(aside.payloads()))
+    assert len(aside.payloads()) <= 2 * len(passed_over)
 
 
 def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):

@@ -13,7 +13,7 @@ class BalanceTest : public testing::Test {
   using Rest = Balance::Rest;
 
   void Step(int reads, int writes, Rest rest = Rest::kWhole) {
-    for (; reads > 0; --reads) last = balance.OnRead();
+    for (; reads > 0; --reads) last = balance.OnRead(last + 1);
     for (; writes > 0; --writes) balance.OnWritten();
     balance.Close(now, rest);
   }
@@ -60,7 +60,7 @@ TEST_F(BalanceTest, ALateAnswerMayBeThatOfEitherReadWhichWasPutBy) {
   Step(1, 1);
   Pass(30s);
   EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 4));
-  EXPECT_EQ(balance.TakePresumed(), 1U);
+  for (const Balance::Ordinal read : {1, 2, 3, 4}) EXPECT_EQ(balance.HasPresumed(read), read == 3);
 }
 
 TEST_F(BalanceTest, AfterALateAnswerEveryReadIsOwedUntilTheProgramOwesNothing) {
@@ -72,7 +72,7 @@ TEST_F(BalanceTest, AfterALateAnswerEveryReadIsOwedUntilTheProgramOwesNothing) {
   EXPECT_THAT(Owed(), testing::ElementsAre(1, 2, 3, 4, 5));
   Step(0, 1);
   EXPECT_THAT(Owed(), testing::IsEmpty());
-  EXPECT_EQ(balance.TakePresumed(), 0U);
+  EXPECT_FALSE(balance.has_presumed());
 }
 
 TEST_F(BalanceTest, WithoutARestAWriteMayBeThatOfTheBatchBefore) {
@@ -117,6 +117,50 @@ TEST_F(BalanceTest, AProgramThatLeavesManyUnansweredOwesNoneUntilItAnswersAgain)
   Step(20, 21);
   Step(1, 0);
   EXPECT_THAT(Owed(), testing::ElementsAre(last));
+}
+
+// A program that never rests, and always has its last read in hand.
+class TurnsTest : public BalanceTest {
+ protected:
+  TurnsTest() { PassOver(); }
+  void Answer(int count, bool holds_others = false) {
+    for (; count > 0; --count) {
+      balance.OnTurnEnded({.serial = last, .holds_others = holds_others});
+      Step(1, 1, Rest::kNone);
+    }
+    Pass(1ms);
+  }
+  void PassOver() { Step(1, 0, Rest::kNone); }
+};
+
+TEST_F(TurnsTest, AMissingAnswerIsThatOfTheReadWhichWasPassedOverOrOfTheLast) {
+  Answer(16);
+  Step(0, 1, Rest::kNone);
+  PassOver();
+  Answer(2);
+  PassOver();
+  Answer(100, /*holds_others=*/true);
+  EXPECT_THAT(Owed(), testing::ElementsAre(20, 120, 121));
+  Pass(1h);
+  EXPECT_THAT(Owed(), testing::ElementsAre(20, 120, 121));
+  EXPECT_FALSE(balance.has_presumed());
+}
+
+TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
+  PassOver();
+  Answer(100, /*holds_others=*/true);
+  EXPECT_EQ(Owed().size(), last);
+}
+
+TEST_F(TurnsTest, OneWriteOutOfTurnEndsTheHabit) {
+  Answer(20);
+  PassOver();
+  PassOver();
+  balance.OnTurnEnded({});
+  Step(0, 1, Rest::kNone);
+  const Balance::Ordinal before = last;
+  Answer(100);
+  EXPECT_EQ(std::ranges::count_if(Owed(), [&](Balance::Ordinal read) { return read > before; }), 100);
 }
 
 TEST(SleepersTest, AWaitIsKnownByItsCallAndItsDeadline) {

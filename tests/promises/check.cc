@@ -375,6 +375,10 @@ std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
   return ids;
 }
 
+// A program that answers in turn leaves little more than the reads of its last 50 ms, and one for each of its threads.
+// One that always owes answers leaves the 16,384 of docs/exec.md besides.
+constexpr int64_t kMostAsideAtDeath = 1024, kMostAsideOfLateAnswers = 16384 + kMostAsideAtDeath;
+
 // One life of a socket program after another, held to what docs/exec.md promises. Each message is answered once, or is
 // set aside. A death undoes only reads and sends of which no peer can have learnt, and those reads are made again.
 void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, const std::filesystem::path& folder) {
@@ -399,6 +403,7 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
   std::unordered_map<uint64_t, std::string> not_again;  // what has been read, with the finding if it comes again
   std::unordered_map<uint64_t, std::pair<const Record*, uint64_t>> last_reads;  // with how that life ended
   std::unordered_set<uint64_t> answered;
+  int64_t unread_allowed = 0;
   for (const Log& life : lives) {
     const uint64_t ending = &life == &lives.back() ? kStopped : life.begin()->aux, ended = life.end()[-1].time;
     ++counts[ending == kStopped ? "lives_stopped" : ending == kCrashed ? "lives_crashed" : "lives_vanished"];
@@ -445,6 +450,12 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
                                                : "";
       last_reads[r.id] = {&r, ending};
     }
+    // What a life has answered is set aside only if it dies.
+    int64_t allowed = ending == kStopped ? 0 : Option("style") == "loop" ? kMostAsideOfLateAnswers : kMostAsideAtDeath;
+    unread_allowed += ending == kStopped ? 0 : kMostAsideAtDeath;
+    for (const Record& r : life)
+      if (r.type == kReceive && answered.contains(r.id) && aside.contains(r.id) && --allowed < 0)
+        Find("successor_set_aside_answered", r);
   }
   for (const auto& [id, last] : last_reads) {
     const auto [r, ending] = last;
@@ -453,7 +464,9 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
   }
   for (const uint64_t id : aside) {
     Message& m = messages[kIn][id];
-    if (!m.received) m.received = m.sent, ++counts["in_being_read_when_killed"];
+    if (m.received) continue;
+    m.received = m.sent, ++counts["in_being_read_when_killed"];
+    if (--unread_allowed < 0) Find("successor_set_aside_unread", *m.sent);
   }
 }
 

@@ -1,5 +1,6 @@
 """What the application and the peers do, and what they must be told."""
 
+import math
 import os
 import re
 import signal
@@ -26,8 +27,14 @@ class Clients:
 
     def caught_up(self):
         """A backlog would be laid on the next fault. The gateway also holds what a program has read and put by."""
-        is_current = self.reads_fresh_messages if self.site.s.sockets == "loop" else lambda: self.held() < 0.05
+        is_current = self.reads_fresh_messages if self.site.s.sockets == "loop" else lambda: self.unconsumed() < 64
         self.wait_for("the program to catch up", is_current, 10)
+
+    def unconsumed(self):
+        """Unlike `held`, it leaves out what earlier deaths have set aside."""
+        applications = self.site.status[self.site.primary() or "a"].get("applications", ())
+        ours = [each for each in applications if each["name"] == "check" and each["attached"]]
+        return ours[0]["uncommitted"] - ours[0]["set_aside"] if ours else math.inf
 
     def reads_fresh_messages(self):
         log = f"{self.site.dir}/app-{self.site.starts}.rec"

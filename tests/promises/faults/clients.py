@@ -34,7 +34,7 @@ class Clients:
         """Unlike `held`, it leaves out what earlier deaths have set aside."""
         applications = self.site.status[self.site.primary() or "a"].get("applications", ())
         ours = [each for each in applications if each["name"] == "check" and each["attached"]]
-        return ours[0]["uncommitted"] - ours[0]["set_aside"] if ours else math.inf
+        return ours[0]["uncommitted"] if ours else math.inf
 
     def reads_fresh_messages(self):
         log = f"{self.site.dir}/app-{self.site.starts}.rec"

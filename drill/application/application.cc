@@ -42,7 +42,7 @@ void Application::Run() {
       if (!ReceiveEvents()) break;
     }
     next_work_ns = tenure_ ? tenure_->Work() : std::nullopt;
-    if (!next_work_ns) EndTenure();
+    if (!next_work_ns) EndTenure(/*deposed=*/true);
   }
 }
 
@@ -60,7 +60,7 @@ bool Application::ReceiveEvents() {
       tenure_.emplace(Tenure::Surroundings{client_, directory_, outbox_, orders_, records_}, *resumed);
       now_ns = NowNs();
     } else if (event.As<client::Deposed>() != nullptr) {
-      EndTenure();
+      EndTenure(/*deposed=*/true);
     } else if (const auto* refused = event.As<client::Refused>()) {
       std::cerr << refused->endpoint << " refuses us: " << refused->reason << '\n';
     } else if (const auto* reachability = event.As<client::Reachability>()) {
@@ -73,8 +73,8 @@ bool Application::ReceiveEvents() {
   return events_.size() == kBatch;
 }
 
-void Application::EndTenure() {
-  if (tenure_) tenure_->End();
+void Application::EndTenure(bool deposed) {
+  if (tenure_) tenure_->End(deposed);
   tenure_.reset();
 }
 

@@ -19,7 +19,7 @@ class Application {
   bool WantsEvents() const { return !IsOwner() || (orders_.reading && !tenure_->must_commit()); }
   bool IsOwner() const { return tenure_ && !tenure_->between_lineages(); }
   bool ReceiveEvents();  // Returns whether the batch was full.
-  void EndTenure();
+  void EndTenure(bool deposed = false);
   bool ReadCommands();
   bool Obey(const std::string& command);
   void PrintStatus() const;

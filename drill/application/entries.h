@@ -18,6 +18,8 @@ inline constexpr peer::Kind kSpooled{67};
 inline constexpr peer::Kind kStateLost{68};
 // A worker has been given an association whose checkpoint is of the commit that `due_ns` and `size` name.
 inline constexpr peer::Kind kInherited{69};
+// Last in a worker's file: it has received Deposed. It may get the same share again, in the same generation.
+inline constexpr peer::Kind kDeposed{70};
 
 // A message's payload protocol identifier is 1 + (association + 7 * id) modulo this.
 inline constexpr uint32_t kProtocolModulus = 65521;

@@ -39,6 +39,11 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
   record_.Flush();
 }
 
+void Tenure::End(bool deposed) {
+  if (deposed && share_) record_.Add(NowNs(), {.association = peer::kEveryAssociation, .kind = kDeposed});
+  record_.Flush();
+}
+
 Tenure::Checkpoint Tenure::NoteCheckpoint(std::span<const uint8_t> bytes, Kind kind, int64_t now_ns) {
   Checkpoint checkpoint{};
   if (!bytes.empty()) {

@@ -57,7 +57,7 @@ class Tenure {
   std::optional<int64_t> Work();
   // A call to the library has returned. If it was slow, the messages that it delayed are not late by our own doing.
   void AfterLibraryCall(int64_t began_ns);
-  void End() { record_.Flush(); }
+  void End(bool deposed);
 
   const Counts& counts() const { return checkpoint_.counts; }
   bool settled() const { return !uncommitted_ && unconfirmed_.empty() && !spool_; }

@@ -174,6 +174,21 @@ def test_what_a_dead_twin_saw_and_did_not_commit_is_given_again_but_must_be_flag
     pair.assert_passes()
 
 
+def test_a_worker_that_resumes_in_its_generation_may_be_given_again_only_what_it_had_not_committed(pair):
+    pair.manifest["application"]["workers"] = 2
+    earlier = pair.tenures[0]
+    seen = pair.application[pair.application.last(kind=Kind.RECEIVED)]
+    seen["flags"] |= Flag.MAYBE_SEEN
+    earlier.copy(0, len(earlier.rows) - 1, **dict(zip(seen.dtype.names, seen)))
+    assert pair.judge()["duplicated"] > 0
+    for tenure in pair.tenures[:-1]:
+        tenure.copy(0, len(tenure.rows) - 1, kind=Kind.DEPOSED)
+    assert pair.judge()["duplicated"] == 0
+    committed = earlier[last_confirmed_delivery(earlier)]
+    pair.application.copy(pair.application.where(kind=Kind.RECEIVED)[0], **dict(zip(committed.dtype.names, committed)))
+    assert pair.judge()["duplicated"] == 1
+
+
 def test_a_commit_that_was_never_confirmed_counts_if_the_twin_resumed_from_it(pair):
     pair.tenures[0].remove(pair.tenures[0].where(kind=Kind.COMMIT_CONFIRMED)[-20:])
     pair.assert_passes()

@@ -28,7 +28,7 @@ struct Tenure {  // one spell of one process as the owner
   const Log* process = nullptr;
   std::vector<std::pair<uint64_t, const Record*>> committed;
   uint64_t accepted = 0, kept = 0, spooled = 0;
-  bool lost = false, last = false;
+  bool lost = false, deposed = false, last = false;
   std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
   int lineage = 0;              // a worker's, counted from the start of the run
   std::pair<int, uint32_t> generation() const { return {lineage, resumed->hash}; }
@@ -141,7 +141,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
       } else if (r->type == kLost) {
         losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
       } else if (r->type == kDeposed) {
-        ++counts["deposed"];
+        ++counts["deposed"], tenure->deposed = true;
         if (!commits) Find("deposed_without_rival", *r);
       } else if (r->type == kAccepted) {
         tenure->accepted = r->id;
@@ -167,7 +167,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
   const Tenure* next = nullptr;
   bool orphaned = false;
   for (Tenure* t : order | std::views::reverse) {
-    t->last = !next || (mode == "worker" && t->generation() == order.back()->generation());
+    t->last = !next || (mode == "worker" && !t->deposed && t->generation() == order.back()->generation());
     if (t->last || t->lost) {
       t->kept = -1;
     } else if (mode == "twin" && orphaned && !t->kept) {

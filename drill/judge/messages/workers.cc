@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
@@ -14,6 +15,7 @@ using peer::Record;
 struct Outcome {
   uint32_t last_generation = 0;
   std::map<uint64_t, uint64_t> last_commit;  // By tenure: confirmed to it, or shown to another by a checkpoint.
+  std::set<uint64_t> deposed;
 };
 
 Outcome FindOutcome(const Run& run) {
@@ -33,6 +35,7 @@ Outcome FindOutcome(const Run& run) {
       if (tenure == 0) throw std::runtime_error(path.string() + " is not a tenure's record");
       if (entry.kind == drill::kResumed || entry.kind == drill::kInherited) note(entry.due_ns, entry.size);
       if (entry.kind == drill::kCommitConfirmed) note(tenure, entry.id);
+      if (entry.kind == drill::kDeposed) outcome.deposed.insert(tenure);
     }
   }
   return outcome;
@@ -43,8 +46,9 @@ class Reader {
  public:
   Reader(const std::filesystem::path& path, Outcome& outcome) : file_(path), next_(file_.Next()) {
     if (next_ == nullptr) return;  // It was killed at birth.
-    // Nobody came after the last generation, to do its work again.
-    last_commit_ = next_->entry.protocol == outcome.last_generation ? UINT64_MAX : outcome.last_commit[next_->entry.id];
+    // Nobody came after a tenure that lasted to the end, to do its work again.
+    const bool lasted = next_->entry.protocol == outcome.last_generation && !outcome.deposed.contains(next_->entry.id);
+    last_commit_ = lasted ? UINT64_MAX : outcome.last_commit[next_->entry.id];
   }
 
   int64_t time_ns() const { return next_ != nullptr ? next_->time_ns : INT64_MAX; }

@@ -85,6 +85,7 @@ void Node::LogVerdict() {
 }
 
 void Node::TellOfHealth(pair::NodeStatus& status) {
+  self_test_.OnShutWindows(primary() ? primary()->engine().peers_with_shut_windows() : 0);
   self_test_.FillIn(status);
   if (primary()) {
     status.verdict = context_.verdict;

@@ -23,6 +23,7 @@ constexpr size_t kMostUntold = 4096;
 constexpr size_t kWitnessesKept = 8;
 constexpr Duration kAddressLingers = 2 * pair::kAddressMove;  // in the kernel of a machine that has given it up
 constexpr Duration kOnlyPeerAfter = 3s;                       // in which no other has answered
+constexpr Duration kRoundIsSettledIn = 500ms;                 // with the next one, which tells loss from a cut
 
 constexpr size_t kPeersInInquiry = 3;
 constexpr Duration kPauseInInquiry = 15ms;
@@ -66,6 +67,7 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
     lacked_an_address_at_ = watch.awake();
     if (has_mates || mate.holds_mate_address || !mate.speaks) unpassed_until_ = watch.now() + kAddressLingers;
   }
+  if (mate.holds_mate_address && !context_.steering.shadows()) mate_had_ours_at_ = watch.awake();
 
   if (watch.AwakeSince(stepped_at_) >= kBetweenSteps) {
     stepped_at_ = watch.awake();
@@ -94,6 +96,13 @@ void PeerProbes::FillIn(pair::NodeStatus& status) const {
   status.samples = told_;
   status.fitness.inquiring = is_inquiring_;
   status.fitness.answers = answers_;
+}
+
+void PeerProbes::OnShutWindows(sctp::ShutWindows::Peers peers) {
+  told_.shut_windows |= shut_since_ |= peers;
+  if (context_.watch.AwakeSince(windows_noted_at_) < kRoundIsSettledIn + 2 * round_trip_) return;
+  windows_noted_at_ = context_.watch.awake();
+  told_.shut_windows = std::exchange(shut_since_, 0);
 }
 
 void PeerProbes::OnMatesSamples() {
@@ -180,6 +189,7 @@ void PeerProbes::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     way->should_work |= !expected.empty();
   }
   static_cast<sctp::Prober::Target&>(peer) = sctp::Prober::Target::Of(tcb);
+  peer.preferred = tcb.steering.peer_primary;
   peer.voter = Crc32c(tcb.peer.name.empty() ? peer.name.bytes() : AsBytes(tcb.peer.name));
 }
 
@@ -199,10 +209,12 @@ void PeerProbes::WalkOn(const sctp::Store& store) {
   const size_t most = std::min(table_.peers.size(), PeerTable::kPeersPerStep);
   // Where there are too many peers to probe each once a second, those that have left make room.
   const Duration remembered = table_.slowdown() > 1 ? 0s : pair::kEvidenceLasts;
+  const sctp::ShutWindows::Peers shut = told_.shut_windows | context_.mate.node_status().samples.shut_windows;
   for (size_t walked = 0, rounds = 0; walked < most && rounds < kRoundsPerStep; ++walked) {
     if (next == table_.peers.end()) next = table_.peers.begin();
     auto& [key, peer] = *next;
     last_walked_ = key;
+    peer.may_hold_answers = sctp::ShutWindows::Has(shut, peer.name);
     if (peer.seen_in_pass + 1 < pass_) peer.is_required = false;
     if (peer.seen_in_pass + 1 < pass_ && context_.watch.AwakeSince(peer.seen_at) >= remembered) {
       next = table_.peers.size() > kWitnessesKept ? table_.peers.erase(next) : std::next(next);
@@ -288,7 +300,10 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
     if (peer == nullptr) break;
     const sctp::Tcb* const tcb = store.table().Find(peer->association);
     FollowRoutes(*peer, *tcb);
-    for (const Way& way : peer->ways) has_asked |= Send(store, tcb, *peer, way, /*full_size=*/false);
+    for (const Way& way : peer->ways) {
+      has_asked |= Send(store, tcb, *peer, way, /*full_size=*/false);
+      if (peer->MayHoldAnswersTo(self(), peer->any)) Send(store, nullptr, *peer, way, /*full_size=*/false);
+    }
     is_sure |= !sctp::HasCarriedNothing(*tcb);
   }
   size_t left = is_sure || !(calls_witnesses || is_brisk) ? 0 : kWitnessesKept;
@@ -314,11 +329,15 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
     FollowRoutes(peer, *tcb);
     peer.tested_paths = CountTestedPaths(*tcb);
     const bool is_required = !peer.ways.empty() && !sctp::RoutesToProbe(config, Other(self()), *tcb).empty();
-    if (!std::exchange(peer.is_required, is_required)) peer.any.rows[0].GiveTime(watch.awake());
+    for (const Side side : kSides) {  // One that is coming back must show that it reaches each peer, however new.
+      if (!peer.is_required && context_.verdict.ReachesAllPeers(side)) peer.any.rows[0].GiveTime(side, watch.awake());
+    }
+    peer.is_required = is_required;
   }
 
   // A peer that lacks our COOKIE ACK ignores heartbeats. That is not the reason if it answers either machine's.
-  const bool is_stateless = tcb == nullptr || (sctp::HasCarriedNothing(*tcb) && peer.any.rows[0].IsSilentToBoth());
+  const bool is_stateless =
+      tcb == nullptr || peer.may_hold_answers || (sctp::HasCarriedNothing(*tcb) && peer.any.rows[0].IsSilentToBoth());
   const auto send_round = [&](const sctp::Tcb* on, const Way& way, pair::ProbeTally& tally) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
     const bool any_size_will_do =
@@ -377,7 +396,7 @@ void PeerProbes::OnAnswer(const sctp::Prober::Answer& answer) {
     way->should_work = true;
     Report(peer, *way, answer.stateless, Outcome::kAnswered);
   }
-  if (!answer.stateless) Count(news, peer);
+  if (answer.stateless == peer.IsMeasuredStatelessly()) Count(news, peer);
   if (peer.any.rows[row].tally.OnAnswer(watch, answer.asked_at, answer.full_size, uncounted))
     Report(peer, peer.any, answer.stateless, Outcome::kAnswered);
 }
@@ -393,14 +412,18 @@ void PeerProbes::OnDirectAnswer(const sctp::Prober::Answer& answer) {
 
 void PeerProbes::Settle(Peer& peer, Way& way) {
   const Instant excused_until = std::max(excused_until_, peer.Shuns(self()) ? unpassed_until_ : kLongAgo);
-  for (const bool stateless : {false, true}) {
+  for (const bool stateless : {true, false}) {
+    const pair::ProbeTally& direct = way.rows[1].tally;
+    const bool is_held =
+        !stateless && peer.MayHoldAnswersTo(self(), way) && direct.has_answered() && direct.failures() == 0;
     pair::ProbeTally& tally = way.rows[stateless ? 1 : 0].tally;
     pair::LossCounts news;
     while (const std::optional<Outcome> outcome = tally.PollFailure(context_.watch, excused_until, news)) {
+      if (is_held) continue;
       if (way.should_work) Report(peer, way, stateless, *outcome);
       is_hurried_ |= &tally == &peer.any.rows[0].tally && tally.failures() == 2;  // It may have lost them all.
     }
-    if (!stateless && way.should_work && &way != &peer.any) Count(news, peer);
+    if (stateless == peer.IsMeasuredStatelessly() && way.should_work && &way != &peer.any) Count(news, peer);
   }
 }
 
@@ -439,6 +462,12 @@ void PeerProbes::Report(const pair::Sample& sample) {
 void PeerProbes::Count(const pair::LossCounts& news, const Peer& peer) {
   // Its answers pass the mate's port too, whose losses would hide among ours.
   if (peer.Shuns(self()) && table_.found().machines[Index(self())].may_be_walled_off == false) return;
+  // While both machines have an address, some peers answer to the wrong one. A trial of a known fault has no other
+  // time.
+  const bool is_contested = context_.watch.AwakeSince(mate_had_ours_at_) < kRoundIsSettledIn;
+  if (is_contested && context_.verdict.ReachesAllPeers(self())) return;
+  if (context_.load.WasLateSince(context_.watch.now() - kRoundIsSettledIn))
+    counts_.missed_while_late += news.missed_while_late;
   counts_.answered += news.answered;
   counts_.scattered += news.scattered;
   if (news.answered > 0 && std::exchange(last_voter_to_answer_, peer.voter) != peer.voter && counts_.answered > 1)

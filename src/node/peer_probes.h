@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/context.h"
+#include "sctp/context/shut_windows.h"
 
 namespace hitless::node {
 
@@ -14,6 +15,7 @@ namespace hitless::node {
 //
 // Associations come and go, and a broken port may be the very reason. So a peer is remembered for a while after its
 // last one, and gets stateless probes meanwhile. A few are remembered for good, as witnesses.
+// A peer whose window we have shut may hold its answers back, so it gets stateless probes as well.
 class PeerProbes {
  public:
   // What this machine's probes are worth just now, from least to most.
@@ -33,6 +35,7 @@ class PeerProbes {
   void OnMatesSamples();
   // Until there has been an association, one who begins a handshake will do for a witness.
   void NoteCaller(const sctp::Datagram& datagram);
+  void OnShutWindows(sctp::ShutWindows::Peers peers);  // in every turn
   void AskNow() { is_hurried_ = true; }
 
   void FillIn(pair::NodeStatus& status) const;
@@ -68,9 +71,12 @@ class PeerProbes {
   Instant unpassed_until_ = kLongAgo;  // The machines do not reach each other while one has both addresses.
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime lacked_an_address_at_ = kLongAgoAwake;
-  size_t next_place_ = 0;    // among the associations
-  uint64_t pass_ = 2;        // over them
-  uint64_t first_pass_ = 0;  // since the pair formed
+  AwakeTime mate_had_ours_at_ = kLongAgoAwake;
+  AwakeTime windows_noted_at_ = kLongAgoAwake;
+  sctp::ShutWindows::Peers shut_since_ = 0;  // that time
+  size_t next_place_ = 0;                    // among the associations
+  uint64_t pass_ = 2;                        // over them
+  uint64_t first_pass_ = 0;                  // since the pair formed
   bool has_had_association_ = false;
   uint32_t last_walked_ = 0, last_probed_ = 0, last_asked_ = 0;  // keys of peers
 

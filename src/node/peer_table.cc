@@ -62,6 +62,10 @@ void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
   // An answer on an association shows all that a stateless one could. A stateless one is small, and may pass a filter.
   // So it shows only that a fault is over which stateless probes had found too.
   if (outcome == Outcome::kAnswered && (!sample.stateless || row.Doubts(side, now))) twin.Clear(side);
+  // Or that a peer which may be holding its answers back is there. That proves nothing, but leaves nothing to blame.
+  if (outcome == Outcome::kAnswered && peer.MayHoldAnswersTo(side, sample.way == 0 ? peer.any : *way) &&
+      (!twin.Doubts(side, now) || twin.failures(side) <= row.failures(side)))
+    twin.Clear(side);
   const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
   if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
   row.Note(side, outcome, now);
@@ -125,11 +129,16 @@ void PeerTable::Judge(Peer& peer) {
   for (Way& way : peer.ways) {
     for (const Row& row : way.rows) Judge(peer, row, /*is_required=*/false);
     FollowBlame(peer, way);
+    JudgeNetwork(peer, way);
   }
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
   const Row& any = peer.any.rows[0];
   const bool is_known = any.latest(Other(self_)) == Outcome::kAnswered || any.failures(Other(self_)) > kQuickRetries;
   survey_.awaits_mate |= !is_known && CameInAt(peer) == kLongAgoAwake;
+  // Another moment, or another association, will bring an answer that is not held back.
+  const Duration unproven_for = watch_.AwakeSince(peer.any.rows[0].proven_at(self_)) / slowdown();
+  if (peer.is_required && peer.may_hold_answers && !peer.pause && unproven_for > 1s)
+    peer.pause = unproven_for < kProofLasts ? kPauseInDispute : kPauseOnceBlamed;
   if (!SuspectsWall(peer)) return;
   // If the primary's own address is in doubt, it first shows that its probes get out at all.
   const bool may_borrow = peer.unheard != self_ || (peer.from_mates_address.has_answered() &&
@@ -191,6 +200,23 @@ void PeerTable::FollowBlame(const Peer& peer, Way& way) {
   }
 }
 
+void PeerTable::JudgeNetwork(const Peer& peer, const Way& way) {
+  const bool is_listed = watch_.AwakeSince(way.listed_at) < kProofLasts * slowdown();
+  if (!is_listed || !way.should_work || !peer.is_required) return;
+  const Row &row = way.rows[0], &any = peer.any.rows[0];
+  // The ways of a peer that has been away return one by one.
+  const bool lives = std::min(any.failures(Side::kA), any.failures(Side::kB)) < kQuickRetries &&
+                     watch_.AwakeSince(any.returned_at) >= kTimeToFindNeighbour;
+  const bool is_dead = row.IsSilentToBoth() && std::min(row.failures(Side::kA), row.failures(Side::kB)) > kQuickRetries;
+  if (is_dead && !lives) return;
+  for (const sctp::Route& route : way.routes)
+    survey_.network_is_down.try_emplace(route.local, true).first->second &= is_dead;
+}
+
+bool PeerTable::HasLostNetwork() const {
+  return std::ranges::any_of(found_.network_is_down, [](const auto& network) { return network.second; });
+}
+
 bool PeerTable::SuspectsWall(const Peer& peer) const {
   const Row& row = peer.any.rows[0];
   return peer.is_required && peer.unheard && peer.wall == Wall::kUnknown && row.failures(*peer.unheard) > 1 &&
@@ -236,6 +262,7 @@ void PeerTable::NoteFindings(Side side, const pair::PeerReach& reach, pair::Find
     findings.Set(check, {has_failed ? kFailed : otherwise, age, lasts});
     return has_failed;
   };
+  if (found_.network_is_down.size() > 1) findings.Note(kNetwork, !HasLostNetwork(), 0s, lasts);
   if (fails(kLoss, reach.half_works, silence) || fails(kPeers, reach.reach == pair::Reach::kCutOff, silence)) return;
   if (reach.reach == pair::Reach::kUntested) return findings.Set(kPeers, {kUntested, silence, lasts});
   if (fails(kSomePeers, reach.misses_peers, std::max(reach.unproven_for, silence))) return;

@@ -46,12 +46,19 @@ class PeerTable {
   struct Peer : sctp::Prober::Target {
     Way* WayTo(const IpAddress& remote);
     bool Shuns(Side side) const { return wall == Wall::kPresent && unheard == side; }
+    bool IsMeasuredStatelessly() const { return may_hold_answers && wall != Wall::kPresent; }
+    // It answers the address that it prefers, though perhaps not on every way.
+    bool MayHoldAnswersTo(Side side, const Way& way) const {
+      return IsMeasuredStatelessly() && (preferred != side || &way != &any);
+    }
 
     AssociationId association;  // any of its own will do
     AssociationId probed_on;    // none, if the last round was stateless
     int tested_paths = 0;       // that it had then
     uint32_t voter = 0;  // The addresses of a peer that the configuration names are one switch, and have one vote.
-    bool is_required = false;  // Both machines must keep showing that they reach it.
+    bool is_required = false;       // Both machines must keep showing that they reach it.
+    bool may_hold_answers = false;  // see sctp::ShutWindows
+    std::optional<Side> preferred;  // on the association that was last probed
     Way any{.should_work = true};
     std::vector<Way> ways;
 
@@ -92,6 +99,9 @@ class PeerTable {
     AwakeTime came_in_at = kNeverAwake;  // the oldest, of the live ways that shun this machine
     bool awaits_mate = false;            // to know what size of answer one of those should bring
     sctp::Ways broken_ways;              // those of this machine's that are silent, unlike the mate's
+    // By this machine's address: whether all the ways on its network are silent to both, of peers that answer on
+    // another.
+    absl::flat_hash_map<IpAddress, bool> network_is_down;
   };
 
   static constexpr size_t kPeersPerStep = 1050;
@@ -120,6 +130,7 @@ class PeerTable {
     return found_.machines[Index(side)].silent.contains(remote);
   }
   bool MayBeWalledOff(Side side) const { return found_.machines[Index(side)].may_be_walled_off == true; }
+  bool HasLostNetwork() const;
   bool SuspectsWall(const Peer& peer) const;
   AwakeTime CameInAt(const Peer& peer) const;  // as in Survey
   // With very many peers, everything takes so many times as long.
@@ -137,6 +148,7 @@ class PeerTable {
  private:
   void Judge(Peer& peer);
   void Judge(Peer& peer, const Row& row, bool is_required);
+  void JudgeNetwork(const Peer& peer, const Way& way);
   void FollowBlame(const Peer& peer, Way& way);
 
   const Side self_;

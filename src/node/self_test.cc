@@ -246,6 +246,7 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
                           reach.half_works || reach.reach == pair::Reach::kCutOff;
     if (are_apart || is_known) findings[Index(side)].Set(Check::kPort, {});
     context_.peers.NoteFindings(side, reach, findings[Index(side)]);
+    if (context_.steering.shadows()) findings[Index(side)].Set(Check::kNetwork, {});  // No peer would send again.
     findings[Index(side)].Note(Check::kApplication, !audiences_[Index(side)].misses_application(), 0s,
                                context_.config.pair.application_silence() + pair::Audience::kTimeToConnect);
   }

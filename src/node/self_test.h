@@ -43,6 +43,7 @@ class SelfTest {
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 
   void OnHostFaults(HostFaults faults) { host_ = faults; }
+  void OnShutWindows(sctp::ShutWindows::Peers peers) { probes_.OnShutWindows(peers); }
   void AskPeers() { probes_.AskNow(); }
   void TryRoute(Instant now) {
     route_doubted_at_ = now;

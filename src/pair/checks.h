@@ -33,6 +33,7 @@ enum class Check : uint8_t {
   kPort,
   kWayIn,
   kOwnRoute,
+  kNetwork,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -87,6 +88,9 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
     {"way-in", true, Lack::kSafeguard, "a peer that takes only the {1}'s address does not reach the {0}",
      "the {0} has yet to show that a peer which takes only the {1}'s address reaches it"},
     {"own-route", true, Lack::kSafeguard, "a router sends the {0}'s packets to the {1}", nullptr},
+    {"network", false, Lack::kSafeguard,
+     "a signaling network is down, so after a crash the peers would try its addresses before they found the survivor",
+     nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

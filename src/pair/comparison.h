@@ -44,9 +44,9 @@ class Comparison {
     records_[Index(side)].worse_at = now;
   }
   void Clear(Side side) { records_[Index(side)] = {.proven_at = proven_at(side)}; }
-  // For a first proof, to each machine that is not in doubt.
-  void GiveTime(AwakeTime now) {
-    for (const Side side : kSides) records_[Index(side)].proven_at = Doubts(side, now) ? proven_at(side) : now;
+  // For a first proof, unless that machine is in doubt.
+  void GiveTime(Side side, AwakeTime now) {
+    if (!Doubts(side, now)) records_[Index(side)].proven_at = now;
   }
   // What was last heard may be old. What counts against a machine stands.
   void ForgetProofs() {

@@ -41,7 +41,8 @@ void LossComparison::Note(Side side, const LossCounts& counts) {
   if (begins_spell) machine.spell_began_at = watch_.awake();
   for (Window& window : machine.windows) {
     window = {window.probes + answered + lost, window.lost + lost,
-              window.widespread + (counts.widespread - before.widespread), window.spells + (begins_spell ? 1 : 0)};
+              window.widespread + (counts.widespread - before.widespread), window.spells + (begins_spell ? 1 : 0),
+              window.excused + (counts.missed_while_late - before.missed_while_late)};
   }
 }
 
@@ -51,7 +52,8 @@ void LossComparison::Step(bool is_cut) {
     if (is_cut) std::ranges::fill(std::span(machine.windows).subspan(kLastSeconds + 1), Window{});
     double fading = Milliseconds(passed) / Milliseconds(kShortestWindow);
     for (Window& window : machine.windows) {
-      for (double* sum : {&window.probes, &window.lost, &window.widespread, &window.spells}) *sum *= 1 - fading;
+      for (double* sum : {&window.probes, &window.lost, &window.widespread, &window.spells, &window.excused})
+        *sum *= 1 - fading;
       fading /= 2;
     }
   }
@@ -61,7 +63,7 @@ void LossComparison::Step(bool is_cut) {
 
 void LossComparison::Judge(Machine& machine, const Machine& mate) {
   const Window lately = machine.windows[kLastSeconds];
-  const bool is_shared = both_lose() && 2 * mate.windows[kLastSeconds].rate() > lately.rate();
+  const bool is_shared = both_lose() && 2 * mate.windows[kLastSeconds].AtWorst().rate() > lately.rate();
   const bool is_over = machine.answers * machine.blamed_for >= kMissingLossesToClear ||
                        (machine.loss == Loss::kHeavy && machine.answers >= kAnswersInTrial);
   if (machine.loss != Loss::kNone && (is_over || is_shared || watch_.AwakeSince(answered_at_) >= kEvidenceLasts)) {
@@ -75,7 +77,7 @@ void LossComparison::Judge(Machine& machine, const Machine& mate) {
 
   double highest_rate = 0;  // A long window may hold a short fault, which must not take that long to clear.
   for (size_t length = 0; length < machine.windows.size() && machine.loss != Loss::kHeavy; ++length) {
-    const Window &own = machine.windows[length], &mates = mate.windows[length];
+    const Window &own = machine.windows[length], mates = mate.windows[length].AtWorst();
     if (own.lost >= 2 * kSeveral) highest_rate = std::max(highest_rate, own.rate());
     if (machine.answers * highest_rate >= kMissingLossesToClear) return;
     if (own.spells < kSeveral || mates.probes < 1 || own.rate() < std::max(kLightRate, 2 * mates.rate())) continue;
@@ -121,7 +123,8 @@ void LossComparison::Inherit(Side side) {
 
 bool LossComparison::both_lose() const {
   return std::ranges::all_of(machines_, [](const Machine& machine) {
-    return machine.windows[kLastSeconds].lost >= kSeveral && machine.windows[kLastSeconds].rate() >= kSharedRate;
+    const Window lately = machine.windows[kLastSeconds].AtWorst();
+    return lately.lost >= kSeveral && lately.rate() >= kSharedRate;
   });
 }
 

@@ -19,6 +19,8 @@ enum class Loss : uint8_t {
 //
 // If the machines lost alike, each loss would fall to one of them in proportion to its probes. A machine is blamed when
 // its share is too many standard deviations above that. Heavy loss shows in a short window, and light in a long one.
+// What a machine misses while it is late counts against nobody. But it may be loss that both share, so it counts in
+// favour of the mate.
 class LossComparison {
  public:
   explicit LossComparison(const Watch& watch) : watch_(watch) {}
@@ -41,9 +43,11 @@ class LossComparison {
  private:
   struct Window {
     double rate() const { return probes > 0 ? lost / probes : 0; }
+    Window AtWorst() const { return {probes + excused, lost + excused, widespread, spells + excused}; }
 
     double probes = 0, lost = 0, widespread = 0;
     double spells = 0;  // tenths of a second in which it has lost any
+    double excused = 0;
   };
   struct Machine {
     std::array<Window, 16> windows;  // Each is twice as long as the one before.

@@ -43,6 +43,7 @@ class ProbeTally {
       const Pending round = pending_.front();
       pending_.erase(pending_.begin());
       was_excused_ = round.sent_at <= excused_until;
+      counts.missed_while_late += was_excused_ && failures_ == 0 ? 1 : 0;
       if (was_excused_) continue;
       if (round.sent_at < proven_at_) {
         counts.scattered += round.sent_at > ended_at_ ? 1 : 0;

@@ -29,11 +29,12 @@ struct LossCounts {
   uint32_t answered = 0;
   uint32_t scattered = 0;
   uint32_t widespread = 0;
-  uint8_t retransmissions = 0;  // in the traffic, either way. They only hint at loss.
+  uint32_t missed_while_late = 0;  // They may have been lost, or lie unread in this machine.
+  uint8_t retransmissions = 0;     // in the traffic, either way. They only hint at loss.
 
   friend bool operator==(const LossCounts&, const LossCounts&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.answered, self.scattered, self.widespread, self.retransmissions);
+    visit(self.answered, self.scattered, self.widespread, self.missed_while_late, self.retransmissions);
   }
 };
 
@@ -43,9 +44,10 @@ struct Samples {
   absl::InlinedVector<Sample, kMost> latest;  // Each stays for several heartbeats, so any of those may be lost.
   uint32_t count = 0;                         // ever
   LossCounts loss;
+  uint64_t shut_windows = 0;  // lately, as in sctp::ShutWindows
 
   friend bool operator==(const Samples&, const Samples&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.latest, self.count, self.loss); }
+  static void Fields(auto& self, auto&& visit) { visit(self.latest, self.count, self.loss, self.shut_windows); }
 };
 
 }  // namespace hitless::pair

@@ -153,6 +153,8 @@ void Engine::OnLateness(Instant now, Duration lateness) {
 
 Duration Engine::output_wait() const { return parts_->association_table.output_wait(); }
 
+uint64_t Engine::peers_with_shut_windows() const { return parts_->context.shut_windows.peers(); }
+
 bool Engine::is_overdrawn() const { return parts_->context.memory.is_overdrawn(); }
 
 void Engine::SetWastedMemory(size_t bytes) { parts_->context.memory.SetWasted(bytes); }

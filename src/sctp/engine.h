@@ -66,6 +66,7 @@ class Engine {
   void OnLateness(Instant now, Duration lateness);
   // As in ReceiveMemory.
   bool is_overdrawn() const;
+  uint64_t peers_with_shut_windows() const;  // see ShutWindows
   void SetWastedMemory(size_t bytes);
   // How long associations have waited for their turn to send, as of the last Flush.
   Duration output_wait() const;

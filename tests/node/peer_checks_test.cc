@@ -235,6 +235,20 @@ TEST_F(Probes, LossOfThePrimaryIsFoundThoughTheStandbyIsHeldDown) {
   EXPECT_TRUE(site_->Ever([&] { return site_->primary() == Side::kB; }, 5s));
 }
 
+// A peer that asks for the address while both machines have it may believe the primary.
+TEST_F(Probes, AnswersThatGoToThePrimaryAsItLetsGoOfTheAddressAreNoLoss) {
+  Form(30, /*adoption=*/true);
+  site_->is_answered = [&](const Probe& probe) {
+    return probe.from == Side::kA || !site_->pair.node(Side::kA).status().holds_addresses[1] || dice_() % 2 == 0;
+  };
+  site_->pair.Kill(Side::kB);
+  site_->pair.RunFor(1s);
+  site_->pair.Start(Side::kB);
+  site_->Run(3s);
+  EXPECT_TRUE(is_protected_());
+  EXPECT_EQ(site_->pair.node(Side::kA).status().probe_loss[1], 0);
+}
+
 // Its probes of that peer are lost too, and must not end its trial.
 TEST_F(Probes, HeldDownStandbyWhosePortIsMendedIsClearedThoughAPeerIsDead) {
   Form(4, /*adoption=*/true);

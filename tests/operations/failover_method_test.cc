@@ -48,6 +48,19 @@ TEST(FailoverMethod, AdoptionCoversAnAssociationWhoseFirstHeartbeatIsUnderWay) {
   EXPECT_TRUE(is_exposed_at_once({.adoption = true}));
 }
 
+TEST(FailoverMethod, OnlyShadowingOrShortTimersCoverAPeerThatHasLostOneOfTwoNetworks) {
+  AssociationStatus halved = {.offers_set_primary = true, .reached = {true, true}};
+  for (const char* address : {"192.0.2.1", "192.0.2.2", "198.51.100.1", "198.51.100.2"})
+    halved.paths.push_back({.local = *IpAddress::Parse(address), .side = kSides[halved.paths.size() % 2]});
+  EXPECT_FALSE(OutlookOf(halved, {}).exposed());
+  halved.paths[2].state = halved.paths[3].state = sctp::PathState::kPotentiallyFailed;
+  EXPECT_THAT(OutlookOf(halved, {}).remedy, HasSubstr("mend its way to that network"));
+  EXPECT_TRUE(OutlookOf(halved, {.adoption = true}).exposed());
+  EXPECT_FALSE(OutlookOf(halved, {.adoption = true, .shadowing = true}).exposed());
+  halved.peer_failover = 400ms;
+  EXPECT_FALSE(OutlookOf(halved, {}).exposed());
+}
+
 TEST(FailoverMethod, CensusShowsAnAddressThatReachesNobody) {
   const IpAddress first = *IpAddress::Parse("192.0.2.1"), second = *IpAddress::Parse("198.51.100.1");
   using enum sctp::PathState;

@@ -1,5 +1,7 @@
 #include "host/daemon/failover_method.h"
 
+#include <set>
+
 namespace hitless::host {
 namespace {
 
@@ -8,18 +10,34 @@ constexpr Duration kSwapAndPromotion = 20ms;
 constexpr Duration kAdoptionStall = 1200ms;
 constexpr Duration kSetPrimaryStall = 2s;
 constexpr Duration kFactoryStall = 63s;
+constexpr Duration kStallPerDeadAddress = 1s;  // It may try each address in turn with a packet that was lost.
 
 constexpr std::string_view kAddMachine = "add a second machine";
 constexpr std::string_view kAwaitProbe =
     "the peer has not reached both addresses: wait for its next heartbeat, or check that it is multihomed to both";
 constexpr std::string_view kMendPath =
     "one machine has no working path to the peer: see that it runs, and `hitless associations --exposed` for the paths";
+constexpr std::string_view kMendNetwork =
+    "the peer would first try addresses that it no longer reaches: mend its way to that network";
 constexpr std::string_view kShortenTimers =
     "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
 constexpr std::string_view kMakeAlike = "give both machines the same service addresses and ports.sctp_udp";
 constexpr std::string_view kSteer =
     "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
     "peer_failover_ms";
+
+// That machine has had a path to the peer on each, and has none now.
+int CountLostNetworks(const sctp::AssociationStatus& association, Side side) {
+  using enum sctp::PathState;
+  std::set<IpAddress> dead;
+  for (const sctp::PathStatus& path : association.paths) {
+    if (path.side == side && (path.state == kPotentiallyFailed || path.state == kInactive)) dead.insert(path.local);
+  }
+  for (const sctp::PathStatus& path : association.paths) {
+    if (path.state == kActive) dead.erase(path.local);
+  }
+  return static_cast<int>(dead.size());
+}
 
 std::string_view RemedyFor(const sctp::AssociationStatus& association, const pair::Config& pair) {
   if (pair.single) return kAddMachine;
@@ -68,6 +86,10 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
                      const pair::Config& pair, std::optional<Side> lost = std::nullopt) {
   Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
   const Duration takeover = settings.suspect_after + kSwapAndPromotion;
+  Duration detour{};
+  for (const Side survivor : kSides) {
+    if (survivor != lost) detour = std::max(detour, CountLostNetworks(association, survivor) * kStallPerDeadAddress);
+  }
   const auto consider = [&](bool applies, FailoverMethod failover_method, Duration stall) {
     if (!applies || pair.single || takeover + stall >= outlook.stall) return;
     outlook.failover_method = failover_method;
@@ -76,9 +98,9 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
   consider(settings.steering == pair::SteeringMethod::kShadowing, FailoverMethod::kShadowing, 0s);
   // A peer that obeys Set-Primary recovers from what it lost in the same way, with adoption or without.
   consider(settings.steering != pair::SteeringMethod::kPlain, FailoverMethod::kAdoption,
-           association.offers_set_primary ? kSetPrimaryStall : kAdoptionStall);
+           2 * detour + (association.offers_set_primary ? kSetPrimaryStall : kAdoptionStall));
   // These two send the peer to the other address, which it uses only once it has confirmed it (RFC 9260, 5.4).
-  consider(outlook.probed && association.offers_set_primary, FailoverMethod::kSetPrimary, kSetPrimaryStall);
+  consider(outlook.probed && association.offers_set_primary, FailoverMethod::kSetPrimary, detour + kSetPrimaryStall);
   consider(outlook.probed && association.peer_failover > 0s, FailoverMethod::kPeerTimers, association.peer_failover);
 
   if (outlook.failover_method == FailoverMethod::kNone) outlook.stall = kFactoryStall;
@@ -92,6 +114,8 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
     outlook.failover_method = FailoverMethod::kNone;
     outlook.remedy = takeover > kPromisedStall - kSetPrimaryStall ? "shorten failover.suspect_after_ms"
                                                                   : RemedyFor(association, pair);
+    const bool would_be_steered = association.offers_set_primary || settings.steering != pair::SteeringMethod::kPlain;
+    if (detour > 0s && would_be_steered && !pair.single) outlook.remedy = kMendNetwork;
   }
   return outlook;
 }

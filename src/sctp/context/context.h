@@ -6,6 +6,7 @@
 #include "sctp/context/path_mtus.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/shut_windows.h"
 #include "sctp/context/throttle.h"
 #include "sctp/context/unread_limits.h"
 #include "sctp/context/work.h"
@@ -68,6 +69,7 @@ struct Context {
   bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
   AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
   RecentShutdowns shutdowns{started};
+  ShutWindows shut_windows{};
   ReceiveMemory memory{config, store, startup.limits_may_have_fallen};
   UnreadLimits unread_limits;
   Duration work{};                      // in all; see work.h

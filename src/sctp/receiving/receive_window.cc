@@ -80,7 +80,15 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
   const size_t limit =
       context_.throttle.is_idle() ? SIZE_MAX : std::max(context_.throttle.Offer(SackOf(tcb_, bytes)), least);
   throttled_ = limit < kGuaranteedRoom;
-  return static_cast<uint32_t>(std::min<size_t>(advertised_, limit));
+  const size_t offer = std::min<size_t>(advertised_, limit);
+  NoteOffer(offer < std::max<size_t>(tcb_.group.path_mtu, kTypicalPacket));
+  return static_cast<uint32_t>(offer);
+}
+
+void ReceiveWindow::NoteOffer(bool is_under_a_packet) {
+  if (offers_under_a_packet_ == is_under_a_packet) return;
+  offers_under_a_packet_ = is_under_a_packet;
+  context_.shut_windows.OnChanged(place_of_peer_, is_under_a_packet);
 }
 
 // usrsctp takes a window of under a packet for a closed one, and counts no timeout of a probe against its path. It
@@ -102,6 +110,7 @@ size_t ReceiveWindow::RoomToLeaveDeadAddress(size_t bytes) {
 bool ReceiveWindow::DeservesUpdate() const {
   const size_t doubled = std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket);
   if (has_loan() && !tcb_.inbound.received.ranges().empty()) return false;  // The chunk that it needs is not new.
+  if (offers_under_a_packet_ && throttled_ && !context_.throttle.limits()) return true;  // see ShutWindows
   return narrow_ && !IsShut() && Room() >= std::min<size_t>(tcb_.group.receive_window / 2, doubled);
 }
 

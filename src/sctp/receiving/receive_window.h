@@ -9,7 +9,10 @@ class ReceiveWindow {
  public:
   ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(0); }
   ReceiveWindow(const ReceiveWindow&) = delete;
-  ~ReceiveWindow() { context_.narrow_windows -= narrow_; }
+  ~ReceiveWindow() {
+    context_.narrow_windows -= narrow_;
+    NoteOffer(/*is_under_a_packet=*/false);
+  }
 
   // The a_rwnd for a SACK that is about to be sent, for `bytes` of new DATA.
   uint32_t Advertise(size_t bytes);
@@ -62,6 +65,7 @@ class ReceiveWindow {
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
   bool NeedsLoan() const;
   void AskForLoan();
+  void NoteOffer(bool is_under_a_packet);
 
   Context& context_;
   const Tcb& tcb_;
@@ -73,12 +77,14 @@ class ReceiveWindow {
   uint32_t credit_ = 0;
   // Of the chunks that Admit has judged. At a timeout the peer resends only one packet, and keeps the rest from us.
   wire::Tsn newest_seen_ = tcb_.newest_refused;
+  bool has_refused_ = false;
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
-  uint8_t sacks_without_mate_ = 0;       // of new DATA, since its address has been dead
+  uint16_t sacks_without_mate_ : 4 = 0;  // of new DATA, since its address has been dead
+  const uint16_t place_of_peer_ : 8 = ShutWindows::PlaceOf(tcb_.peer.origin);  // The TCB may end before this does.
   bool narrow_ : 1 = false;
   bool throttled_ : 1 = false;  // so far that the peer may be waiting for our SACK
-  bool has_refused_ = false;
+  bool offers_under_a_packet_ : 1 = false;
   Instant credit_ends_at_ = kNever;
 };
 

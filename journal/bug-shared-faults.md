@@ -1,0 +1,36 @@
+# A standby blamed for what both share, and a lost network that nobody minded
+
+**Decision.** An answer that a peer may be holding back, because we have shut its window, counts against nobody. What a late machine misses counts in favour of its mate.
+A signaling network that is down for both machines is the flaw `network`, which moves no role.
+
+## The standby that lost probes on a starved site
+
+A site that was short of processor time said `standby-loss` for 100 s, with no fault in any network. **Our wrong guess** was late answers, or full sockets at the peers.
+A trace of every probe showed otherwise. The slowest answer took 15 ms. Of 808 probes the primary lost none, and of 807 the standby lost 27. The capture had two causes, and reading gave a third.
+
+| cause | probes | mend |
+| --- | --- | --- |
+| The application was behind, so our windows were shut. With less than a packet of window and nothing in flight, usrsctp sends only to the first of our addresses. Its HEARTBEAT ACK for the standby stays in its queue. | 16 | Such a peer gets stateless probes too, which it answers at once, and both machines measure loss by those. |
+| For 0.3 s after the standby joins, both machines have its address, and some peers answer to the primary. | 11 | Those rounds are not counted, unless the standby is on trial for a known fault. |
+| A late primary was excused its losses, but its answers counted. So loss that both shared looked like the standby's. | none here | Its excused losses are added to its rate when the standby is compared with it. |
+
+| option for a shut window | |
+| --- | --- |
+| Probe only on open windows | Under overload there may be none, and a cut must still show in 0.1 s. |
+| Open the window for the probe | We may have no room. |
+| Let a stateless answer be proof | Built first. A filter on the association's ports then went unseen for as long as the window stayed shut. |
+| **Let it only prevent blame** | Proof still takes an answer on an association, which is sought up to thirty times. Without one the way is `untested`: nobody can tell a held answer from a filtered one. The address that the peer prefers is never excused. |
+
+A window that the throttle had narrowed stayed so until the peer sent again. It is now reopened when the throttle lets go.
+
+## One of two networks
+
+With one network down, a crash stalled a peer for 3,008 ms. It resends a lost packet to each of our other addresses in turn, a second each, and does not know which are dead.
+We could have a peer with ASCONF delete them, but no other, and with adoption the same three timeouts remain. So the verdict was made true instead.
+
+The flaw stands while every way on one network is silent to both machines, and some of those peers answer on another. With shadowing no packet is lost at a crash, so there is no such flaw.
+One peer that has lost a network must not end the whole pair's protection, so its associations are listed as exposed.
+
+## What the simulator found
+
+`churn` 152: a held-down standby was given time for a first proof when a peer came back, and so passed for sound at its next trial. Only a machine without a flaw gets that time now.

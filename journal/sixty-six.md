@@ -1,18 +1,9 @@
 # The 66 items that lost data or answered wrongly
 
-At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **46 are mended, 16 are limits, and 4 remain.**
+At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **47 are mended, 19 are limits, and none is open.**
 An item counts as a limit only if its proof has [withstood a challenge](limits-challenged.md), and as open if any of it is left that a design could remove. Most limits are the narrow rest of an item that is otherwise mended.
 
 `R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither. Bugs that were found since are in [the known issues](../docs/known-issues.md).
-
-## Open
-
-| id | what | where it stands |
-| --- | --- | --- |
-| N7 | a single gateway with a put-back WAL | Mended, but for a backup of a WAL that 1.0.0 wrote. |
-| R118 a | a released batch comes again | Mended within 262,144 sends of one lineage, and about 390,000 names in all. |
-| K221 | a worker's coming or going repeats a send | Mended, but for an answer to a notice that a worker keeps for a second while it goes on receiving. |
-| R127 | "protected" behind light loss | Loss is mended. A filter for one peer that takes only one address goes unseen. |
 
 ## Limits
 
@@ -34,6 +25,9 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 | N6 | the same after a wipe of the arbiter |
 | K70 | unprotected while the association of a missed, silent peer lives on |
 | N10 | an application that names no pair |
+| N7 | a WAL of 1.0.0 is copied back between that version's death and the next start, in one boot |
+| R118 a | a release is forgotten once 4.2 GiB of names are kept for machines that stay away |
+| R127 | a filter for a peer that takes only one address, where a hook moves the addresses (reported as untested) |
 
 ## Mended
 
@@ -85,3 +79,4 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 | K137 | a standby is unfit for a minute | `HeldDownStandby.ThatIsMendedIsClearedWithinFiveSeconds*` |
 | K115 | blocks and counters are lost | `test_blocks_outlast_a_cold_start*`, `PeersCounters.*` |
 | N2 | a backlog comes back as *unknown* | `SendBehindABacklog.IsCalledNeverSentBy*` |
+| K221 | a worker's coming or going repeats a send | `AnsweredNotice.*`; a worker with the library of 1.0.0 cannot yield |

@@ -12,6 +12,10 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
     steady=N    the traffic of `surge` at N thousand messages a second in all, from lean peers
     struck=N    the same with shadowing, through a power cut
     crowd=N     `many-associations` with N thousand that all dial at once, and an early power cut; also with `,shadowing`
+    ten=N       7 s of `ten-pairs`, with its 20,000 associations and four workers, at N thousand messages a second in
+                all. `,cut` adds a power cut, and `,whole` plays the workload itself. Also with `,shadowing`. It needs
+                about 28 cores. It adds what was carried in and out, in thousands a second and with the two slow
+                seconds at the start, and each thread's load in percent at the full rate
 """
 
 import argparse
@@ -19,7 +23,11 @@ import json
 import subprocess
 import sys
 import tempfile
+import time
+import tomllib
 from pathlib import Path
+
+import thread_loads
 
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "drill"))
@@ -27,7 +35,7 @@ from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 
 TIMEOUT_S = 45
 WITNESSES = 6
-OF_WORKLOAD = ("ip", "shadowing")  # The other variants are options of the drill.
+OF_WORKLOAD = ("ip", "shadowing", "cut", "whole")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
 
 
@@ -53,7 +61,22 @@ def crowd(associations, shadowing):
     }
 
 
+def ten_pairs(in_all, variants):
+    workload = tomllib.loads((ROOT / "workloads/ten-pairs.toml").read_text())
+    workload["traffic"] |= rates(in_all)
+    if "shadowing" in variants:
+        workload["network"] = {"shadowing": True}
+    if "cut" in variants:
+        workload |= {"duration_s": 10, "fault": [workload["fault"][0] | {"at_s": 5.5, "for_s": 1.5}]}
+    elif "whole" not in variants:
+        workload["duration_s"] = 7
+        del workload["fault"], workload["expect"]
+    return workload
+
+
 def workload_of(kind, thousands, variants):
+    if kind == "ten":
+        return ten_pairs(1000 * int(thousands), variants)
     if kind == "faults":
         return shadowed(["power-off"] * 10 + ["kill"] * 3 + ["switchover"] * 3)
     if kind == "rated":
@@ -82,6 +105,32 @@ def summary(report):
     return line + "".join(f" [{failure[:90]}]" for failure in report["failures"][:1])
 
 
+def carried(report):
+    ways = "/".join(f"{each['carried_per_s'] / 1000:.0f}" for each in report["by_direction"].values())
+    return (
+        f" carried {ways} of {report['messages'] / report['duration_s'] / 2000:.0f}"
+        f" unprotected {report['unprotected_s']:.1f} rig {report.get('generator_cores_busy', 0):.0%}"
+    )
+
+
+def watch_threads(drill, status, options):
+    """The drill makes the file `status` as its load begins."""
+    while drill.poll() is None and not status.exists():
+        time.sleep(0.01)
+    begin_s, end_s = options.watch
+    begin_at, threads = time.monotonic() + begin_s, thread_loads.threads_of(drill.pid)
+    time.sleep(max(0, begin_at - time.monotonic()))
+    files = {name: (options.keep or status.parent) / f"{name}.perf" for name in options.profile}
+    recorders = [
+        thread_loads.start_profile([each for each in threads if each.name == name], end_s - begin_s, file)
+        for name, file in files.items()
+    ]
+    text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
+    for program in (*recorders, drill):
+        program.wait()
+    return text + "".join(f"\n  {name}: {thread_loads.top_of_profile(files[name], options.top)}" for name in files)
+
+
 def option_of(variant):
     return f"--set={variant}" if "=" in variant else f"--{variant}"
 
@@ -94,13 +143,25 @@ def play(trial, options, folder):
     file, report = folder / f"{kind}.toml", folder / "report.json"
     file.write_text(toml_text(workload))
     command = ["timeout", workload["duration_s"] + TIMEOUT_S, options.drill, file, "--json", report]
-    command += ["--cores", 4, "--seed", options.seed, *map(option_of, set(variants) - set(OF_WORKLOAD))]
+    command += [
+        "--cores",
+        options.cores or (6 if kind == "ten" else 4),
+        "--seed",
+        options.seed,
+        *map(option_of, set(variants) - set(OF_WORKLOAD)),
+    ]
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
     command += ["--keep", options.keep / trial] if options.keep else []
-    ended = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    command += ["--lean", options.real_peers, "--status", folder / "status"] if kind == "ten" else []
+    with open(folder / "output", "w") as output:
+        drill = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.STDOUT)
+    threads = watch_threads(drill, folder / "status", options) if kind == "ten" else ""
+    line = f"exit {drill.wait()} "
     judged = json.loads(report.read_text()) if report.exists() else {}
-    return f"exit {ended.returncode} " + (summary(judged) if "by_direction" in judged else repr(ended.stdout[-100:]))
+    if "by_direction" not in judged:
+        return line + repr((folder / "output").read_text()[-100:]) + threads
+    return line + summary(judged) + (carried(judged) if kind == "ten" else "") + threads
 
 
 def main():
@@ -109,6 +170,12 @@ def main():
     parser.add_argument("--bin", help="the gateway of another build")
     parser.add_argument("--keep", type=Path, help="keeps each trial's records there, for tools/timeline.py")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cores", type=int, help="of each machine; six for `ten`, and otherwise four")
+    ten = parser.add_argument_group("for `ten`")
+    ten.add_argument("--real-peers", type=int, default=4, help="the others are lean")
+    ten.add_argument("--watch", type=float, nargs=2, default=(2.7, 5.2), metavar="S", help="when to measure threads")
+    ten.add_argument("--profile", action="append", default=[], metavar="THREAD", help="such as a:loop; needs perf")
+    ten.add_argument("--top", type=int, default=12, help="how many functions of each profile")
     parser.add_argument("trials", nargs="+", metavar="TRIAL")
     options = parser.parse_args()
     for trial in options.trials:

@@ -1,0 +1,91 @@
+"""Measures how busy the threads of a running drill are, and profiles some of them."""
+
+import contextlib
+import re
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+_MOST_LISTED = 4  # More threads of one name are shown as their sum and the busiest.
+_LEAST_SHOWN = 3  # percent
+
+
+@dataclass(frozen=True)
+class Thread:
+    id: int
+    name: str  # such as `a:packets`, for machine a's gateway
+
+
+def _family(process: int) -> Iterator[int]:
+    yield process
+    with contextlib.suppress(OSError):
+        for children in Path(f"/proc/{process}/task").glob("*/children"):
+            for child in children.read_text().split():
+                yield from _family(int(child))
+
+
+def _name(command: list[str], thread: str, is_main: bool) -> str:
+    program = Path(command[0]).name.removeprefix("hitless-")
+    if program == "hitless" and "--config" in command:
+        return f"{Path(command[command.index('--config') + 1]).stem}:{'loop' if is_main else thread}"
+    if program == "drill-application":
+        return "app" if is_main else "library"
+    return program
+
+
+def threads_of(drill: int) -> list[Thread]:
+    threads = []
+    for process in _family(drill):
+        with contextlib.suppress(OSError):
+            command = Path(f"/proc/{process}/cmdline").read_text().split("\0")
+            for task in Path(f"/proc/{process}/task").iterdir():
+                name = _name(command, (task / "comm").read_text().strip(), int(task.name) == process)
+                threads.append(Thread(int(task.name), name))
+    return threads
+
+
+def _run_times_s(threads: list[Thread]) -> dict[Thread, float]:
+    times = {}
+    for thread in threads:
+        with contextlib.suppress(OSError):
+            times[thread] = int(Path(f"/proc/{thread.id}/task/{thread.id}/schedstat").read_text().split()[0]) / 1e9
+    return times
+
+
+def _show(loads: list[float]) -> str:
+    if len(loads) > _MOST_LISTED:
+        return f"{sum(loads):.0f}(max {max(loads):.0f})"
+    return "/".join(f"{load:.0f}" for load in loads)
+
+
+def measure(threads: list[Thread], seconds: float) -> str:
+    """In percent of a core, by name."""
+    began, before = time.monotonic(), _run_times_s(threads)
+    time.sleep(seconds)
+    seconds = time.monotonic() - began
+    loads = defaultdict(list)
+    for thread, after in _run_times_s(list(before)).items():
+        loads[thread.name].append(100 * (after - before[thread]) / seconds)
+    return " ".join(f"{name} {_show(each)}" for name, each in sorted(loads.items()) if sum(each) >= _LEAST_SHOWN)
+
+
+def start_profile(threads: list[Thread], seconds: float, file: Path) -> "subprocess.Popen[bytes]":
+    ids = ",".join(str(thread.id) for thread in threads)
+    record = ["perf", "record", "-q", "-N", "-e", "cpu-clock", "-F", "1999", "-t", ids, "-o", str(file)]
+    return subprocess.Popen([*record, "sleep", str(seconds)])
+
+
+def top_of_profile(file: Path, count: int) -> str:
+    """Functions by their last two names, in percent of the samples."""
+    report = ["perf", "report", "-q", "--stdio", "--sort", "symbol", "-i", str(file)]
+    text = subprocess.run(report, capture_output=True, text=True).stdout
+    shares: dict[str, float] = defaultdict(float)
+    for share, space, symbol in re.findall(r"([\d.]+)%\s+\[(.)\] (.*)", text):
+        while (shorter := re.sub(r"<[^<>]*>|\([^()]*\)", "", symbol)) != symbol:
+            symbol = shorter
+        name = "unnamed" if symbol.startswith("0x") else "::".join(symbol.split("  ")[0].split("::")[-2:])
+        shares["kernel" if space == "k" else name[:36]] += float(share)
+    return ", ".join(f"{shares[name]:.1f} {name}" for name in sorted(shares, key=lambda name: -shares[name])[:count])

@@ -20,6 +20,7 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
     consumed_.push_back(false);
     HITLESS_ASSERT(number == cursor_ + consumed_.size());
   }
+  ++size_;
   const Message* const message = event.As<Message>();
   const bool is_advice = !message && (event.As<Answered>() || event.As<PathChanged>());
   queues_[event.association()].taken.push_back(
@@ -65,6 +66,9 @@ size_t Tally::CountReleased(std::span<const Progress> progress) const {
 
 Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, uint64_t answers) {
   mailbox::Selection selection;
+  selection.released.reserve(progress.size());
+  selection.checkpoints.reserve(progress.size());
+  for (const Progress& each : progress) kept_.prefetch(each.association);
   size_t reach = 0;
   const auto consume = [&](Association association, uint64_t through) {
     const auto found = queues_.find(association);
@@ -74,9 +78,10 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, ui
     for (const Taken& taken : queue.UpTo(through)) {
       if (taken.number <= cursor_ && selection.released.size() == kMaxUncommittedEvents) break;
       ++queue.first;
+      --size_;
       if (taken.is_down) unsettled_downs_.emplace_back(ticket, association);
       if (taken.name != MessageName{}) {
-        unsettled_.emplace_back(ticket, taken);
+        unsettled_.push_back({ticket, taken});
         tags = uint64_t{taken.name.local_tag} << 32 | taken.name.peer_tag;
       }
       if (taken.number <= cursor_) {
@@ -94,9 +99,9 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, ui
   for (const Progress& each : progress) {
     consume(each.association, each.through);
     if (!each.checkpoint) continue;
-    selection.checkpoints.push_back({{each.association}, {each.checkpoint->begin(), each.checkpoint->end()}});
+    selection.checkpoints.push_back({{each.association}, *each.checkpoint});
     if (const auto kept = kept_.find(each.association); kept != kept_.end())
-      kept->second.checkpoint = selection.checkpoints.back().bytes;
+      kept->second.checkpoint.emplace(each.checkpoint->begin(), each.checkpoint->end());
   }
   consume(0, answers);  // as many as still fit: the caller has seen to it that all the others do
   std::ranges::sort(selection.released);
@@ -114,7 +119,7 @@ Tally::Step Tally::MoveCursor(size_t count, mailbox::Selection selection) {
 Tally::Checkpoints Tally::TakeCheckpoints() {
   Checkpoints checkpoints;
   for (auto& [association, kept] : std::exchange(kept_, {})) {
-    if (kept.checkpoint) checkpoints[kept.tags] = *std::move(kept.checkpoint);
+    if (kept.checkpoint) checkpoints[kept.tags].assign(kept.checkpoint->begin(), kept.checkpoint->end());
   }
   return checkpoints;
 }

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/convert.h"
+#include "core/fifo.h"
 #include "core/name_set.h"
 
 namespace hitless::client {
@@ -38,6 +39,7 @@ class Tally {
   Held HeldThrough(mailbox::DeliveryNumber number) const;
   bool HoldsAnswerThrough(mailbox::DeliveryNumber number) const;
   std::vector<Progress> Everything(uint64_t through = UINT64_MAX) const;
+  size_t size() const { return size_; }
   size_t CountReleased(std::span<const Progress> progress) const;
   // It also consumes the events of no association, up to `answers`.
   Step Consume(Ticket ticket, std::span<const Progress> progress, uint64_t answers = UINT64_MAX);
@@ -60,11 +62,11 @@ class Tally {
   };
   struct Kept {
     uint64_t tags = 0;
-    std::optional<Bytes> checkpoint;
+    std::optional<absl::InlinedVector<uint8_t, 48>> checkpoint;
   };
-  // A deque would take half a kilobyte for each association.
+  // Most associations have one or two in hand, and only until the next commit.
   struct Queue {
-    std::vector<Taken> taken;
+    absl::InlinedVector<Taken, 2> taken;
     size_t first = 0;
 
     std::span<const Taken> UpTo(uint64_t sequence) const;
@@ -73,9 +75,10 @@ class Tally {
   Step MoveCursor(size_t count, mailbox::Selection selection);
 
   absl::flat_hash_map<Association, Queue> queues_;  // zero has the events of no association
+  size_t size_ = 0;
   mailbox::DeliveryNumber cursor_;
   std::deque<bool> consumed_;  // for each event beyond it
-  std::deque<std::pair<Ticket, Taken>> unsettled_;
+  Fifo<std::pair<Ticket, Taken>> unsettled_;
   absl::flat_hash_map<Association, Kept> kept_;  // until a commit of its Down is accepted
   std::deque<std::pair<Ticket, Association>> unsettled_downs_;
 };

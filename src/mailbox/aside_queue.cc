@@ -164,13 +164,13 @@ std::vector<AsideQueue::Entry> AsideQueue::List(DeliveryNumber& after) const {
   std::vector<Entry> page;
   const Mailbox* const mailbox = service_.store.Find(mailbox_);
   if (!mailbox) return page;
-  auto each = mailbox->aside().upper_bound(after);
-  for (size_t looks = 0, bytes = 0; each != mailbox->aside().end() && looks < kItemsOnPage && bytes < kBytesOnPage;
-       ++each, ++looks) {
-    after = each->first;
-    const auto* const failed = ContentOf<SendFailed>(&each->second);
+  auto each = mailbox->aside().From(after.next());
+  for (size_t looks = 0, bytes = 0; !each.at_end() && looks < kItemsOnPage && bytes < kBytesOnPage; ++each, ++looks) {
+    const auto [number, delivery] = *each;
+    after = number;
+    const auto* const failed = ContentOf<SendFailed>(&delivery);
     if (!failed || failed->send.message.payload_protocol == OwnersTag()) continue;
-    bytes += each->second.charge();
+    bytes += delivery.charge();
     if (std::optional<AsideItem> item = ItemIn(failed->send)) page.push_back({after, *std::move(item)});
   }
   return page;
@@ -205,9 +205,8 @@ std::vector<AsideQueue::Entry> AsideQueue::ListWaiting(DeliveryNumber& after) co
   if (!mailbox) return page;
   const Position& position = mailbox->position();
   for (size_t looks = 0, bytes = 0; looks < kItemsOnPage && bytes < kBytesOnPage; ++looks) {
-    const auto passed = mailbox->aside().upper_bound(after);
     const DeliveryNumber next =
-        passed != mailbox->aside().end() ? passed->first : std::max(after, position.committed).next();
+        mailbox->aside().FirstFrom(after.next()).value_or(std::max(after, position.committed).next());
     if (next > std::min(position.last, position.committed + frame::kMaxUncommitted)) break;
     std::optional<Entry> entry = FindWaiting(after = next);
     if (entry) bytes += page.emplace_back(*std::move(entry)).item.payload.size();

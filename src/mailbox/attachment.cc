@@ -7,7 +7,7 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kPrefetchAhead = 12;
+constexpr size_t kFetchedAtOnce = 32;
 constexpr size_t kRollCallStep = 1024;
 // An owner that resumes is only told what it may free, and the backlog of a takeover should not wait for that.
 constexpr size_t kResumingRollCallStep = 64;
@@ -163,20 +163,19 @@ void Attachment::Welcome(ByteBuffer& out) {
   const Position& position = mailbox_.position();
   welcomed_ = true;
   accepted_ = position.LastRequestOf(share_);
-  AppendRecord(
-      out, frame::Attached{.term = term_,
-                           .last_request = accepted_,
-                           .committed = position.committed,
-                           .maybe_seen = position.maybe_seen,
-                           .send_memory = send_memory_,
-                           .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                           .first_owner = predecessor_ == InstanceId{} && position.generation == 0,
-                           .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first,
-                           .share = share_,
-                           .generation = position.generation,
-                           .peers = peer_terms_,
-                           .predecessor = predecessor_,
-                           .wal_resumption = service_.associations.first_since_wal().value});
+  AppendRecord(out, frame::Attached{.term = term_,
+                                    .last_request = accepted_,
+                                    .committed = position.committed,
+                                    .maybe_seen = position.maybe_seen,
+                                    .send_memory = send_memory_,
+                                    .checkpoint = resuming_ ? Bytes() : position.checkpoint,
+                                    .first_owner = predecessor_ == InstanceId{} && position.generation == 0,
+                                    .first_aside = mailbox_.aside().FirstFrom({}).value_or(DeliveryNumber{}),
+                                    .share = share_,
+                                    .generation = position.generation,
+                                    .peers = peer_terms_,
+                                    .predecessor = predecessor_,
+                                    .wal_resumption = service_.associations.first_since_wal().value});
 }
 
 frame::MailboxVoucher Attachment::Vouch() const {
@@ -205,63 +204,44 @@ bool Attachment::OfferMore() {
   return true;
 }
 
-// Behind the cursor, only what is aside is left.
-void Attachment::SkipConsumed() {
-  const DeliveryNumber committed = mailbox_.position().committed;
-  if (delivered_ >= committed) return;
-  const auto next = mailbox_.aside().upper_bound(delivered_);
-  delivered_ = next == mailbox_.aside().end() ? committed : DeliveryNumber{next->first.value - 1};
-}
-
 bool Attachment::Deliver(DeliveryNumber limit) {
   for (; !offers_.empty() && offers_.front().mark <= line_.outbox.passed(); offers_.pop_front()) {
     passed_ = offers_.front().through;
   }
   deliverable_ = std::min(passed_, limit);
-  SkipConsumed();
   size_t looks = 0;
-  for (size_t sent = 0; CanDeliver() && looks < kLooksPerTurn && sent < kOutputPerTurn; sent += output_.size()) {
-    output_.clear();
-    looks += delivered_ < mailbox_.position().committed ? EncodeAside() : EncodeInOrder();
+  const auto goes_on = [&] { return CanDeliver() && looks < kLooksPerTurn; };
+  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn; sent += output_.size()) {
+    for (output_.clear(); goes_on() && output_.size() < kOutputAtOnce;) looks += EncodeSome();
     if (!output_.empty()) line_.outbox.SendNow(line_.id, output_);
   }
   return CanDeliver();
 }
 
-size_t Attachment::EncodeAside() {
+size_t Attachment::EncodeSome() {
+  std::array<std::pair<DeliveryNumber, const Delivery*>, kFetchedAtOnce> ours;
+  size_t count = 0;
   size_t looks = 0;
-  for (; delivered_ < mailbox_.position().committed && HasRoom(looks); ++looks, SkipConsumed()) {
-    EncodeNext(mailbox_.aside().at(delivered_.next()));
-  }
-  return looks;
-}
-
-size_t Attachment::EncodeInOrder() {
-  auto delivery = mailbox_.after(delivered_);
-  const auto end = mailbox_.after(deliverable_);
-  auto ahead = delivery;
-  const auto look_ahead = [&] {
-    if (ahead != end) ahead++->PrefetchBytes();
+  const auto fetch = [&](DeliveryNumber number, const Delivery& delivery) {
+    if (!share_.is_workers() || mailbox_.position().Gives(share_, delivery)) {
+      delivery.PrefetchBytes();
+      ours[count++] = {number, &delivery};
+    }
+    return ++looks < kLooksAtOnce && count < ours.size();
   };
-  for (size_t count = 0; count < kPrefetchAhead; ++count) look_ahead();
-  size_t looks = 0;
-  for (; HasRoom(looks); ++looks) {
-    look_ahead();
-    EncodeNext(*delivery++);
+  const DeliveryNumber reached = mailbox_.Walk(delivered_, deliverable_, fetch);
+  for (const auto& [number, delivery] : std::span(ours).first(count)) {
+    if (credit_ <= 0 || output_.size() >= kOutputAtOnce) return looks;
+    Encode(delivered_ = number, *delivery);
   }
+  delivered_ = reached;
   return looks;
 }
 
-bool Attachment::HasRoom(size_t looks) const {
-  return CanDeliver() && output_.size() < kOutputAtOnce && looks < kLooksAtOnce;
-}
-
-void Attachment::EncodeNext(const Delivery& delivery) {
-  delivered_ = delivered_.next();
-  if (share_.is_workers() && !IsOurs(delivery)) return;
+void Attachment::Encode(DeliveryNumber number, const Delivery& delivery) {
   const size_t start = output_.size();
   delivery.Visit([&]<typename Content>(const Content& content) {
-    AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
+    AppendRecord(output_, frame::Delivered<const Content&>{number, content});
   });
   credit_ -= static_cast<int64_t>(output_.size() - start);
   ++counters_.deliveries;

@@ -58,13 +58,8 @@ class Attachment {
   Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
-  // These two add to the output while it has room, and return how many deliveries they have looked at.
-  size_t EncodeAside();
-  size_t EncodeInOrder();
-  bool HasRoom(size_t looks) const;
-  void EncodeNext(const Delivery& delivery);
-  bool IsOurs(const Delivery& delivery) const { return mailbox_.position().Gives(share_, delivery); }
-  void SkipConsumed();
+  size_t EncodeSome();  // Returns how many deliveries it has looked at.
+  void Encode(DeliveryNumber number, const Delivery& delivery);
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
   Service service_;

@@ -169,8 +169,12 @@ struct PositionRestated {
 struct CheckpointRestated {
   static constexpr uint8_t kType = 91;
   std::string application;
-  AssociationCheckpoint checkpoint;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.checkpoint); }
+  AssociationId association;
+  Bytes checkpoint;
+  static CheckpointRestated Of(const std::string& application, const AssociationCheckpoint& each) {
+    return {application, each.association, {each.bytes.begin(), each.bytes.end()}};
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.association, self.checkpoint); }
 };
 
 template <typename Content>

@@ -7,7 +7,6 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kLookAhead = 12;
 // Beyond this, checksums are taken while the bytes are in the cache. So a rejoin need never read more than this.
 constexpr size_t kLongBacklog = 16 * kMiB;
 
@@ -110,27 +109,23 @@ bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
 }
 
 // A follower may lack some of the deliveries. It is then restated those that stay.
-bool Mailbox::Commit(const Committed& commit, std::vector<Delivery>& consumed) {
+bool Mailbox::Commit(const Committed& commit, Removed& removed) {
   const auto& [application, through, checkpoint, selection, unreplicated_before] = commit;
   if (!Fits(through, selection) || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
-  const auto consume = [&](Delivery& delivery) {
-    Leave(delivery);
-    consumed.push_back(std::move(delivery));
-  };
+  const auto consume = [&](Delivery& delivery) { Expect(removed.deliveries.emplace_back(std::move(delivery))); };
   const size_t passed = std::max(through, before_first()) - before_first();
-  consumed.reserve(selection.released.size() + passed);
-  for (const DeliveryNumber number : selection.released) {
-    if (const auto released = aside_.extract(number)) consume(released.mapped());
-  }
   auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
+  std::vector<Delivery>& consumed = removed.deliveries;
+  consumed.reserve(selection.released.size() + passed - (selection.set_aside.end() - stays));
+  for (const DeliveryNumber number : selection.released) {
+    if (auto released = aside_.Take(number)) consume(*released);
+  }
   const auto end = deliveries_.begin() + static_cast<ptrdiff_t>(passed);
-  auto ahead = deliveries_.begin() + static_cast<ptrdiff_t>(std::min(kLookAhead, passed));
   DeliveryNumber number = before_first();
   for (auto delivery = deliveries_.begin(); delivery != end; ++delivery) {
-    if (ahead != end) Expect(*ahead++);
     number = number.next();
     if (stays != selection.set_aside.end() && *stays == number) {
-      aside_.emplace_hint(aside_.end(), *stays++, std::move(*delivery));
+      aside_.Add(*stays++, std::move(*delivery));
     } else {
       consume(*delivery);
     }
@@ -138,26 +133,33 @@ bool Mailbox::Commit(const Committed& commit, std::vector<Delivery>& consumed) {
   deliveries_.erase(deliveries_.begin(), end);
   position_.aside += selection.set_aside.size() - selection.released.size();
   position_.committed = std::max(position_.committed, through);
-  if (checkpoint) position_.checkpoint = *checkpoint;
-  return std::ranges::all_of(selection.checkpoints, [&](const auto& each) { return SetCheckpoint(each); });
+  if (checkpoint) removed.checkpoint = std::exchange(position_.checkpoint, *checkpoint);
+  removed.checkpoints = checkpoints_.Replace(selection.checkpoints);
+  for (const Delivery& delivery : consumed) Leave(delivery);
+  return true;
+}
+
+void Mailbox::RestoreCheckpoints(const Removed& removed) {
+  if (removed.checkpoint) position_.checkpoint = *removed.checkpoint;
+  checkpoints_.Undo(removed.checkpoints);
 }
 
 bool Mailbox::SetCheckpoint(const AssociationCheckpoint& checkpoint) {
   if (checkpoint.bytes.size() > kMaxAssociationCheckpointSize) return false;
-  checkpoints_.erase(checkpoint.association);
-  if (!checkpoint.bytes.empty()) checkpoints_.emplace(checkpoint.association, checkpoint.bytes);
+  checkpoints_.Set(checkpoint);
   return true;
 }
 
 Bytes Mailbox::CheckpointOf(AssociationId id) const {
-  const auto found = checkpoints_.find(id);
-  return found == checkpoints_.end() ? Bytes() : found->second;
+  const ByteView checkpoint = checkpoints_.Of(id);
+  return {checkpoint.begin(), checkpoint.end()};
 }
 
 bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
   if (number <= position_.committed) {
     if (aside_.size() < position_.aside && !aside_.contains(number)) {
-      Enter(aside_.emplace(number, std::move(delivery)).first->second);
+      Enter(delivery);
+      aside_.Add(number, std::move(delivery));
     }
     return true;
   }
@@ -190,13 +192,12 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
 
 bool Mailbox::MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last) {
   if (first > last || last > position_.committed || !earlier.aside_.contains(last)) return false;
-  const auto begin = earlier.aside_.lower_bound(first);
-  const auto end = earlier.aside_.upper_bound(last);
-  for (auto entry = begin; entry != end; ++entry, --earlier.position_.aside) {
-    earlier.GiveAway(entry->second);
-    HITLESS_ASSERT(Restate(entry->first, std::move(entry->second)));
+  for (auto number = earlier.aside_.FirstFrom(first); number && *number <= last;
+       number = earlier.aside_.FirstFrom(*number), --earlier.position_.aside) {
+    Delivery delivery = earlier.aside_.Take(*number).value();
+    earlier.GiveAway(delivery);
+    HITLESS_ASSERT(Restate(*number, std::move(delivery)));
   }
-  earlier.aside_.erase(begin, end);
   return true;
 }
 
@@ -222,8 +223,7 @@ const Delivery& Mailbox::at(DeliveryNumber number) const {
 
 const Delivery* Mailbox::Find(DeliveryNumber number) const {
   if (before_first() < number) return number <= position_.last ? &at(number) : nullptr;
-  const auto found = aside_.find(number);
-  return found == aside_.end() ? nullptr : &found->second;
+  return aside_.Find(number);
 }
 
 const Down* Mailbox::NextClosingAfter(AssociationId id) const {

@@ -5,6 +5,8 @@
 
 #include <deque>
 
+#include "mailbox/checkpoints.h"
+#include "mailbox/deliveries_aside.h"
 #include "mailbox/facts.h"
 
 namespace hitless::sctp {
@@ -24,6 +26,13 @@ class Mailbox {
   // A long queue lies in small pieces all over memory. A walk over millions asks the cache for them this far ahead.
   static constexpr ptrdiff_t kWalkAhead = 64;
 
+  // What a commit has consumed and replaced.
+  struct Removed {
+    std::vector<Delivery> deliveries;
+    std::optional<Bytes> checkpoint;
+    ByteBuffer checkpoints;  // for Checkpoints::Undo
+  };
+
   Mailbox(sctp::Store& associations, Position position)
       : associations_(&associations), position_(std::move(position)) {}
 
@@ -37,9 +46,8 @@ class Mailbox {
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
   [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
-  // Moves what it consumes to `consumed`.
-  [[nodiscard]] bool Commit(const Committed& commit, std::vector<Delivery>& consumed);
-  void RestoreCheckpoint(Bytes checkpoint) { position_.checkpoint = std::move(checkpoint); }
+  [[nodiscard]] bool Commit(const Committed& commit, Removed& removed);
+  void RestoreCheckpoints(const Removed& removed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
   bool Fits(DeliveryNumber through, const Selection& selection) const;
@@ -55,8 +63,10 @@ class Mailbox {
   std::deque<Delivery>::const_iterator after(DeliveryNumber number) const;
   const Delivery& at(DeliveryNumber number) const;
   const Delivery* Find(DeliveryNumber number) const;  // aside too
-  const absl::btree_map<DeliveryNumber, Delivery>& aside() const { return aside_; }
-  const absl::btree_map<AssociationId, Bytes>& checkpoints() const { return checkpoints_; }
+  // Visits those after `after` and up to `through`, aside or not, while `visit` returns true. Returns how far it got.
+  DeliveryNumber Walk(DeliveryNumber after, DeliveryNumber through, auto&& visit) const;
+  const DeliveriesAside& aside() const { return aside_; }
+  const Checkpoints& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
   // The highest number up to `through` that lies before every send of that association whose notice is here.
@@ -65,6 +75,7 @@ class Mailbox {
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
   bool IsClosing(AssociationId id) const { return closing_.contains(id); }
+  bool has_closing() const { return !closing_.empty(); }
   const Down* NextClosingAfter(AssociationId id) const;
   // Associations whose Down has moved to a later copy. Some of their messages may have stayed.
   const std::vector<sctp::AssociationInfo>& moved_downs() const { return moved_downs_; }
@@ -87,13 +98,25 @@ class Mailbox {
   sctp::Store* associations_;
   Position position_;
   std::deque<Delivery> deliveries_;  // the last is number position_.last
-  absl::btree_map<DeliveryNumber, Delivery> aside_;
-  absl::btree_map<AssociationId, Bytes> checkpoints_;
+  DeliveriesAside aside_;
+  Checkpoints checkpoints_;
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;
   std::vector<sctp::AssociationInfo> moved_downs_;
   size_t failed_send_bytes_ = 0;
   absl::btree_multiset<std::pair<AssociationId, RequestNumber>> failed_sends_;
 };
+
+DeliveryNumber Mailbox::Walk(DeliveryNumber after, DeliveryNumber through, auto&& visit) const {
+  for (const auto [number, delivery] : aside_.From(after.next())) {
+    if (number > through) return through;
+    if (!visit(number, delivery)) return number;
+  }
+  DeliveryNumber number = std::max(after, before_first());
+  for (auto delivery = this->after(number); number < through; ++delivery) {
+    if (!visit(number = number.next(), *delivery)) return number;
+  }
+  return through;
+}
 
 }  // namespace hitless::mailbox

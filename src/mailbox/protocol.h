@@ -400,7 +400,7 @@ struct Confirmed {
 
 template <typename Content>
 struct Delivered {
-  static constexpr uint8_t kType = 39 + Content::kKind;
+  static constexpr uint8_t kType = 39 + std::remove_cvref_t<Content>::kKind;
   DeliveryNumber number;
   Content content;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.content); }

@@ -217,6 +217,7 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
     return delivery && number <= mailbox_.position().offered && mailbox_.position().Gives(share_, *delivery);
   };
   const auto fits = [&](const AssociationCheckpoint& each) {
+    mailbox_.checkpoints().Expect(each.association);
     return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;
   };
   const bool ascends = std::ranges::adjacent_find(consumed, std::greater_equal()) == consumed.end();
@@ -231,6 +232,7 @@ Selection Requests::SelectOnly(std::span<const DeliveryNumber> consumed, Deliver
   const DeliveryNumber committed = mailbox_.position().committed;
   auto next = std::ranges::upper_bound(consumed, committed);
   Selection selection{.released = {consumed.begin(), next}};
+  selection.set_aside.reserve(std::max(through, committed) - committed);
   for (DeliveryNumber number = committed.next(); number <= through; number = number.next()) {
     if (next != consumed.end() && *next == number) {
       ++next;
@@ -254,12 +256,13 @@ Selection Requests::AllAsideThrough(DeliveryNumber through) const {
 void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection) {
   ++counters_.commits;
   std::erase_if(selection.checkpoints, [&](const AssociationCheckpoint& each) {
+    if (mailbox_.checkpoints().contains(each.association)) return false;  // It goes when the Down is consumed.
     const Sending sending = service_.associations.SendingOf(each.association);
     return sending ? sending->application != application_ : !mailbox_.IsClosing(each.association);
   });
   reopened_.clear();
   const bool keeps_checkpoints = !selection.checkpoints.empty() || !mailbox_.checkpoints().empty();
-  if (!keeps_checkpoints && !service_.engine.has_narrow_windows()) {
+  if (!(keeps_checkpoints && mailbox_.has_closing()) && !service_.engine.has_narrow_windows()) {
     return RecordCommit(through, checkpoint, std::move(selection));  // As a rule, nothing more comes of it.
   }
   const Overloaded note{[&](const Received& received) { reopened_.push_back(received.association); },
@@ -267,7 +270,7 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
                           if (keeps_checkpoints) selection.checkpoints.push_back({down.info.id, {}});
                         },
                         [](const auto&) {}};
-  for (const DeliveryNumber number : selection.released) mailbox_.aside().at(number).Visit(note);
+  for (const DeliveryNumber number : selection.released) mailbox_.aside().Find(number)->Visit(note);
   auto stays = selection.set_aside.begin();
   for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
     if (stays != selection.set_aside.end() && *stays == number) {

@@ -12,7 +12,7 @@ inline constexpr size_t kMaxAssociationCheckpointSize = 8 * kKiB;
 
 struct AssociationCheckpoint {
   AssociationId association;
-  Bytes bytes;  // none removes it
+  ByteView bytes;  // None removes it. They stay in the frame, the batch or the caller's buffer.
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.bytes); }
 };
 

@@ -41,29 +41,30 @@ bool Snapshot::StepPayloads() {
 // A delivery keeps its number when it is set aside, so the same walk downwards finds each that the follower lacks.
 bool Snapshot::RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted) {
   const sctp::QueueName aside{.kind = sctp::QueueName::Kind::kAside, .application = remainder.queue.application};
-  for (auto entry = mailbox.aside().upper_bound(remainder.newest); entry != mailbox.aside().begin();) {
+  while (const std::optional<DeliveryNumber> newest = mailbox.aside().LastThrough(remainder.newest)) {
     if (emitted >= kStepSize) return true;
-    const DeliveryNumber number = (--entry)->first;
+    const DeliveryNumber number = *newest;
+    const Delivery& delivery = *mailbox.aside().Find(number);
     if (const auto first = reuser_ ? reuser_->Reuse(aside, number.value) : std::nullopt) {
       remainder.newest = {*first - 1};
       return true;
     }
-    entry->second.Visit([&]<typename Content>(const Content& content) {
+    delivery.Visit([&]<typename Content>(const Content& content) {
       out_.Record(Restated<Content>{remainder.queue.application, number, content});
     });
-    emitted += entry->second.charge();
+    emitted += delivery.charge();
     remainder.newest = {number.value - 1};
   }
   return false;
 }
 
 bool Snapshot::RestateCheckpoints(const Mailbox& mailbox, Remainder& remainder, size_t& emitted) {
-  const auto& checkpoints = mailbox.checkpoints();
-  for (auto entry = checkpoints.upper_bound(remainder.checkpoints_after); entry != checkpoints.end(); ++entry) {
+  const Checkpoints& checkpoints = mailbox.checkpoints();
+  for (auto id = checkpoints.ids().upper_bound(remainder.checkpoints_after); id != checkpoints.ids().end(); ++id) {
     if (emitted >= kStepSize) return true;
-    out_.Record(CheckpointRestated{remainder.queue.application, {entry->first, entry->second}});
-    emitted += sctp::Charge(entry->second.size());
-    remainder.checkpoints_after = entry->first;
+    out_.Record(CheckpointRestated::Of(remainder.queue.application, {*id, checkpoints.Of(*id)}));
+    emitted += sctp::Charge(checkpoints.Of(*id).size());
+    remainder.checkpoints_after = *id;
   }
   return false;
 }

@@ -58,12 +58,7 @@ bool Store::Change(const Committed& fact) {
   if (!Find(fact.application)) return false;
   for (; consumed_.size() > fact.unreplicated_before; consumed_.pop_front()) Free(consumed_.front().deliveries);
   Mailbox& mailbox = Open(fact.application);
-  Consumed& commit = consumed_.emplace_back(Consumed{&mailbox});
-  if (fact.checkpoint) commit.checkpoint_before = mailbox.position().checkpoint;
-  commit.checkpoints_before.reserve(fact.selection.checkpoints.size());
-  for (const AssociationCheckpoint& each : fact.selection.checkpoints)
-    commit.checkpoints_before.push_back({each.association, mailbox.CheckpointOf(each.association)});
-  return mailbox.Commit(fact, commit.deliveries);
+  return mailbox.Commit(fact, consumed_.emplace_back(Consumed{{}, &mailbox}));
 }
 
 void Store::StampCommits(uint64_t index) {
@@ -74,15 +69,12 @@ void Store::StampCommits(uint64_t index) {
 void Store::SettleCommits(uint64_t index) {
   for (; !consumed_.empty() && consumed_.front().index <= index; consumed_.pop_front())
     Free(consumed_.front().deliveries);
-  for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit) {
-    if (commit->checkpoint_before) commit->mailbox->RestoreCheckpoint(*commit->checkpoint_before);
-    for (const AssociationCheckpoint& each : commit->checkpoints_before)
-      HITLESS_ASSERT(commit->mailbox->SetCheckpoint(each));
-  }
+  for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit)
+    commit->mailbox->RestoreCheckpoints(*commit);
 }
 
 bool Store::Change(const CheckpointRestated& fact) {
-  return Find(fact.application) && Open(fact.application).SetCheckpoint(fact.checkpoint);
+  return Find(fact.application) && Open(fact.application).SetCheckpoint({fact.association, fact.checkpoint});
 }
 
 bool Store::Change(const Returned& fact) {

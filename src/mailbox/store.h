@@ -14,12 +14,9 @@ class Store : public sctp::User {
  public:
   using Mailboxes = std::map<std::string, Mailbox, std::less<>>;
   using ConfirmationWatcher = std::function<void(const std::string& application, AssociationId, RequestNumber)>;
-  struct Consumed {
+  struct Consumed : Mailbox::Removed {
     Mailbox* mailbox;
-    std::vector<Delivery> deliveries;
     uint64_t index = UINT64_MAX;  // in the log, once its turn has ended
-    std::optional<Bytes> checkpoint_before;
-    std::vector<AssociationCheckpoint> checkpoints_before;
   };
 
   // Called once, straight after both stores are constructed.

@@ -12,10 +12,10 @@ std::optional<DeliveryNumber> OldestMessage::Find(const Mailbox& mailbox, Share 
         Overloaded{[&](const Received& each) { is_ours = share.Has(each.association); }, [](const auto&) {}});
     return is_ours || --looks == 0;
   };
-  for (auto aside = mailbox.aside().lower_bound(from_); aside != mailbox.aside().end(); ++aside) {
-    from_ = aside->first;
+  for (const auto [number, delivery] : mailbox.aside().From(from_)) {
+    from_ = number;
     if (from_ > through) return std::nullopt;
-    if (stops_at(aside->second)) return from_;
+    if (stops_at(delivery)) return from_;
   }
   for (from_ = std::max(from_, mailbox.before_first().next()); from_ <= through; from_ = from_.next()) {
     if (stops_at(mailbox.at(from_))) return from_;

@@ -50,9 +50,9 @@ void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& s
 }
 
 void AddAside(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
-  const auto& aside = mailbox.aside();
-  for (auto entry = aside.lower_bound({from}); entry != aside.end() && summariser.Wants(entry->first.value); ++entry) {
-    summariser.Add(entry->first.value, entry->second.charge(), ChecksumOf(entry->first, entry->second.checksum()));
+  for (const auto [number, delivery] : mailbox.aside().From({from})) {
+    if (!summariser.Wants(number.value)) break;
+    summariser.Add(number.value, delivery.charge(), ChecksumOf(number, delivery.checksum()));
   }
 }
 

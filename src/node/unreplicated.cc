@@ -21,7 +21,8 @@ void Unreplicated::Add(ByteView facts) {
         break;
       case mailbox::Committed::kType: {
         mailbox::Committed commit = DecodeRecordAs<mailbox::Committed>(*fact).value();
-        for (auto& each : commit.selection.checkpoints) checkpoints.push_back({commit.application, std::move(each)});
+        for (const auto& each : commit.selection.checkpoints)
+          checkpoints.push_back(mailbox::CheckpointRestated::Of(commit.application, each));
         break;
       }
       case sctp::HorizonMoved::kType:

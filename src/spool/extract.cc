@@ -34,7 +34,7 @@ Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(co
            .branch = copy_.associations->first_since_wal().value};
   for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
   TakeDeliveries(mailbox);
-  for (const auto& [id, checkpoint] : mailbox.checkpoints()) remnants_[id].checkpoint = checkpoint;
+  for (const AssociationId id : mailbox.checkpoints().ids()) remnants_[id].checkpoint = mailbox.checkpoints().Of(id);
   const sctp::TcbTable& table = copy_.associations->table();
   for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
     if (tcb->is_up() && tcb->application == application) TakeAssociation(*tcb);

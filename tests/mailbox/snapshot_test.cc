@@ -16,7 +16,8 @@ Committed CommitSome(const Mailbox& mailbox, const std::string& application, Ass
   for (const auto& [number, delivery] : mailbox.aside()) {
     if (random.Next() % 20 == 0) commit.selection.released.push_back(number);
   }
-  commit.selection.checkpoints.push_back({id, Bytes(random.Next() % 3 * 4000)});
+  static const Bytes kZeros(8000);
+  commit.selection.checkpoints.push_back({id, ByteView(kZeros).first(random.Next() % 3 * 4000)});
   return commit;
 }
 

@@ -148,7 +148,7 @@ TEST_F(TwoSpools, AreMergedInStreamOrderOnceBothMachinesOfferThem) {
 
 TEST_F(Spools, AssociationComesWithItsCheckpointFromTheLatestCopy) {
   const auto copy_with = [&](std::string_view checkpoint) {
-    const Selection selection{.checkpoints = {{id, {checkpoint.begin(), checkpoint.end()}}}};
+    const Selection selection{.checkpoints = {{id, AsBytes(checkpoint)}}};
     a().replica->Record(Committed{.application = "app", .selection = selection});
     return a().replica->log;
   };

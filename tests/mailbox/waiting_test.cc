@@ -56,7 +56,7 @@ TEST_F(Site, WhatANewOwnerInheritsWaitsForItsConnection) {
   constexpr size_t kAssociations = 3000;
   for (size_t count = 0; count < kAssociations; ++count) {
     const AssociationId id = a().replica->Open();
-    a().replica->Record(CheckpointRestated{"app", {id, Bytes(kMaxAssociationCheckpointSize)}});
+    a().replica->Record(CheckpointRestated{"app", id, Bytes(kMaxAssociationCheckpointSize)});
   }
   Run(300ms);
   Application& application = Start();
@@ -82,7 +82,7 @@ TEST_F(Site, LibraryMakesNoCommitThatTheGatewayMustRefuse) {
   ASSERT_TRUE(application.core.CommitProgress({}, {}, std::nullopt));
   Run(100ms);
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("letter"));
-  EXPECT_THAT(a().replica->mailboxes.Find("app")->aside(), IsEmpty());
+  EXPECT_EQ(a().replica->mailboxes.Find("app")->aside().size(), 0);
 }
 
 // One peer has stopped reading, and holds far more than the new limit.

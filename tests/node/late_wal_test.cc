@@ -133,7 +133,8 @@ TEST_F(LateWal, OfASuccessorWritesFirstTheCheckpointsAndReleasesThatNoDiskHas) {
   PassThrough(1400);
   ReceiveAsTheDiskOfAFails(1);
   const AssociationId id = pair.node(Side::kA).Describe({}, 1).front().id;
-  const mailbox::Selection selection{.checkpoints = {{id, Bytes(3, 7)}}};
+  const Bytes checkpoint(3, 7);
+  const mailbox::Selection selection{.checkpoints = {{id, checkpoint}}};
   pair.FromApplication(Side::kA,
                        mailbox::frame::Commit{.first = {1}, .through = {consumed + 1}, .selection = selection});
   pair.OnSpoolReport(Side::kA, {.has_files = true, .proposals = {{.application = "echo"}}});

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "base/byte_buffer.h"
+#include "mailbox/selection.h"
+#include "sctp/containers/id_map.h"
+
+namespace hitless::mailbox {
+
+// The checkpoints of one application's associations. A worker may replace one for each message, so each is overwritten
+// in place, and a small one takes one cache line.
+class Checkpoints {
+ public:
+  void Set(const AssociationCheckpoint& checkpoint);
+  // Sets them in order, and returns what Undo needs to take that back.
+  ByteBuffer Replace(std::span<const AssociationCheckpoint> checkpoints);
+  void Undo(ByteView replaced);
+
+  bool contains(AssociationId id) const { return by_id_.Find(id) != nullptr; }
+  // Empty if it has none. It is valid until the next change.
+  ByteView Of(AssociationId id) const {
+    const Value* const value = by_id_.Find(id);
+    return value ? ByteView(value->bytes) : ByteView();
+  }
+  void Expect(AssociationId id) const { by_id_.Prefetch(id); }
+  const absl::btree_set<AssociationId>& ids() const { return ids_; }
+  size_t size() const { return ids_.size(); }
+  bool empty() const { return ids_.empty(); }
+
+  friend bool operator==(const Checkpoints& a, const Checkpoints& b);
+
+ private:
+  struct alignas(kCacheLine) Value {
+    absl::InlinedVector<uint8_t, kCacheLine - sizeof(size_t)> bytes;
+  };
+
+  sctp::IdMap<Value> by_id_;
+  absl::btree_set<AssociationId> ids_;
+};
+
+}  // namespace hitless::mailbox

@@ -195,7 +195,7 @@ void Durability::Describe(pair::Progress& progress) const {
 
 Unreplicated Durability::unreplicated() const {
   const Follower* const follower = unsent_ ? &*unsent_ : mate_ ? &mate_->follower() : nullptr;
-  return follower ? Unreplicated::In(follower->feed()) : Unreplicated{};
+  return follower ? follower->Unacknowledged() : Unreplicated{};
 }
 
 Unreplicated Durability::HandOver() {

@@ -8,6 +8,7 @@
 #include "pair/config.h"
 #include "pair/heartbeat.h"
 #include "pair/record.h"
+#include "replication/wal_format.h"
 #include "sctp/types/datagram.h"
 #include "spool/orders.h"
 #include "transport/quality.h"
@@ -43,6 +44,8 @@ class Environment : public EventLog, public Random {
   virtual void Send(ConnectionId connection, ByteView bytes) = 0;
   virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that wait for room to be sent
   virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
+  // As Send, but a host with threads keeps a reference in place of a copy.
+  virtual void SendShared(ConnectionId connection, const SharedBytes& bytes) { Send(connection, bytes.Flat()); }
 
   // For the operator's hook, which must hear of a role however short it is.
   virtual void ReportRole(pair::Role) {}
@@ -54,7 +57,7 @@ class Environment : public EventLog, public Random {
   // WAL operations take effect in order. The first append to a segment creates it; segment numbers grow.
   // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure
   // (Node::OnWalFailed) nothing more is written to that segment, and none of its later tickets is reported.
-  virtual void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
+  virtual void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) = 0;
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
   // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;

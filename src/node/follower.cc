@@ -9,6 +9,7 @@ Follower::Snapshot::Snapshot(Follower& follower, const Replica& replica)
 
 Follower::Follower(Log& log, replication::Position after, int steps_per_turn)
     : log_(log), steps_per_turn_(steps_per_turn), feed_(after) {
+  log_.HandOut();
   log_.followers_.push_back(this);
 }
 
@@ -32,24 +33,18 @@ size_t Follower::snapshot_size() const {
   return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize;
 }
 
-void Follower::Add(const sctp::Fact& fact) {
-  if (snapshot_) snapshot_->associations.Before(fact);
-  if (!lacks_) lacks_ = log_.latest();
-  AppendRecord(feed_.open(), fact);
+const SharedBytes& Follower::Unsealed() const {
+  log_.HandOut();
+  return feed_.open();
 }
 
-void Follower::Add(const mailbox::Fact& fact) {
-  if (!lacks_) lacks_ = log_.latest();
-  AppendRecord(feed_.open(), fact);
-}
-
-void Follower::AddEncoded(ByteView facts) {
-  if (!lacks_) lacks_ = log_.latest();
-  if (!facts.empty()) std::memcpy(Extend(feed_.open(), facts.size()), facts.data(), facts.size());
-  feed_.AskForReceipt();
+Unreplicated Follower::Unacknowledged() const {
+  log_.HandOut();
+  return Unreplicated::In(feed_);
 }
 
 void Follower::Restate(const auto& fact) {
+  log_.HandOut();
   const size_t before = feed_.open().size();
   AppendRecord(feed_.open(), fact);
   restated_ += feed_.open().size() - before;
@@ -115,6 +110,7 @@ void Follower::AdvanceSnapshot() {
 }
 
 const replication::Batch* Follower::Seal(AwakeTime awake) {
+  log_.HandOut();
   if (urgent_) AdvanceUrgent();
   if (snapshot_) snapshot_->associations.CompleteMessages();
   if (paused_until_ <= awake) paused_until_.reset();

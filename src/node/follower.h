@@ -29,10 +29,16 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
-  void Add(const sctp::Fact& fact);
-  void Add(const mailbox::Fact& fact);
-  // Only while it is not restating, unless there are none. Even none make a batch.
-  void AddEncoded(ByteView facts);
+  // Called before a live fact is logged and applied.
+  void Before(const sctp::Fact& fact) {
+    if (snapshot_) snapshot_->associations.Before(fact);
+    DemandBatch();
+  }
+  // The turn has an index, so it makes a batch even without a fact.
+  void DemandBatch() {
+    if (!lacks_) lacks_ = log_.latest();
+    feed_.AskForReceipt();
+  }
   bool is_restating() const { return snapshot_.has_value(); }
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(AwakeTime awake);
@@ -48,6 +54,10 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   bool wants_turn() const {
     return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
   }
+  // These three include the facts of this turn, which the feed may have yet to be given.
+  size_t backlog() const { return feed_.backlog() + feed_.open().size() + log_.encoded_.size(); }
+  const SharedBytes& Unsealed() const;
+  Unreplicated Unacknowledged() const;
   replication::Feed& feed() { return feed_; }
   const replication::Feed& feed() const { return feed_; }
 

@@ -15,14 +15,14 @@ void Link::Send(ConnectionId id, const link::Message& message) {
 }
 
 // Writes the record's head and tail by hand, so that the facts can be sent from where they lie.
-void Link::SendFacts(ConnectionId id, const link::Facts& batch) {
-  const auto length = static_cast<uint32_t>(EncodedSize(link::Facts::kType, batch));
+void Link::SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch) {
+  const auto length = static_cast<uint32_t>(EncodedSize(link::Facts::kType, link::Facts{}) + batch.facts.size());
   encoded_.clear();
-  Encoder{encoded_}(length, link::Facts::kType, batch.epoch, batch.position, static_cast<uint32_t>(batch.facts.size()));
+  Encoder{encoded_}(length, link::Facts::kType, epoch, batch.position, static_cast<uint32_t>(batch.facts.size()));
   environment_.Send(id, encoded_);
-  environment_.Send(id, batch.facts);
+  environment_.SendShared(id, batch.facts);
   encoded_.clear();
-  Encoder{encoded_}(batch.index);
+  Encoder{encoded_}(batch.through);
   environment_.Send(id, encoded_);
 }
 

@@ -5,7 +5,7 @@
 #include "base/record_stream.h"
 #include "node/environment.h"
 #include "node/range.h"
-#include "replication/position.h"
+#include "replication/feed.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.
 namespace hitless::node {
@@ -156,8 +156,8 @@ class Link {
 
   bool IsOpen(ConnectionId id) const { return streams_.contains(id); }
   void Send(ConnectionId id, const link::Message& message);
-  // The same, without a copy of the facts.
-  void SendFacts(ConnectionId id, const link::Facts& batch);
+  // As link::Facts, without a copy of them.
+  void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
   bool Offer(ConnectionId id, const link::Message& message);
   void Close(ConnectionId id);

@@ -10,9 +10,15 @@ void Log::Record(const sctp::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
 void Log::Record(const mailbox::Fact& fact) { HITLESS_ASSERT(Take(fact)); }
 
+void Log::RecordEncoded(const SharedBytes& facts) {
+  if (facts.empty()) return;
+  RecordNoOp();
+  if (!followers_.empty()) Append(encoded_, facts);
+}
+
 void Log::RecordNoOp() {
   NoteFact();
-  for (Follower* follower : followers_) follower->AddEncoded({});
+  for (Follower* follower : followers_) follower->DemandBatch();
 }
 
 // A snapshot must see each fact before it is applied. Otherwise the batch is passed on as it came.
@@ -20,7 +26,8 @@ bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earl
   latest_ = index;
   turn_has_facts_ = true;
   const bool restates = std::ranges::any_of(followers_, &Follower::is_restating);
-  for (Follower* follower : followers_) follower->AddEncoded(restates ? ByteView{} : facts);
+  for (Follower* follower : followers_) follower->DemandBatch();
+  if (!restates && !followers_.empty()) Append(encoded_, facts);
   const bool fits = restates ? TakeEach(facts) : replica_.Apply(facts, earlier);
   EndTurn();
   return fits;
@@ -39,15 +46,21 @@ bool Log::TakeEach(ByteView facts) {
 
 bool Log::Take(const sctp::Fact& fact) {
   NoteFact();
-  for (Follower* follower : followers_) follower->Add(fact);
+  for (Follower* follower : followers_) follower->Before(fact);
+  if (!followers_.empty()) AppendRecord(encoded_, fact);
   return replica_.associations.Apply(fact);
 }
 
 bool Log::Take(const mailbox::Fact& fact) {
-  NoteFact();
-  for (Follower* follower : followers_) follower->Add(fact);
+  RecordNoOp();
+  if (!followers_.empty()) AppendRecord(encoded_, fact);
   if (std::holds_alternative<mailbox::Committed>(fact)) unreplicated_commits_.push_back(latest_);
   return replica_.mailboxes.Apply(fact);
+}
+
+void Log::HandOut() {
+  for (Follower* follower : followers_) Append(follower->feed().open(), encoded_);
+  encoded_.Pop(encoded_.size());
 }
 
 void Log::OnReleased(replication::LogIndex index) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/shared_bytes.h"
 #include "node/replica.h"
 #include "replication/position.h"
 
@@ -10,13 +11,15 @@ namespace hitless::node {
 
 class Follower;
 
-// The one way in which a node changes its state: each fact goes to every follower, and is then applied.
+// The one way in which a node changes its state: each fact is encoded once for all followers, and is then applied.
 class Log final : public sctp::Recorder, public mailbox::Recorder {
  public:
   explicit Log(Replica& replica, replication::LogIndex latest = kInherited) : replica_(replica), latest_(latest) {}
 
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
+  // Facts that have been applied already. None may be a commit, or need anything that a snapshot has yet to restate.
+  void RecordEncoded(const SharedBytes& facts);
   bool takes_new_facts() const override { return takes_new_facts_; }
   void AllowNewFacts(bool allowed) { takes_new_facts_ = allowed; }
   // The NoOp: a turn that changes nothing, but has an index, and so a batch for every follower.
@@ -48,12 +51,15 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   friend class Follower;  // which adds and removes itself
 
   void NoteFact();
+  // Gives every follower the facts so far, which it needs before it adds any of its own or ends a batch.
+  void HandOut();
   bool TakeEach(ByteView facts);
   bool Take(const sctp::Fact& fact);
   bool Take(const mailbox::Fact& fact);
 
   Replica& replica_;
   std::vector<Follower*> followers_;
+  SharedBytes encoded_;  // and not handed out
   std::deque<replication::LogIndex> unreplicated_commits_;
   replication::LogIndex latest_;
   replication::LogIndex released_;

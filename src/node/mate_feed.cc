@@ -118,7 +118,7 @@ void MateFeed::SendUpTo(size_t backlog) {
   if (session() && (sent_ < feed.sealed() || context_.watch.AwakeSince(told_at_) >= kNewsOfDiskWaits)) TellOfDisk();
   while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
     const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];
-    context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts, batch.through});
+    context_.link.SendFacts(session_.connection, epoch_, batch);
     sent_ = batch.position;
     ++context_.counters.link_batches;
     context_.counters.link_bytes += batch.facts.size();

@@ -39,7 +39,7 @@ class MateFeed {
   const replication::BackPressure& back_pressure() const { return back_pressure_; }
   replication::BackPressure& back_pressure() { return back_pressure_; }
   // With the facts of this turn.
-  size_t backlog() const { return follower_.feed().backlog() + follower_.feed().open().size(); }
+  size_t backlog() const { return follower_.backlog(); }
 
  private:
   void NoteStanding(bool gating);

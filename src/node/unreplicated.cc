@@ -36,8 +36,8 @@ void Unreplicated::Add(ByteView facts) {
 
 Unreplicated Unreplicated::In(const replication::Feed& feed) {
   Unreplicated unreplicated;
-  for (const replication::Batch& batch : feed.unacknowledged()) unreplicated.Add(batch.facts);
-  unreplicated.Add(feed.open());
+  for (const replication::Batch& batch : feed.unacknowledged()) unreplicated.Add(batch.facts.Flat());
+  unreplicated.Add(feed.open().Flat());
   return unreplicated;
 }
 

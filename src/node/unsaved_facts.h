@@ -16,9 +16,9 @@ class UnsavedFacts {
   // It will be given every fact beyond `after`.
   explicit UnsavedFacts(replication::LogIndex after) : after_(after) {}
 
-  void Add(replication::LogIndex index, ByteView facts) {
+  void Add(replication::LogIndex index, const SharedBytes& facts) {
     if (index <= after_ || facts.empty()) return;
-    turns_.push_back({index, Bytes(facts.begin(), facts.end())});
+    turns_.push_back({index, facts});
     bytes_ += facts.size();
     if (bytes_ > kMostBytes) ForgetThrough(index);
   }
@@ -32,7 +32,7 @@ class UnsavedFacts {
 
   Unreplicated ToRestate() const {
     Unreplicated all;
-    for (const Turn& turn : turns_) all.Add(turn.facts);
+    for (const Turn& turn : turns_) all.Add(turn.facts.Flat());
     return all;
   }
 
@@ -42,7 +42,7 @@ class UnsavedFacts {
 
   struct Turn {
     replication::LogIndex index;
-    Bytes facts;
+    SharedBytes facts;
   };
 
   replication::LogIndex after_;

@@ -106,7 +106,7 @@ class Wal {
   // A pending batch that the host has yet to be given.
   struct Queued {
     uint64_t segment = 0;
-    Bytes bytes;
+    replication::WalAppend append;
   };
 
   // A segment that stands alone, while earlier ones are still there.
@@ -119,7 +119,7 @@ class Wal {
   void BeginSegment();
   void FollowHome();
   void Write(const replication::Batch& batch);
-  void Submit(const Pending& pending, uint64_t segment, ByteView bytes);
+  void Submit(const Pending& pending, uint64_t segment, replication::WalAppend append);
   void SubmitQueued();
   void Stop(Phase why);
   void TryAgain();
@@ -176,7 +176,7 @@ class Wal {
   AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;
   bool draining_ = false;
-  Bytes encoded_;
+  Bytes header_;  // of the segment, until its first batch
 };
 
 }  // namespace hitless::node

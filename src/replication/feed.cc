@@ -10,8 +10,7 @@ const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake, 
   backlog_ += open_.size();
   pacer_.OnSealed(open_.size() - std::min(open_.size(), snapshot_bytes), snapshot_bytes);
   pacer_.OnSent(snapshot_bytes);
-  ByteBuffer facts = TakeContent(open_, spares_, unacknowledged_.size());
-  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes, through});
+  return &unacknowledged_.emplace_back(Batch{sealed_, open_.Take(), lacks, awake, snapshot_bytes, through});
 }
 
 bool Feed::OnAcknowledged(Position position, AwakeTime awake) {
@@ -21,7 +20,6 @@ bool Feed::OnAcknowledged(Position position, AwakeTime awake) {
     acknowledged_ = batch.position;
     backlog_ -= batch.facts.size();
     pacer_.OnAcknowledged(batch.snapshot_bytes, awake - batch.sealed_at, awake);
-    spares_.Give(std::move(batch.facts));
   }
   return true;
 }

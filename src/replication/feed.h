@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "base/byte_buffer.h"
-#include "base/spare_buffers.h"
+#include "base/shared_bytes.h"
 #include "base/time.h"
 #include "replication/pacer.h"
 #include "replication/position.h"
@@ -13,7 +12,7 @@ namespace hitless::replication {
 // The facts of one turn, which a follower applies all together or not at all.
 struct Batch {
   Position position;
-  ByteBuffer facts;
+  SharedBytes facts;
 
   LogIndex lacks;  // until it has this batch, the follower lacks this index and all later ones
   AwakeTime sealed_at;
@@ -28,8 +27,8 @@ class Feed {
   explicit Feed(Position after = {}) : sealed_(after), acknowledged_(after) {}
 
   // The encoded facts of the current turn, to append to.
-  ByteBuffer& open() { return open_; }
-  ByteView open() const { return open_; }
+  SharedBytes& open() { return open_; }
+  const SharedBytes& open() const { return open_; }
   // The turn makes a batch even if it adds nothing. The follower has then had all that was sent before that batch.
   Position AskForReceipt() {
     wants_receipt_ = true;
@@ -55,8 +54,7 @@ class Feed {
   size_t snapshot_allowance() const { return pacer_.allowance(); }
 
  private:
-  ByteBuffer open_;
-  Spares<ByteBuffer> spares_;
+  SharedBytes open_;
   std::deque<Batch> unacknowledged_;
   size_t backlog_ = 0;
   bool wants_receipt_ = false;

@@ -32,6 +32,38 @@ void AppendEntry(Bytes& out, uint64_t segment, const WalEntry& entry) {
   std::memcpy(out.data() + start, &length, sizeof length);
 }
 
+WalAppend WalAppend::OfBatch(Bytes before, const WalBatch& batch, SharedBytes facts) {
+  HITLESS_ASSERT(batch.facts.empty());
+  WalAppend append{.head = std::move(before), .facts = std::move(facts)};
+  const auto size = static_cast<uint32_t>(append.facts.size());
+  const auto length = static_cast<uint32_t>(EncodedSize(WalBatch::kType, batch) + size + sizeof(uint32_t));
+  append.checked_from = append.head.size() + EncodedSize(length, WalBatch::kType);
+  Encoder{append.head}(length, WalBatch::kType, batch.position, batch.durable, size);
+  WalBatch::FieldsAfterFacts(batch, Encoder{append.tail});
+  return append;
+}
+
+void WalAppend::ForEachPiece(uint64_t segment, absl::FunctionRef<void(ByteView)> take) const {
+  take(head);
+  if (!checked_from) return;
+  uint32_t checksum = Crc32c(ByteView(head).subspan(*checked_from), static_cast<uint32_t>(segment));
+  for (const SharedBytes::Piece& piece : facts.pieces()) {
+    checksum = Crc32c(piece.bytes, checksum);
+    take(piece.bytes);
+  }
+  take(tail);
+  std::array<uint8_t, sizeof checksum> encoded{};
+  EncodeAt(encoded.data(), Crc32c(tail, checksum));
+  take(encoded);
+}
+
+Bytes WalAppend::Flat(uint64_t segment) const {
+  Bytes flat;
+  flat.reserve(size());
+  ForEachPiece(segment, [&](ByteView piece) { Append(flat, piece); });
+  return flat;
+}
+
 std::optional<WalEntry> DecodeEntry(uint64_t segment, const RawRecord& raw) {
   if (Syndrome(segment, raw) != 0u) return std::nullopt;
   return DecodeRecord<WalEntry>({raw.type, raw.fields.first(raw.fields.size() - sizeof(uint32_t))});

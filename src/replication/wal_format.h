@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <variant>
 
 #include "base/codec.h"
 #include "base/names.h"
+#include "base/shared_bytes.h"
 #include "replication/position.h"
 
 // The WAL on disk: numbered segments, each a header and then batches, as records of base/codec.h. Every record
@@ -62,14 +65,34 @@ struct WalBatch {
 
   bool has_stamp() const { return epoch != Epoch{}; }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.position, self.durable, self.facts, Appended(self.home), Appended(self.epoch), Appended(self.index),
-          Appended(self.sole), Appended(self.comparable), Appended(self.relied_on), Appended(self.mate));
+    visit(self.position, self.durable, self.facts);
+    FieldsAfterFacts(self, visit);
+  }
+  static void FieldsAfterFacts(auto& self, auto&& visit) {
+    visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole),
+          Appended(self.comparable), Appended(self.relied_on), Appended(self.mate));
   }
 };
 
 using WalEntry = std::variant<SegmentHeader, WalBatch>;
 
 void AppendEntry(Bytes& out, uint64_t segment, const WalEntry& entry);
+
+// What is added to a segment at once. The checksum of its last record is left to whichever thread writes it.
+struct WalAppend {
+  // Follows `before` with a batch that has `facts` in place of its own. They are shared, and not copied.
+  static WalAppend OfBatch(Bytes before, const WalBatch& batch, SharedBytes facts);
+
+  size_t size() const { return head.size() + facts.size() + tail.size() + (checked_from ? sizeof(uint32_t) : 0); }
+  void ForEachPiece(uint64_t segment, absl::FunctionRef<void(ByteView)> take) const;
+  Bytes Flat(uint64_t segment) const;
+
+  Bytes head;
+  SharedBytes facts;
+  Bytes tail;
+  std::optional<size_t> checked_from;  // where in `head` the fields begin, of a record that lacks its checksum
+};
+
 // Returns nothing if the record is damaged.
 std::optional<WalEntry> DecodeEntry(uint64_t segment, const RawRecord& raw);
 // Whether `bytes` begin with an entry that is whole but for one bit. A write that was cut short hardly ever leaves

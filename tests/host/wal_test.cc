@@ -55,6 +55,8 @@ extern "C" int renameat2(int from_folder, const char* from, int to_folder, const
 namespace hitless::host {
 namespace {
 
+replication::WalAppend AsAppend(std::string_view text) { return {Bytes(text.begin(), text.end())}; }
+
 using Contents = std::map<uint64_t, std::string>;
 
 constexpr size_t kSector = 512;
@@ -102,7 +104,7 @@ class WalTest : public testing::Test {
 
   void AppendAndWait(Wal& wal, uint64_t segment, const std::string& bytes) {
     const uint64_t before = last_synced_;
-    wal.Append(segment, AsBytes(bytes), before + 1);
+    wal.Append(segment, AsAppend(bytes), before + 1);
     last_synced_.wait(before);
   }
 
@@ -129,8 +131,8 @@ class WalTest : public testing::Test {
 TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
   folder_.Write("notes.wal", "not ours");
   Live([](Wal& wal) {
-    wal.Append(9, AsBytes("ab"), 1);
-    wal.Append(9, AsBytes("c"), 2);
+    wal.Append(9, AsAppend("ab"), 1);
+    wal.Append(9, AsAppend("c"), 2);
     wal.Append(10, {}, 3);
   });
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2, 3}));
@@ -138,7 +140,7 @@ TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
 }
 
 TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
-  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   Live([](Wal& wal) {
     wal.Remove(1, 2);
     wal.SyncRemovals(2);
@@ -165,7 +167,7 @@ class RevokedSegment : public WalTest {
 };
 
 TEST_F(RevokedSegment, IsRecoveredAsSuchAndRemovedWhole) {
-  Live([](Wal& wal) { wal.Append(2, AsBytes("b"), 1); });
+  Live([](Wal& wal) { wal.Append(2, AsAppend("b"), 1); });
   EXPECT_EQ(Live([](Wal& next) { next.Remove(0, 3); }), (Contents{{1, "revoked a"}, {2, "b"}}));
   EXPECT_TRUE(HoldsNothing());
 }
@@ -207,25 +209,25 @@ TEST_F(WalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
               durable_when_reported.push_back(durable);
               on_sync = nullptr;
             }});
-    wal.Append(1, AsBytes("seven b"), 1);
+    wal.Append(1, AsAppend("seven b"), 1);
   }
   EXPECT_EQ(durable_when_reported, std::vector<bool>{true});
 }
 
 TEST_F(WalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
-  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   Live([](Wal& wal) {
-    wal.Append(2, AsBytes("b"), 1);
-    wal.Append(3, AsBytes("c"), 2);
+    wal.Append(2, AsAppend("b"), 1);
+    wal.Append(3, AsAppend("c"), 2);
     wal.Remove(0, 3);
-    wal.Append(3, AsBytes("d"), 3);
+    wal.Append(3, AsAppend("d"), 3);
   });
   EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
 }
 
 TEST_F(WalTest, ExistingSegmentIsNeverOverwritten) {
-  Live([](Wal& wal) { wal.Append(1, AsBytes("old"), 1); });
-  Live([](Wal& wal) { wal.Append(1, AsBytes("new"), 2); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("old"), 1); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("new"), 2); });
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(Live(), (Contents{{1, "old"}}));
 }
@@ -244,7 +246,7 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
   AppendRecord(facts, node::SnapshotEnded{});
   replication::AppendEntry(segment, 1, replication::SegmentHeader{});
   replication::AppendEntry(segment, 1, replication::WalBatch{.position = {1}, .facts = facts});
-  Live([&](Wal& wal) { wal.Append(1, segment, 1); });
+  Live([&](Wal& wal) { wal.Append(1, {segment}, 1); });
   EXPECT_TRUE(is_sound());
 
   std::filesystem::create_directory(PlainSegmentPath(folder_.path(), 2));  // which opens, and then fails every read
@@ -258,9 +260,9 @@ TEST_F(WalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &tiny);
   Live([](Wal& wal) {
-    wal.Append(1, AsBytes(Noise(5000, 1)), 1);
+    wal.Append(1, AsAppend(Noise(5000, 1)), 1);
     wal.Append(1, {}, 2);
-    wal.Append(2, AsBytes("fits"), 3);
+    wal.Append(2, AsAppend("fits"), 3);
   });
   setrlimit(RLIMIT_FSIZE, &usual);
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
@@ -269,22 +271,22 @@ TEST_F(WalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
 
 TEST_F(WalTest, SegmentWhoseSyncFailsInARecoveryIsReadAndCannotBeResumed) {
   WritePlain(1, "a");
-  Live([](Wal& wal) { wal.Append(2, AsBytes("b"), 1); });
+  Live([](Wal& wal) { wal.Append(2, AsAppend("b"), 1); });
   on_sync = [](int) { return false; };
   EXPECT_EQ(Live(), (Contents{{1, "unreadable a"}, {2, "unreadable b"}}));
 }
 
 TEST_F(WalTest, FileThatCannotTellItsPlaceLeavesTheWalInDoubt) {
-  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   std::filesystem::create_directory(NewWalFilePath(folder_.path()));  // which opens, and then fails every read
   EXPECT_EQ(Live(), (Contents{{1, "a"}, {2, "unreadable "}}));
 }
 
 TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
-  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   const std::filesystem::path first = FileOf(1), aside = folder_.path() / "aside";
   std::filesystem::rename(first, aside);
-  Live([](Wal& wal) { wal.Append(1, AsBytes("b"), 2); });
+  Live([](Wal& wal) { wal.Append(1, AsAppend("b"), 2); });
   std::filesystem::rename(aside, first);
   EXPECT_TRUE(
       absl::IsFailedPrecondition(Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [] {})));
@@ -297,8 +299,8 @@ class RolledBack : public WalTest {
  protected:
   RolledBack() {
     Live([](Wal& wal) {
-      wal.Append(2, AsBytes("a"), 1);
-      wal.Append(3, AsBytes("b"), 2);
+      wal.Append(2, AsAppend("a"), 1);
+      wal.Append(3, AsAppend("b"), 2);
     });
     WritePlain(1, "c");
     WritePlain(2, "d");
@@ -308,7 +310,7 @@ class RolledBack : public WalTest {
 };
 
 TEST_F(RolledBack, SegmentsStayInTheOrderOfTheirWritingThroughEveryChangeOfVersion) {
-  EXPECT_EQ(Live([](Wal& wal) { wal.Append(6, AsBytes("e"), 1); }), all_);
+  EXPECT_EQ(Live([](Wal& wal) { wal.Append(6, AsAppend("e"), 1); }), all_);
   WritePlain(1, "f");
   EXPECT_EQ(Live(), (Contents{{2, "a"}, {3, "b"}, {4, "c"}, {5, "d"}, {6, "e"}, {7, "f"}}));
 }
@@ -338,7 +340,7 @@ TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
     replication::AppendEntry(segment, number, replication::WalBatch{.position = {1}, .facts = facts});
     return segment;
   };
-  Live([&](Wal& wal) { wal.Append(2, segment_of(2, Epoch{3}), 1); });
+  Live([&](Wal& wal) { wal.Append(2, {segment_of(2, Epoch{3})}, 1); });
   const Bytes later = segment_of(1, Epoch{5});
   WritePlain(1, std::string(later.begin(), later.end()));
 
@@ -373,7 +375,7 @@ TEST_F(WalTest, AppendsOfEverySizeAreRecoveredFromAChainOfFiles) {
 class LongSegment : public WalTest {
  protected:
   LongSegment() {
-    Live([&](Wal& wal) { wal.Append(1, AsBytes(bytes_), 1); });
+    Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes_), 1); });
   }
 
   const std::string bytes_ = Noise(2 * WalFile::kSize, 1);

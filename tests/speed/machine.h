@@ -167,6 +167,9 @@ class Machine final : node::Environment {
   void Send(ConnectionId id, ByteView bytes) override {
     Append(id == kApplicationConnection ? to_application : mate().from_mate_, bytes);
   }
+  void SendShared(ConnectionId id, const SharedBytes& bytes) override {
+    for (const SharedBytes::Piece& piece : bytes.pieces()) Send(id, piece.bytes);
+  }
   void Close(ConnectionId id) override {
     mate().news_.push_back([this, id](Instant now) { mate().node_.OnLinkClosed(now, id); });
   }
@@ -178,7 +181,7 @@ class Machine final : node::Environment {
     news_.push_back(
         [this, reply = pair::ArbiterReply{request.id, record}](Instant now) { node_.OnArbiterReply(now, reply); });
   }
-  void AppendWal(uint64_t, ByteView, uint64_t ticket) override {
+  void AppendWal(uint64_t, replication::WalAppend, uint64_t ticket) override {
     news_.push_back([this, ticket](Instant now) { node_.OnWalSynced(now, ticket); });
   }
   void TryDisk(size_t) override {

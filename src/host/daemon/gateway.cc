@@ -256,7 +256,9 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   });
 }
 
-void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) { wal_.Append(segment, bytes, ticket); }
+void Gateway::AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) {
+  wal_.Append(segment, std::move(append), ticket);
+}
 
 void Gateway::RunDiskTrial(size_t room) {
   const absl::Status result = host::TryDisk(state_dir_, room);

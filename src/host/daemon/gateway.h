@@ -68,6 +68,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
+  void SendShared(ConnectionId id, const SharedBytes& bytes) override { connections_.Send(id, bytes); }
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
   transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
@@ -75,7 +76,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void AskArbiter(const pair::ArbiterRequest& request) override;
   // What the old one was asked is never answered, which the node allows for.
   void SwitchArbiter() override { Dispose(std::exchange(arbiter_, std::exchange(next_arbiter_, nullptr))); }
-  void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) override;
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
   void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }

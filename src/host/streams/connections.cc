@@ -39,18 +39,27 @@ ConnectionId Connections::OpenLink(pair::Network network) {
 }
 
 void Connections::Send(ConnectionId id, ByteView bytes) {
+  if (Stream* const stream = PrepareSend(id, bytes.size())) stream->Send(bytes);
+}
+
+void Connections::Send(ConnectionId id, const SharedBytes& bytes) {
+  if (Stream* const stream = PrepareSend(id, bytes.size())) stream->Send(bytes);
+}
+
+Stream* Connections::PrepareSend(ConnectionId id, size_t size) {
   Connection* connection = FindOpen(id);
-  if (!connection) return;
+  if (!connection) return nullptr;
   const size_t limit = connection->party == Party::kMate ? kMaxLinkBacklog : kMaxApplicationBacklog;
-  if (connection->stream->backlog() + bytes.size() > limit) {
+  if (connection->stream->backlog() + size > limit) {
     log_.Write(Severity::kWarning, "connection_overflowed",
                fmt::format("Closed a connection that had left {} MiB unread.", limit / kMiB));
     connection->overflowed = true;
-    return loop_.Post([this, id] { Drop(id); });
+    loop_.Post([this, id] { Drop(id); });
+    return nullptr;
   }
-  connection->stream->Send(bytes);
-  connection->throughput.Add(bytes.size());
+  connection->throughput.Add(size);
   ListForFlush(id, *connection);
+  return connection->stream.get();
 }
 
 size_t Connections::Backlog(ConnectionId id) {

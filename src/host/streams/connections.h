@@ -36,6 +36,7 @@ class Connections {
   // As in node::Environment.
   ConnectionId OpenLink(pair::Network network);
   void Send(ConnectionId id, ByteView bytes);
+  void Send(ConnectionId id, const SharedBytes& bytes);
   size_t Backlog(ConnectionId id);
   transport::Quality Measure(ConnectionId id);
   void Close(ConnectionId id);
@@ -76,6 +77,8 @@ class Connections {
     bool listed = false;      // in `unflushed_`
   };
 
+  // Returns the stream that is to be sent `size` bytes, if it is open and has room.
+  Stream* PrepareSend(ConnectionId id, size_t size);
   Instant Tend(ConnectionId id, Connection& connection);
   Instant TendRemainder(ConnectionId id, Connection& connection);
   Instant Write(Connection& connection);

@@ -10,6 +10,17 @@ namespace {
 // So little that it is still in the cache when the kernel copies it, and the other end can begin on it meanwhile.
 constexpr size_t kBlocksInSlice = 2;
 constexpr size_t kSliceSize = kBlocksInSlice * ByteQueue::kBlockSize;
+constexpr size_t kMostPartsInSlice = 64;
+
+size_t GatherSlice(const SharedBytes& bytes, std::span<iovec> parts) {
+  size_t count = 0;
+  for (size_t size = 0; size < kSliceSize && count < std::min(parts.size(), bytes.pieces().size()); ++count) {
+    const ByteView piece = bytes.pieces()[count].bytes;
+    parts[count] = {const_cast<uint8_t*>(piece.data()), piece.size()};
+    size += piece.size();
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -57,13 +68,6 @@ size_t Stream::Unread() const {
   return remainder_.size() + (drained_ ? 0 : incoming_size_ + carrier_->Unread());
 }
 
-void Stream::Send(ByteView bytes) {
-  const std::lock_guard lock(outgoing_mutex_);
-  outgoing_.Push(bytes);
-  backlog_ += bytes.size();
-  has_news_ = true;
-}
-
 transport::Quality Stream::quality() const {
   if (!lent()) return carrier_->quality();
   const std::lock_guard lock(incoming_mutex_);
@@ -91,27 +95,30 @@ bool Stream::Write(size_t most) {
   return false;
 }
 
+// Each record is full, however the bytes are cut.
+void Stream::EncryptSlice() {
+  std::array<uint8_t, TlsSession::kMaxPlainInRecord> record;
+  while (!taken_.empty() && tls_->encrypted().size() < kSliceSize) tls_->Encrypt(taken_.PopInto(record));
+}
+
 bool Stream::WriteSlice() {
   if (taken_.empty() && backlog_ > encrypted_) {
     const std::lock_guard lock(outgoing_mutex_);
-    std::swap(taken_, outgoing_);
+    taken_ = outgoing_.Take();
   }
   const size_t waiting_before = taken_.size() + encrypted_;
-  ByteQueue& ready = tls_ ? tls_->encrypted() : taken_;
-  while (tls_ && !taken_.empty() && ready.size() < kSliceSize) {
-    tls_->Encrypt(taken_.front());
-    taken_.Pop(taken_.front().size());
-  }
-  std::array<iovec, kBlocksInSlice + 2> parts;
-  const std::span gathered = std::span(parts).first(ready.Gather(parts));
+  if (tls_) EncryptSlice();
+  std::array<iovec, kMostPartsInSlice> parts;
+  const std::span gathered =
+      std::span(parts).first(tls_ ? tls_->encrypted().Gather(parts) : GatherSlice(taken_, parts));
   size_t offered = 0;
   for (const iovec& part : gathered) offered += part.iov_len;
   const std::optional<size_t> written = carrier_->Send(gathered);
-  if (written > 0) ready.Pop(*written);
+  if (written > 0) tls_ ? tls_->encrypted().Pop(*written) : taken_.Pop(*written);
   failed_ = !written || (tls_ && tls_->ended());
   // A failure is left for Read to find, after whatever the other end said last.
   if (failed_) carrier_->ShutDown();
-  encrypted_ = tls_ ? ready.size() : 0;
+  encrypted_ = tls_ ? tls_->encrypted().size() : 0;
   backlog_ += taken_.size() + encrypted_ - waiting_before;
   return written == offered;
 }

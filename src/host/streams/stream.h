@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
+#include "base/shared_bytes.h"
 #include "host/streams/carrier.h"
 #include "host/streams/tls_session.h"
 #include "host/system/mutex.h"
@@ -43,7 +45,8 @@ class Stream {
   bool holds_unread() const { return !lent() && carrier_->holds_unread(); }
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_ && !has_remainder(); }
-  void Send(ByteView bytes);
+  void Send(ByteView bytes) { Queue(bytes); }
+  void Send(const SharedBytes& bytes) { Queue(bytes); }
   size_t backlog() const { return backlog_; }
   transport::Quality quality() const;
 
@@ -81,19 +84,26 @@ class Stream {
   ByteView ReadAnew(Scratch& scratch);
   Carrier::Received Decrypt(Scratch& scratch);
   ByteView TakeIncoming(Scratch& scratch);
+  void Queue(const auto& bytes) {
+    const std::lock_guard lock(outgoing_mutex_);
+    Append(outgoing_, bytes);
+    backlog_ += bytes.size();
+    has_news_ = true;
+  }
+  void EncryptSlice();
   bool WriteSlice();
   void Ring();
 
   // With the carrier.
   std::unique_ptr<Carrier> carrier_;
   std::unique_ptr<TlsSession> tls_;
-  ByteQueue taken_;       // from `outgoing_`
+  SharedBytes taken_;     // from `outgoing_`
   size_t encrypted_ = 0;  // bytes that wait in the session, as the last write left it
   bool failed_ = false;
 
   // Shared. Each queue has a lock of its own, which is held for one copy.
   alignas(kCacheLine) Mutex outgoing_mutex_;
-  ByteQueue outgoing_;
+  SharedBytes outgoing_;
   std::atomic<size_t> backlog_ = 0;
   alignas(kCacheLine) mutable Mutex incoming_mutex_;
   ByteQueue incoming_;

@@ -61,10 +61,10 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
   return absl::OkStatus();
 }
 
-void Wal::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
-  if (waiting_bytes_ + bytes.size() > kMaxWaitingBytes) return writer_.Push(Appending{segment, std::nullopt, ticket});
-  waiting_bytes_ += bytes.size();
-  writer_.Push(Appending{segment, Bytes(bytes.begin(), bytes.end()), ticket});
+void Wal::Append(uint64_t segment, replication::WalAppend append, uint64_t ticket) {
+  if (waiting_bytes_ + append.size() > kMaxWaitingBytes) return writer_.Push(Appending{segment, std::nullopt, ticket});
+  waiting_bytes_ += append.size();
+  writer_.Push(Appending{segment, std::move(append), ticket});
 }
 
 void Wal::Remove(uint64_t first_segment, uint64_t end_segment) { writer_.Push(Removing{first_segment, end_segment}); }
@@ -96,11 +96,19 @@ absl::Status Wal::AdoptPlainSegments() {
 }
 
 // A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
-absl::Status Wal::Write(ByteView bytes) {
+absl::Status Wal::Write(const replication::WalAppend& append) {
   absl::Status status;
   if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
   }
+  append.ForEachPiece(*current_, [&](ByteView piece) {
+    if (status.ok()) status = WritePiece(piece);
+  });
+  return status;
+}
+
+absl::Status Wal::WritePiece(ByteView bytes) {
+  absl::Status status;
   while (status.ok() && bytes.size() > file_->room()) {
     const size_t fitting = file_->room();
     status = file_->Append(bytes.first(fitting));

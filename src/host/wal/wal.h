@@ -7,6 +7,7 @@
 #include "host/system/worker.h"
 #include "host/wal/file_stock.h"
 #include "host/wal/wal_folder.h"
+#include "replication/wal_format.h"
 
 namespace hitless::host {
 
@@ -31,7 +32,7 @@ class Wal {
       const std::function<void(SegmentNumbers numbers, ByteView piece)>& take,
       const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked = [] {});
 
-  void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
+  void Append(uint64_t segment, replication::WalAppend append, uint64_t ticket);
   // Fits the stock of files to the free room. Call it now and then.
   void Restock(bool stopping = false) { keeper_.Push(Restocking{stopping}); }
   // The room that it has beyond the disk's free room. For any thread.
@@ -42,7 +43,7 @@ class Wal {
  private:
   struct Appending {
     uint64_t segment;
-    std::optional<Bytes> bytes;  // nothing if too much was waiting
+    std::optional<replication::WalAppend> bytes;  // nothing if too much was waiting
     uint64_t ticket;
   };
   struct Removing {
@@ -70,7 +71,8 @@ class Wal {
   void Perform(const Removing& removing);
   void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
   absl::Status AdoptPlainSegments();
-  absl::Status Write(ByteView bytes);
+  absl::Status Write(const replication::WalAppend& append);
+  absl::Status WritePiece(ByteView bytes);
   absl::Status BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock);
   void Sync();
   void Fail(const absl::Status& why);

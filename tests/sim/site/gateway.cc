@@ -458,8 +458,9 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   });
 }
 
-void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) {
-  Do(Effect::kWal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
+void Gateway::AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) {
+  Do(Effect::kWal,
+     [this, segment, ticket, bytes = append.Flat(segment)] { machine_.disk.Append(segment, bytes, ticket); });
 }
 
 void Gateway::TryDisk(size_t) {

@@ -93,7 +93,7 @@ class Gateway final : public Program, private node::Environment {
   transport::Quality Measure(ConnectionId link) override;
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
-  void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) override;
   void TryDisk(size_t room) override;
   void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
   void NoteRevealed(const pair::Revealed& note) override;

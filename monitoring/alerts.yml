@@ -233,6 +233,16 @@ groups:
         annotations:
           summary: "Only one path from {{ $labels.pair }} to {{ $labels.peer }} still works."
 
+      # HitlessRetransmitting averages over the pair, where one peer among many does not show.
+      - alert: HitlessPeerSlow
+        expr: |
+          max by (pair, peer) (hitless_peer_queue_age_seconds > 1 or
+            rate(hitless_peer_retransmitted_chunks_total[1m]) > 0.2 + 0.05 * rate(hitless_peer_messages_sent_total[1m]))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Messages from {{ $labels.pair }} to {{ $labels.peer }} wait for over a second, or are often sent again."
+
       - alert: HitlessPeerThrottled
         expr: max by (pair, peer) (hitless_peer_throttled == 1)
         for: 2m

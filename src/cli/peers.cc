@@ -15,22 +15,29 @@ std::string TargetText(const Json& whom) {
 
 std::vector<std::string> PeerRow(const Json& peer) {
   const auto count = [&](const char* name) { return Text(peer.at("counters").at(name)); };
-  const Json& up_ms = peer.at("up_ms");
+  const auto time = [&](const char* name) {
+    const Json ms = peer.value(name, Json());
+    return ms.is_null() ? "-" : TimeText(FromSeconds(ms.get<double>() / 1000));
+  };
+  const Json window = peer.value("window_bytes", Json());
   return {Text(peer.at("name")),
           Text(peer.at("state")) + (peer.at("throttled") ? ", throttled" : ""),
-          up_ms.is_null() ? "-" : TimeText(up_ms.get<int64_t>() * 1ms),
+          time("up_ms"),
           Text(peer.at("associations")),
           count("associations_failed"),
           count("messages_received"),
           count("messages_sent"),
           count("retransmitted_chunks"),
           SizeText(peer.at("inbound_bytes")),
-          SizeText(peer.at("outbound_bytes"))};
+          SizeText(peer.at("outbound_bytes")),
+          time("queue_age_ms"),
+          time("rtt_ms"),
+          window.is_null() ? "-" : SizeText(window)};
 }
 
 void PrintPeers(const Json& list) {
-  Table table = {
-      {"PEER", "STATE", "UP FOR", "ASSOCIATIONS", "FAILED", "RECEIVED", "SENT", "RESENT", "INBOUND", "OUTBOUND"}};
+  Table table = {{"PEER", "STATE", "UP FOR", "ASSOCIATIONS", "FAILED", "RECEIVED", "SENT", "RESENT", "INBOUND",
+                  "OUTBOUND", "QUEUED FOR", "ROUND TRIP", "WINDOW"}};
   for (const Json& peer : list.at("peers")) table.push_back(PeerRow(peer));
   PrintTable(table);
   if (list.at("unlisted") != 0) fmt::print("\nAnd {} more without a name.\n", Text(list.at("unlisted")));

@@ -208,6 +208,7 @@ Instant Node::Turn(Instant now) {
   spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
   ShareReceiveMemory();
   Steer();
+  queue_ages_.Step(now, replica_->associations.table());
   self_test_.disk().Watch(wal());
   self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());

@@ -45,6 +45,7 @@ _TROUBLES = {
     },
     "HitlessPeerDown": {"a hitless_peer_associations{": later(34, 0)},
     "HitlessPeerOnLastPath": {"a hitless_peer_associations_on_last_path": later(0, 34)},
+    "HitlessPeerSlow": {"a hitless_peer_queue_age_seconds": later(0, 2)},
     "HitlessPeerThrottled": {"a hitless_peer_throttled": later(0, 1)},
     "HitlessCertificateExpires": {"a hitless_certificate_expiry_time_seconds": steady(86400)},
     "HitlessFlooded": {"b hitless_strangers_throttled": later(0, 1)},

@@ -54,6 +54,12 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
   peer.on_last_path +=
       association.paths.size() > 1 && std::count_if(association.paths.begin(), association.paths.end(), works) <= 1;
   peer.outbound_bytes += association.queued_bytes;
+  peer.queue_age = std::max(peer.queue_age, association.queue_age);
+  for (const sctp::PathStatus& path : association.paths) {
+    if (!path.in_use || path.round_trip == 0s) continue;  // A new primary knows neither at first.
+    peer.round_trip = std::max(peer.round_trip, path.round_trip);
+    peer.window = std::min(peer.window.value_or(UINT32_MAX), association.peer_window);
+  }
   peer.oldest_opened_at = std::min(peer.oldest_opened_at, association.opened_at);
 }
 

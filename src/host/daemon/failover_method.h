@@ -32,6 +32,9 @@ struct Census {
     size_t up = 0;
     size_t on_last_path = 0;  // have several paths, of which at most one works
     size_t outbound_bytes = 0;
+    Duration round_trip{};  // these three of its worst association
+    Duration queue_age{};
+    std::optional<uint32_t> window;
     Duration oldest_opened_at = Duration::max();  // in Unix time
 
     Duration time_up() const;

@@ -171,6 +171,10 @@ void AddPeers(const PeerList& list, const Census& census, const node::Status& st
           absl::c_linear_search(status.offenders, node::Offender{peer.name}));
     gauge("inbound_bytes", "Its messages that are held", peer.inbound_bytes);
     gauge("outbound_bytes", "Messages for it that it has not confirmed", links.outbound_bytes);
+    gauge("queue_age_seconds", "How long the oldest of those has waited, at least", Seconds(links.queue_age));
+    gauge("round_trip_seconds", "The longest of its associations', or zero if none is known",
+          Seconds(links.round_trip));
+    gauge("window_bytes", "The least that it offers on any association", links.window ? *links.window : std::nan(""));
     scrape.EachCounter("peer_", peer.counters, labels);
   }
   scrape.Gauge("peers_unlisted", "Peers without a name that have no series of their own", list.unlisted);

@@ -22,6 +22,7 @@ PeerList::Peer PeerOf(const sctp::Selector& whole, std::span<const IpNetwork> ne
                       const sctp::PeerAccount* account, const sctp::Blocks& blocks) {
   const auto is_blocked = [&](const IpNetwork& network) { return blocks.Cover(network); };
   return {.name = whole.ToString(),
+          .addresses = {networks.begin(), networks.end()},
           .named = !whole.name.empty(),
           .blocked = blocks.Has(whole) || absl::c_all_of(networks, is_blocked),
           .inbound_bytes = account ? account->inbound_bytes() : 0,
@@ -102,16 +103,20 @@ std::string PeerList::ToJson(const Census& census, const std::vector<node::Offen
                {"throttled_strangers", Json::array()}};
   for (const Peer& peer : peers) {
     const Census::Peer links = census.OfPeer(peer.name);
-    Json& entry =
-        json["peers"].emplace_back(Json{{"name", peer.name},
-                                        {"named", peer.named},
-                                        {"state", StateOf(peer, links)},
-                                        {"up_ms", links.up > 0 ? Json(links.time_up() / 1ms) : Json()},
-                                        {"associations", links.up},
-                                        {"on_last_path", links.on_last_path},
-                                        {"throttled", absl::c_linear_search(offenders, node::Offender{peer.name})},
-                                        {"inbound_bytes", peer.inbound_bytes},
-                                        {"outbound_bytes", links.outbound_bytes}});
+    Json& entry = json["peers"].emplace_back(
+        Json{{"name", peer.name},
+             {"named", peer.named},
+             {"state", StateOf(peer, links)},
+             {"up_ms", links.up > 0 ? Json(links.time_up() / 1ms) : Json()},
+             {"associations", links.up},
+             {"on_last_path", links.on_last_path},
+             {"throttled", absl::c_linear_search(offenders, node::Offender{peer.name})},
+             {"inbound_bytes", peer.inbound_bytes},
+             {"outbound_bytes", links.outbound_bytes},
+             {"queue_age_ms", links.queue_age / 1ms},
+             {"rtt_ms", links.round_trip > 0s ? Json(Milliseconds(links.round_trip)) : Json()},
+             {"window_bytes", links.window ? Json(*links.window) : Json()}});
+    for (const IpNetwork& network : peer.addresses) entry["addresses"].push_back(network.ToString());
     sctp::PeerCounters::Each(peer.counters,
                              [&](const char* name, const char*, uint64_t value) { entry["counters"][name] = value; });
   }

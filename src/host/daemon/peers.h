@@ -9,6 +9,7 @@ namespace hitless::host {
 struct PeerList {
   struct Peer {
     std::string name;  // or address
+    std::vector<IpNetwork> addresses;
     bool named = false;
     bool blocked = false;  // as a whole
     size_t inbound_bytes = 0;

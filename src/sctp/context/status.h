@@ -48,6 +48,7 @@ struct AssociationStatus {
   Duration peer_failover{};                 // from the peer group
   uint32_t peer_window = 0;                 // these two are zero until this primary has woken the association
   size_t outstanding_chunks = 0;
+  Duration queue_age{};  // of the oldest send; see node::QueueAges
 };
 
 }  // namespace hitless::sctp

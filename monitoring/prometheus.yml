@@ -10,6 +10,7 @@ scrape_configs:
   - job_name: hitless
     scrape_interval: 5s
     scrape_timeout: 2s
+    # With etcd, write the output of `hitless fleet targets` to a file, and name that in file_sd_configs instead.
     static_configs:
       - targets: ["203.0.113.1:7412", "203.0.113.2:7412"]
 

@@ -12,7 +12,7 @@ namespace hitless::cli {
 namespace {
 
 absl::Status ReadKey(const std::filesystem::path& file, Bytes& into) {
-  const absl::StatusOr<Bytes> key = host::ReadArbiterKey(file);
+  const absl::StatusOr<Bytes> key = host::ReadDerivedKey(file, "arbiter");
   if (key.ok()) into = *key;
   return key.status();
 }
@@ -39,10 +39,10 @@ void PrintSwap(const std::string& line) {
 
 }  // namespace
 
-Outcome PrintArbiterKey(const std::filesystem::path& pair_key_file) {
+Outcome PrintDerivedKey(const std::filesystem::path& pair_key_file, std::string_view purpose) {
   const absl::StatusOr<host::Key> key = host::Key::Read(pair_key_file);
   if (!key.ok()) return key.status();
-  fmt::print("{}", host::ArbiterKeyText(*key));
+  fmt::print("{}", host::DerivedKeyText(*key, purpose));
   return Exit::kDone;
 }
 

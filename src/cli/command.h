@@ -34,7 +34,7 @@ Outcome LogLevel(const host::Config& config, const std::string& level, Format fo
 Outcome HandOver(const host::Config& config, const std::string& application, Format format);
 Outcome Reclaim(const host::Config& config, bool force, Format format);
 Outcome History(const host::Config& config, Format format);
-Outcome Reload(const host::Config& config, Format format);
+Outcome Reload(const host::Config& config, bool dry_run, Format format);
 Outcome Doctor(const host::Config& config, Format format);
 
 // Chooses the associations that match every part that is given.
@@ -103,6 +103,8 @@ struct InitOptions {
   std::string etcd_ca_file;
   // Writes `password_in_clear`: see host::ArbiterConfig for when to turn it on.
   bool etcd_in_clear = false;
+  int instance = 0;  // of several pairs on the same machines
+  std::string state_dir, run_dir;
   std::string application = "echo";
   uint16_t port = 2905;
   std::string transport = "ip";
@@ -127,22 +129,29 @@ struct ArbiterOptions {
   bool new_identity = false;
 };
 Outcome Arbiter(const ArbiterOptions& options);
-Outcome PrintArbiterKey(const std::filesystem::path& pair_key_file);
+Outcome PrintDerivedKey(const std::filesystem::path& pair_key_file, std::string_view purpose);
 
 struct FleetOptions {
   host::ArbiterConfig etcd;
-  std::string pairs = "*";  // a shell pattern
+  std::string pairs = "*";        // a shell pattern
+  std::filesystem::path key_dir;  // for the commands that need each pair's admin key
 };
 Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format);
+Outcome FleetFind(const FleetOptions& options, const std::string& peer, Format format);
+Outcome FleetTargets(const FleetOptions& options, bool of_spares);
 
-struct RollOptions {
-  std::string command;
-  size_t at_once = 3;
+struct ProcedureOptions {
+  std::string command;  // of a roll
+  size_t at_once = 1;
   double timeout_s = 120;
   double settle_s = 2;
   // As for the commands of one pair: see `force_` in main.cc.
   bool force = false;
+  bool dry_run = false;
 };
-Outcome FleetRoll(const FleetOptions& fleet, const RollOptions& options, Format format);
+Outcome FleetRoll(const FleetOptions& fleet, const ProcedureOptions& options, Format format);
+Outcome FleetReload(const FleetOptions& fleet, const ProcedureOptions& options, Format format);
+Outcome FleetSwitchover(const FleetOptions& fleet, const std::vector<std::string>& off, const ProcedureOptions& options,
+                        Format format);
 
 }  // namespace hitless::cli

@@ -17,16 +17,27 @@ struct FleetMember {
   std::string name;
   absl::Status record;  // not ok if it cannot be read; there are then no nodes
   Pair pair;
-  std::vector<IpAddress> addresses;  // of the nodes, on the management network
+  std::vector<IpAddress> addresses;    // of the nodes, on the management network
+  std::vector<std::string> endpoints;  // the same with their admin ports
 
   void Refresh();
+  // Fails, with the reason, unless both nodes say that they are protected.
+  absl::Status Protection(bool bears_flaws) const;
+  // Waits until the condition, which must fail unless both nodes answer, has held for the time to settle.
+  absl::Status AwaitSteady(const ProcedureOptions& options, const std::function<absl::Status()>& condition);
 };
 
 // In the order of their names. None has been asked yet.
 absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options);
 
+// Changes one pair, and says what it did.
+using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
+                   Format format);
+absl::Status Explain(const std::string& what, const absl::Status& why);
+
 // One pair's part of `fleet roll`.
-absl::Status RollPair(FleetMember& member, const RollOptions& options);
+absl::Status RollPair(FleetMember& member, const ProcedureOptions& options);
 
 // A machine that has enlisted as a spare for some of the pairs, and what it said when asked.
 struct FleetSpare {
@@ -37,6 +48,9 @@ struct FleetSpare {
   std::set<std::string> pairs;
 };
 
+// The first asks none of them, and includes the machines that hold their own sides.
+absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options,
+                                                     const std::vector<FleetMember>& fleet);
 absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, const std::vector<FleetMember>& fleet);
 void PrintSpares(const std::vector<FleetSpare>& spares, Format format);
 

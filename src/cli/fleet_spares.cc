@@ -6,7 +6,8 @@
 
 namespace hitless::cli {
 
-absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, const std::vector<FleetMember>& fleet) {
+absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options,
+                                                     const std::vector<FleetMember>& fleet) {
   const auto enlisted = host::arbiter::ListSpares(host::ArbiterPart({.arbiter = options.etcd}));
   if (!enlisted.ok()) return enlisted.status();
   std::vector<FleetSpare> spares;
@@ -17,6 +18,13 @@ absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, 
       known->pairs.insert(member.name);
     }
   }
+  return spares;
+}
+
+absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, const std::vector<FleetMember>& fleet) {
+  auto enlisted = ListEnlisted(options, fleet);
+  if (!enlisted.ok()) return enlisted;
+  std::vector<FleetSpare>& spares = *enlisted;
   InParallel(spares.size(), kAskedAtOnce, [&](size_t index) {
     FleetSpare& spare = spares[index];
     const auto address = ParseAdmin(spare.address);

@@ -53,11 +53,28 @@ Json Warnings(const InitOptions& options) {
       options.steering.empty() ? ", because adoption needs --interface" : "")});
 }
 
+// An instance has the folders that hitless@.service makes for it, and ten ports of its own.
+std::string FoldersAndPorts(const InitOptions& options) {
+  constexpr int kPortsPerInstance = 10;
+  const host::Config usual;
+  std::string text;
+  for (const auto& [key, given, parent] :
+       {std::tuple("state_dir", options.state_dir, usual.state_dir), {"run_dir", options.run_dir, usual.run_dir}}) {
+    if (given.empty() && options.instance == 0) continue;
+    text += fmt::format("{} = {}\n", key, Quoted(given.empty() ? parent.string() + "@" + options.pair : given));
+  }
+  if (options.instance == 0) return text;
+  const int shift = kPortsPerInstance * options.instance;
+  return text + fmt::format("\n[ports]\nlink = {}\napplication = {}\nadmin = {}\n", usual.ports.link + shift,
+                            usual.ports.application + shift, usual.ports.admin + shift);
+}
+
 std::string Configuration(const InitOptions& options, std::string_view node) {
   std::string text = fmt::format(
       "# The same on both machines, but for `node`. After a change: hitless check, then hitless reload.\n"
       "pair = {}\nnode = \"{}\"\nkey_file = \"pair.key\"\n",
       Quoted(options.pair), node);
+  text += FoldersAndPorts(options);
   for (size_t side = 0; side < kNodes.size(); ++side) {
     std::vector<std::string> service, routers;
     for (const auto& network : options.service) service.push_back(network[side]);
@@ -144,7 +161,8 @@ absl::Status WriteAndCheck(const InitOptions& options, const fs::path& folder, F
       return absl::InvalidArgumentError(
           fmt::format("Those options do not make a valid pair:\n{}", fmt::join(objections, "\n")));
     }
-    if (options.etcd.empty()) files["arbiter/" + options.pair + ".key"] = host::ArbiterKeyText(config->key);
+    options.etcd.empty() ? files["arbiter/" + options.pair + ".key"] = host::DerivedKeyText(config->key, "arbiter")
+                         : files["fleet/" + options.pair + ".key"] = host::DerivedKeyText(config->key, "admin");
     if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management).value();
   }
   return WriteFiles(folder, files);
@@ -165,6 +183,13 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
       "3. On both, start `hitless run`, then try `hitless doctor` and `hitless status`.\n"
       "4. Give application/{}.key to your application, with both machines' endpoints.\n",
       options.management[0], options.management[1], options.application);
+  if (options.instance != 0) {
+    fmt::print(
+        "For this instance, that folder is /etc/hitless/{0} and the unit hitless@{0}. Give commands its file with "
+        "--config.\n",
+        options.pair);
+  }
+  if (!options.etcd.empty()) fmt::print("Put fleet/{}.key in the --key-dir of `hitless fleet`.\n", options.pair);
   if (options.local_as != 0) {
     fmt::print("Before step 3, install bird2 on both, move bird.conf to /etc/bird, and run `birdc configure`.\n");
   }

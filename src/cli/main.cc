@@ -176,8 +176,15 @@ class CommandLine {
                               ->allow_extra_args(false);
     router->needs(Option(init, "--local-as", "N", init_.local_as, "The pair's AS number")->needs(router),
                   Option(init, "--router-as", "N", init_.router_as, "The routers'")->needs(router));
-    Option(init, "--spares", "LINK,MANAGEMENT", init_.spares, "Let spares take a side: those two networks' interfaces")
-        ->delimiter(',');
+    CLI::Option* spares = Option(init, "--spares", "LINK,MANAGEMENT", init_.spares,
+                                 "Let spares take a side: those two networks' interfaces")
+                              ->delimiter(',');
+    Option(init, "--instance", "N", init_.instance,
+           "For one of several pairs on the same machines: a number of its own")
+        ->check(CLI::Range(1, 200))
+        ->excludes(router, spares);
+    Option(init, "--state-dir", "DIR", init_.state_dir, "For the WAL, if not under /var/lib");
+    Option(init, "--run-dir", "DIR", init_.run_dir, "For the Unix sockets, if not under /run");
     Option(init, "--application", "NAME", init_.application, "Who gets the associations")->capture_default_str();
     Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
     Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
@@ -212,9 +219,12 @@ class CommandLine {
                       "Give this once, after restoring the folder from a copy");
     arbiter->callback([this] { outcome_ = Arbiter(arbiter_); });
 
-    CLI::App* key = app_.add_subcommand("arbiter-key", "Print the embedded arbiter's key file for a pair's key.");
-    Option(key, "--key-file", "FILE", arbiter_.key_file, "The pair's key")->required();
-    key->callback([this] { outcome_ = PrintArbiterKey(arbiter_.key_file); });
+    for (const auto& [purpose, help] : {std::pair("arbiter", "Print the embedded arbiter's key file for a pair's key."),
+                                        {"admin", "Print the key file with which `fleet` gives a pair commands."}}) {
+      CLI::App* key = app_.add_subcommand(fmt::format("{}-key", purpose), help);
+      Option(key, "--key-file", "FILE", arbiter_.key_file, "The pair's key")->required();
+      key->callback([this, purpose = purpose] { outcome_ = PrintDerivedKey(arbiter_.key_file, purpose); });
+    }
   }
 
   void AddSpares() {
@@ -268,7 +278,8 @@ class CommandLine {
         ->type_name("NAME")
         ->required();
     WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, applications and keys again.",
-                 [this](Config config) { return Reload(config, format()); }));
+                 [this](Config config) { return Reload(config, change_.dry_run, format()); }))
+        ->add_flag("--dry-run", change_.dry_run, "Only say what would change, or why it would be refused");
   }
 
   void AddMaintaining() {
@@ -381,22 +392,54 @@ class CommandLine {
     status->add_flag("--spares", only_spares_, "Only the spares");
     status->callback([this] { outcome_ = FleetStatus(fleet_, only_spares_, format()); });
 
-    CLI::App* roll = WithEtcd(fleet->add_subcommand(
-        "roll",
-        "Restart or upgrade every machine, a few pairs at a time, stopping if one does not regain protection."));
+    CLI::App* find = WithEtcd(fleet->add_subcommand("find", "List the pairs that have a peer."));
+    Option(find, "--peer,peer", "NAME", selection_.peer, "Its name, an address or a network")->required();
+    find->callback([this] { outcome_ = FleetFind(fleet_, selection_.peer, format()); });
+
+    CLI::App* targets =
+        WithEtcd(fleet->add_subcommand("targets", "Print every gateway, for Prometheus's file_sd_configs."));
+    targets->add_flag("--spares", only_spares_, "Instead, every machine that is or may become a spare");
+    targets->callback([this] { outcome_ = FleetTargets(fleet_, only_spares_); });
+    AddProcedures(*fleet);
+  }
+
+  void AddProcedures(CLI::App& fleet) {
+    const auto add = [&](const char* name, const char* help, ProcedureOptions& options) {
+      CLI::App* command = WithEtcd(fleet.add_subcommand(name, help));
+      Option(command, "--at-once", "N", options.at_once, "Pairs at a time, after the first")
+          ->check(CLI::Range(1, 100))
+          ->capture_default_str();
+      Option(command, "--timeout", "S", options.timeout_s, "For each step, and again for protection to return")
+          ->check(CLI::Range(0.0, 86400.0))
+          ->capture_default_str();
+      Option(command, "--settle", "S", options.settle_s, "How long protection must then last")->capture_default_str();
+      command->add_flag("--force", options.force,
+                        "Go on even if a standby could not serve, or exposed associations will stall");
+      return command;
+    };
+    const auto add_signed = [&](const char* name, const char* help) {
+      CLI::App* command = add(name, help, change_);
+      Option(command, "--key-dir", "DIR", fleet_.key_dir, "A folder with a file PAIR.key for each pair: see admin-key")
+          ->check(CLI::ExistingDirectory)
+          ->required();
+      command->add_flag("--dry-run", change_.dry_run, "Only say what would happen to each pair");
+      return command;
+    };
+    CLI::App* roll = add(
+        "roll", "Restart or upgrade every machine, a few pairs at a time, stopping if one does not regain protection.",
+        roll_);
     Option(roll, "--run", "COMMAND", roll_.command,
            "Restarts one machine's gateway, as 'ssh {address} systemctl restart hitless'; also takes {pair} and {node}")
         ->required();
-    Option(roll, "--at-once", "N", roll_.at_once, "Pairs at a time, after the first")
-        ->check(CLI::Range(1, 100))
-        ->capture_default_str();
-    Option(roll, "--timeout", "S", roll_.timeout_s, "For the command, and again for protection to return")
-        ->check(CLI::Range(0.0, 86400.0))
-        ->capture_default_str();
-    Option(roll, "--settle", "S", roll_.settle_s, "How long protection must then last")->capture_default_str();
-    roll->add_flag("--force", roll_.force,
-                   "Go on even if a standby could not serve, or exposed associations will stall");
     roll->callback([this] { outcome_ = FleetRoll(fleet_, roll_, format()); });
+
+    CLI::App* reload = add_signed("reload", "Reload pair after pair, stopping if one is not protected again.");
+    reload->callback([this] { outcome_ = FleetReload(fleet_, change_, format()); });
+
+    CLI::App* leave =
+        add_signed("switchover", "Move every primary off a site, stopping if a pair is not protected again.");
+    Option(leave, "--off", "NETWORK,...", site_, "That site's management addresses")->delimiter(',')->required();
+    leave->callback([this] { outcome_ = FleetSwitchover(fleet_, site_, change_, format()); });
   }
 
   CLI::App app_{"Hitless keeps SCTP associations alive through the failure of either of two machines.", "hitless"};
@@ -421,7 +464,9 @@ class CommandLine {
   SpareOptions spare_;
   ArbiterOptions arbiter_;
   FleetOptions fleet_;
-  RollOptions roll_;
+  ProcedureOptions roll_{.at_once = 3};
+  ProcedureOptions change_;
+  std::vector<std::string> site_;
   Outcome outcome_ = Exit::kDone;
 };
 

@@ -4,9 +4,10 @@
 
 namespace hitless::cli {
 
-Outcome Reload(const host::Config& config, Format format) {
+Outcome Reload(const host::Config& config, bool dry_run, Format format) {
   const Pair pair = Pair::Around(config);
-  const absl::StatusOr<Json> reply = ParseReply(pair.nodes.front().client.Command("/reload"));
+  const absl::StatusOr<Json> reply =
+      ParseReply(pair.nodes.front().client.Command(dry_run ? "/reload/dry-run" : "/reload"));
   if (!reply.ok()) return reply.status();
   const auto changed = reply->at("changed").get<std::vector<std::string>>();
   absl::StatusOr<std::vector<std::string>> at_mate = std::vector<std::string>();
@@ -16,8 +17,8 @@ Outcome Reload(const host::Config& config, Format format) {
     PrintJson({{"changed", changed}, {"mate_differs_in", at_mate.ok() ? Json(*at_mate) : Json()}});
     return Exit::kDone;
   }
-  changed.empty() ? fmt::print("Reloaded. Nothing had changed.\n")
-                  : fmt::print("Reloaded: {}.\n", fmt::join(changed, ", "));
+  changed.empty() ? fmt::print("{}\n", dry_run ? "Nothing would change." : "Reloaded. Nothing had changed.")
+                  : fmt::print("{}: {}.\n", dry_run ? "A reload would change" : "Reloaded", fmt::join(changed, ", "));
   if (!at_mate.ok()) {
     fmt::print("Make the same change on {}, which does not answer.\n", config.mate().name);
   } else if (!at_mate->empty()) {

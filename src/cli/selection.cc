@@ -36,10 +36,14 @@ absl::StatusOr<Json> Select(const host::Config& config, const Selection& selecti
   const Pair pair = Pair::Around(config);
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (!primary.ok()) return primary.status();
+  return SelectOn(**primary, selection);
+}
 
+absl::StatusOr<Json> SelectOn(const Node& primary, const Selection& selection) {
+  const std::optional<IpNetwork> peer = IpNetwork::Parse(selection.peer);
   Json chosen = Json::array();
   for (std::string after = "0";;) {
-    const absl::StatusOr<Json> page = ParseReply((*primary)->client.Query("/associations?after=" + after));
+    const absl::StatusOr<Json> page = ParseReply(primary.client.Query("/associations?after=" + after));
     if (!page.ok()) return page;
     if (page->empty()) return chosen;
     for (const Json& association : *page) {

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "cli/command.h"
-#include "cli/output.h"
+#include "cli/pair.h"
 
 namespace hitless::cli {
 
 // The chosen associations as the primary describes them, whichever machine that is.
 absl::StatusOr<Json> Select(const host::Config& config, const Selection& selection);
+absl::StatusOr<Json> SelectOn(const Node& primary, const Selection& selection);
 
 }  // namespace hitless::cli

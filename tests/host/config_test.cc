@@ -45,13 +45,13 @@ TEST_F(ConfigTest, KeysAndPasswordsAreTheSameAfterAVisitToWindows) {
   const std::string text = "arbiter.user = 'u'\narbiter.password_file = 'password'\n" + std::string(kPair);
   folder_.Write("password", "secret\n");
   const Config clean = Load(text).value();
-  folder_.Write("arbiter.key", "\xef\xbb\xbf" + ArbiterKeyText(clean.key) + "\r\n");
+  folder_.Write("arbiter.key", "\xef\xbb\xbf" + DerivedKeyText(clean.key, "arbiter") + "\r\n");
   folder_.Write("pair.key", std::string("\xef\xbb\xbf") + "0123456789abcdef\r\n");
   folder_.Write("password", "\xef\xbb\xbfsecret\r\n");
   const Config saved = Load(text).value();
   EXPECT_EQ(SettingsOf(saved), SettingsOf(clean));
   EXPECT_EQ(ArbiterPart(saved).password, "secret");
-  EXPECT_EQ(ReadArbiterKey(folder_.path() / "arbiter.key").value(), ArbiterKey(clean.key));
+  EXPECT_EQ(ReadDerivedKey(folder_.path() / "arbiter.key", "arbiter").value(), ArbiterKey(clean.key));
   folder_.Write("password", "another");
   EXPECT_EQ(Differences(SettingsOf(Load(text).value()), SettingsOf(clean)), std::vector<std::string>{"arbiter.files"});
   folder_.Write("password", "\r\n");

@@ -13,6 +13,8 @@ PRIVILEGED = os.geteuid() == 0
 OFFICE = "203.0.113.9"
 PEER = "192.0.2.100"
 SWITCH_MAC = "02:00:00:00:00:01"  # Or a bridge takes that of its lowest port, and changes it as ports are added.
+# Nothing here measures time, so each pair is made patient enough for a crowded machine.
+PATIENCE = "[failover]\nheartbeat_interval_ms = 20\nsuspect_after_ms = 400\nslow_standby_ms = 1000"
 
 
 def eventually(condition, seconds=10):
@@ -66,13 +68,22 @@ class Host:
             process.wait()
 
 
+def start_etcd(host, url):
+    """With authentication. The password of its root is in root.password."""
+    peer = "http://127.0.0.1:2380"  # Its defaults need the name localhost, which a minimal system does not know.
+    urls = ("--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peer)
+    urls += ("--initial-advertise-peer-urls", peer, "--initial-cluster", f"default={peer}")
+    host.start("etcd", *urls, "--bcrypt-cost", 4, "--heartbeat-interval", 20, "--election-timeout", 200)
+    eventually(lambda: host.run("etcdctl", "--endpoints", url, "user", "add", "root:secret").returncode == 0)
+    host.shell(f"etcdctl --endpoints {url} auth enable; echo secret >root.password")
+
+
 class Gateway:
     def __init__(self, host, config, management):
         self.host, self.config, self.management = host, config, management
         self.process = None
-        # Nothing here measures time, so the pair is made patient enough for a crowded machine.
         config.write_text(f'state_dir = "state"\nrun_dir = "run"\n{config.read_text()}')
-        self.append("[failover]\nheartbeat_interval_ms = 20\nsuspect_after_ms = 400\nslow_standby_ms = 1000")
+        self.append(PATIENCE)
 
     def append(self, text):
         self.config.write_text(f"{self.config.read_text()}\n{text}\n")

@@ -5,9 +5,8 @@ import signal
 import threading
 
 import pytest
-from rig import Gateway, Host, await_protection, eventually
+from rig import Gateway, Host, await_protection, eventually, start_etcd
 
-PEER = "http://127.0.0.1:2380"
 ETCD = "http://127.0.0.1:2379"
 PAIRS = ("east", "north", "west")
 
@@ -21,12 +20,7 @@ class Fleet:
         self.broken = set()
 
     def start(self):
-        # Its defaults need the name localhost, which a minimal system does not know.
-        urls = ("--listen-client-urls", ETCD, "--advertise-client-urls", ETCD, "--listen-peer-urls", PEER)
-        urls += ("--initial-advertise-peer-urls", PEER, "--initial-cluster", f"default={PEER}")
-        self.host.start("etcd", *urls, "--bcrypt-cost", 4, "--heartbeat-interval", 20, "--election-timeout", 200)
-        eventually(lambda: self.host.run("etcdctl", "user", "add", "root:secret").returncode == 0)
-        self.host.shell("etcdctl auth enable; echo secret >root.password")
+        start_etcd(self.host, ETCD)
         for number, pair in enumerate(PAIRS, 1):
             self._start_pair(pair, number)
         await_protection(*self.gateways.values())

@@ -30,23 +30,23 @@ bool BeginsWithWord(std::string_view text) {
 // A newline within a part would let the signature of one command pass for another's.
 bool IsOneLine(std::string_view text) { return text.find('\n') == text.npos; }
 
-std::string SignatureOf(const Key& pair_key, std::string_view challenge, std::string_view nonce, std::string_view path,
+std::string SignatureOf(const AdminKey& key, std::string_view challenge, std::string_view nonce, std::string_view path,
                         std::string_view body) {
   const std::string message = fmt::format("{}{}\n{}\n{}", challenge, nonce, path, body);
-  return fmt::format("{:02x}", fmt::join(Authenticator(pair_key.Derive("admin")).Sign(AsBytes(message)), ""));
+  return fmt::format("{:02x}", fmt::join(Authenticator(key.derived).Sign(AsBytes(message)), ""));
 }
 
 }  // namespace
 
 std::string AddresseeName(const Config& config, const Machine& machine) { return config.pair + "/" + machine.name; }
 
-std::optional<std::string> SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path,
+std::optional<std::string> SignCommand(const AdminKey& key, std::string_view challenge, std::string_view path,
                                        std::string_view body, std::optional<std::string_view> addressee) {
   if (!BeginsWithWord(challenge) || !IsOneLine(challenge)) return std::nullopt;
   const std::string_view name = challenge.substr(kWordSize);
   if (name.empty() || (addressee && name != fmt::format(" {}", *addressee))) return std::nullopt;
   const std::string nonce = " " + RandomWord();
-  return SignatureOf(pair_key, challenge, nonce, path, body) + nonce;
+  return SignatureOf(key, challenge, nonce, path, body) + nonce;
 }
 
 void Challenger::SetKeys(std::vector<Key> accepted) {

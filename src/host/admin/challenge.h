@@ -16,11 +16,22 @@ namespace hitless::host {
 //   the header      SIGNATURE RANDOM
 //   what is signed  the challenge and the header's " RANDOM", a newline, the path, a newline, and the body
 inline constexpr char kSignatureHeader[] = "Hitless-Signature";
+inline constexpr char kUserField[] = "asked_by";  // of the body, for the log
+
+// What commands are signed with. It follows from the pair's key, which cannot be had from it.
+struct AdminKey {
+  static constexpr char kPurpose[] = "admin";
+
+  AdminKey() : AdminKey(Key{}) {}
+  AdminKey(const Key& pair_key) : derived(pair_key.Derive(kPurpose)) {}
+
+  Key derived;
+};
 
 std::string AddresseeName(const Config& config, const Machine& machine);
 
 // The header's value; or nothing, if `challenge` is malformed or another's than the `addressee`'s, where that is given.
-std::optional<std::string> SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path,
+std::optional<std::string> SignCommand(const AdminKey& key, std::string_view challenge, std::string_view path,
                                        std::string_view body, std::optional<std::string_view> addressee = {});
 
 // The gateway's half. For any thread.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <httplib.h>
+#include <pwd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -22,6 +23,19 @@ absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::str
   const bool explained = reply.contains("error") && reply["error"].is_string();
   return absl::FailedPreconditionError(explained ? reply["error"].get<std::string>()
                                                  : fmt::format("HTTP status {}", result->status));
+}
+
+// The user's name goes into the body, because only that is signed.
+std::string WithUser(const std::string& body) {
+  static const std::string kUser = [] {
+    const char* const before_sudo = std::getenv("SUDO_USER");
+    const passwd* const user = getpwuid(getuid());
+    return before_sudo ? before_sudo : user ? user->pw_name : std::to_string(getuid());
+  }();
+  auto json = nlohmann::ordered_json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_object()) return body;
+  json[kUserField] = kUser;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -49,7 +63,8 @@ absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
 }
 
 // It is signed only once. Whoever says that it was refused may have passed it on.
-absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& body) const {
+absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& arguments) const {
+  const std::string body = WithUser(arguments);
   const absl::StatusOr<std::string> challenge = Query("/challenge");
   if (!challenge.ok()) return challenge;
   const std::optional<std::string> signature = SignCommand(key_, *challenge, path, body, addressee_);

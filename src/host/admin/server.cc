@@ -46,6 +46,14 @@ void Answer(const AdminReply& reply, httplib::Response& response) {
   response.set_content(reply.body, reply.content_type);
 }
 
+// Quoted, so that no name can forge a line of the log.
+std::string UserIn(const std::string& body) {
+  constexpr size_t kLongest = 80;
+  const auto json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const bool is_named = json.contains(kUserField) && json[kUserField].is_string();
+  return is_named ? ", as the user " + json[kUserField].dump(-1, ' ', /*ensure_ascii=*/true).substr(0, kLongest) : "";
+}
+
 absl::StatusOr<FileDescriptor> ListenAt(const std::string& path) {
   FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_un name = {.sun_family = AF_UNIX};
@@ -103,7 +111,8 @@ void AdminServer::AddCommand(const std::string& path, Handler handler) {
   const auto serve = [this, path, handler](const httplib::Request& request, httplib::Response& response) {
     const std::string sender = request.remote_addr.empty() ? "this machine" : request.remote_addr;
     if (challenger_.Admit(Now(), request.get_header_value(kSignatureHeader), path, request.body)) {
-      log_.Write(Severity::kInfo, "command", fmt::format("{} was asked for by {}.", path, sender));
+      log_.Write(Severity::kInfo, "command",
+                 fmt::format("{} was asked for by {}{}.", path, sender, UserIn(request.body)));
       return Answer(handler({.body = request.body}), response);  // Parameters are not signed.
     }
     log_.Write(Severity::kWarning, "command_refused",

@@ -14,7 +14,13 @@ namespace {
 // When a site fails, etcd is slow from everyone's swaps, and asking a second member makes it slower. A pair that is in
 // no hurry to suspect its mate can afford to wait for the first.
 constexpr int kSuspicionPerMaxTimeout = 4;
-constexpr std::string_view kArbiterKeyMark = "hitless-arbiter-key";
+
+std::string MarkOfKey(std::string_view purpose) { return fmt::format("hitless-{}-key", purpose); }
+
+Bytes DerivedKey(const Key& pair_key, std::string_view purpose) {
+  const Key key = pair_key.Derive(purpose);
+  return {key.bytes.begin(), key.bytes.end()};
+}
 
 }  // namespace
 
@@ -52,24 +58,22 @@ kernel::Config KernelPart(const Config& config) {
   return part;
 }
 
-Bytes ArbiterKey(const Key& pair_key) {
-  const Key key = pair_key.Derive("arbiter");
-  return {key.bytes.begin(), key.bytes.end()};
+Bytes ArbiterKey(const Key& pair_key) { return DerivedKey(pair_key, "arbiter"); }
+
+std::string DerivedKeyText(const Key& pair_key, std::string_view purpose) {
+  return fmt::format("{} {:02x}\n", MarkOfKey(purpose), fmt::join(DerivedKey(pair_key, purpose), ""));
 }
 
-std::string ArbiterKeyText(const Key& pair_key) {
-  return fmt::format("{} {:02x}\n", kArbiterKeyMark, fmt::join(ArbiterKey(pair_key), ""));
-}
-
-absl::StatusOr<Bytes> ReadArbiterKey(const std::filesystem::path& file) {
+absl::StatusOr<Bytes> ReadDerivedKey(const std::filesystem::path& file, std::string_view purpose) {
   std::string mark, digits;
   std::istringstream(ReadSecret(file).value_or("")) >> mark >> digits;
-  if (mark != kArbiterKeyMark) {
+  if (mark != MarkOfKey(purpose)) {
     const absl::StatusOr<Key> pair_key = Key::Read(file);
-    return pair_key.ok() ? absl::StatusOr<Bytes>(ArbiterKey(*pair_key)) : pair_key.status();
+    return pair_key.ok() ? absl::StatusOr<Bytes>(DerivedKey(*pair_key, purpose)) : pair_key.status();
   }
   if (digits.size() != 2 * sizeof(Key::bytes) || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
-    return absl::InvalidArgumentError(file.string() + " is damaged; write it again with `hitless arbiter-key`");
+    return absl::InvalidArgumentError(
+        fmt::format("{} is damaged; write it again with `hitless {}-key`", file.string(), purpose));
   }
   const std::string key = absl::HexStringToBytes(digits);
   return Bytes(key.begin(), key.end());

@@ -12,9 +12,9 @@ kernel::Config KernelPart(const Config& config);
 
 // What a pair with this key shares with the embedded arbiter.
 Bytes ArbiterKey(const Key& pair_key);
-// The same as the text of a file for the arbiter, from which the pair's key cannot be had.
-std::string ArbiterKeyText(const Key& pair_key);
-// From such a file, or from one with the pair's own key, as version 1.0.0 gave it.
-absl::StatusOr<Bytes> ReadArbiterKey(const std::filesystem::path& file);
+// The text of a file with the key for one purpose, "arbiter" or "admin". The pair's key cannot be had from it.
+std::string DerivedKeyText(const Key& pair_key, std::string_view purpose);
+// From such a file, or from one with the pair's own key.
+absl::StatusOr<Bytes> ReadDerivedKey(const std::filesystem::path& file, std::string_view purpose);
 
 }  // namespace hitless::host

@@ -45,7 +45,7 @@ bool KeysKeepThePairTogether(const Config& config, const std::vector<std::string
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
+absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
   static std::mutex one_at_a_time;
   const std::lock_guard lock(one_at_a_time);
   const absl::Status unresponsive = absl::UnavailableError("the gateway's loop does not respond");
@@ -85,6 +85,8 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);
   if (!arbiter.ok()) return arbiter.status();
+  Reloaded reloaded{changed, SettingsOf(*loaded)};
+  if (dry_run) return reloaded;
   Gateway& gateway = daemon.gateway();
   absl::Status status =
       daemon.OnLoop([&gateway, config = *loaded] { return gateway.peers().Open(config); }).value_or(unresponsive);
@@ -99,7 +101,7 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
     return true;
   });
   if (!adopted) return unresponsive;
-  return changed;
+  return reloaded;
 }
 
 }  // namespace hitless::host

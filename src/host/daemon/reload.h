@@ -1,11 +1,17 @@
 #pragma once
 
+#include "host/config/settings.h"
 #include "host/daemon/daemon.h"
 
 namespace hitless::host {
 
-// Reads the daemon's file again, and returns the parts that changed. It changes nothing if the file is wrong, or if
+struct Reloaded {
+  std::vector<std::string> changed;
+  Settings settings;
+};
+
+// Reads the daemon's file again. It changes nothing if the file is wrong, or if
 // any change in it needs a restart. For one thread at a time, and not the loop's.
-absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon);
+absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run = false);
 
 }  // namespace hitless::host

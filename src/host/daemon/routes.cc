@@ -122,10 +122,12 @@ class Routes {
     return begun ? AdminReply{.body = "{}"} : Unresponsive();
   }
 
-  AdminReply PostReload(const AdminRequest&) {
-    const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
-    if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
-    return {.body = Json{{"changed", *changed}}.dump()};
+  AdminReply PostReload(const AdminRequest&) { return ReplyTo(Reload(daemon_)); }
+  AdminReply PostDryReload(const AdminRequest&) { return ReplyTo(Reload(daemon_, /*dry_run=*/true)); }
+
+  static AdminReply ReplyTo(const absl::StatusOr<Reloaded>& reloaded) {
+    if (!reloaded.ok()) return AdminReply::Error(409, std::string(reloaded.status().message()));
+    return {.body = Json{{"changed", reloaded->changed}, {"settings", reloaded->settings}}.dump()};
   }
 
   // The body is {"reason": TEXT}, or {} to end it.
@@ -201,6 +203,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/try-standby", &Routes::PostTryStandby);
   command("/try-route", &Routes::PostTryRoute);
   command("/reload", &Routes::PostReload);
+  command("/reload/dry-run", &Routes::PostDryReload);
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);
   command("/settings", &Routes::PostSettings);

@@ -1,0 +1,119 @@
+// What the commands that change a fleet share: they go pair by pair, and stop at the first that fails.
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <thread>
+
+#include "cli/fleet.h"
+#include "host/system/clock.h"
+
+namespace hitless::cli {
+namespace {
+
+// A line for each pair as it ends, and on a terminal a bar below them.
+class Progress {
+ public:
+  explicit Progress(size_t total) : total_(total) { Draw(); }
+  ~Progress() { fmt::print(stderr, "{}", terminal_ ? "\n" : ""); }
+
+  void Ended(const std::string& line) {
+    const std::lock_guard lock(mutex_);
+    fmt::print(stderr, "{}[{}/{}] {}\n", terminal_ ? "\r\033[K" : "", ++ended_, total_, line);
+    Draw();
+  }
+
+ private:
+  void Draw() const {
+    constexpr size_t kWidth = 40;
+    if (terminal_) {
+      fmt::print(stderr, "[{:.<{}}] {} of {}", std::string(kWidth * ended_ / total_, '#'), kWidth, ended_, total_);
+    }
+  }
+
+  const bool terminal_ = isatty(STDERR_FILENO);
+  const size_t total_;
+  std::mutex mutex_;
+  size_t ended_ = 0;
+};
+
+absl::StatusOr<std::string> Treat(FleetMember& member, const Procedure& procedure) try {
+  if (!member.record.ok()) return member.record;
+  return procedure(member);
+} catch (const Json::exception& error) {
+  return absl::DataLossError(fmt::format("a gateway's answer makes no sense: {}", error.what()));
+}
+
+}  // namespace
+
+absl::Status Explain(const std::string& what, const absl::Status& why) {
+  return absl::FailedPreconditionError(what + ": " + std::string(why.message()));
+}
+
+absl::Status FleetMember::Protection(bool bears_flaws) const {
+  for (const Node& node : pair.nodes) {
+    if (!node.status.ok()) return Explain(node.name, node.status.status());
+    if (node.protected_pair() || (bears_flaws && node.has_only_flaws())) continue;
+    return absl::FailedPreconditionError(Text(node.status->at("why_unprotected")));
+  }
+  return absl::OkStatus();
+}
+
+// The same two processes must keep it so for a while, or a change that keeps crashing them would be spread.
+absl::Status FleetMember::AwaitSteady(const ProcedureOptions& options, const std::function<absl::Status()>& condition) {
+  constexpr Duration kBetweenLooks = 100ms;
+  const Instant give_up = host::Now() + FromSeconds(options.timeout_s);
+  Json steady_processes;
+  Instant steady_since;
+  for (;; std::this_thread::sleep_for(kBetweenLooks)) {
+    Refresh();
+    absl::Status status = condition();
+    Json processes;
+    for (const Node& node : pair.nodes) processes.push_back(status.ok() ? node.status->at("started_ms") : Json());
+    const Instant now = host::Now();
+    if (std::exchange(steady_processes, processes) != processes) steady_since = now;
+    if (status.ok() && now - steady_since >= FromSeconds(options.settle_s)) return status;
+    if (now > give_up) return status.ok() ? absl::DeadlineExceededError("it has not stayed protected") : status;
+  }
+}
+
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
+                   Format format) {
+  if (options.settle_s >= options.timeout_s) return absl::InvalidArgumentError("--settle must be less than --timeout");
+  absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(fleet_options);
+  if (!fleet.ok()) return fleet.status();
+
+  std::vector<std::optional<absl::StatusOr<std::string>>> results(fleet->size());
+  std::optional<Progress> progress(fleet->size());
+  const auto treat = [&](size_t index) {
+    const absl::StatusOr<std::string>& result = results[index].emplace(Treat((*fleet)[index], procedure));
+    progress->Ended((*fleet)[index].name + ": " + result.value_or(std::string(result.status().message())));
+    return result.ok() || options.dry_run;
+  };
+  // The first goes alone, so that a bad change costs one pair its protection and not several.
+  if (treat(0)) InParallel(fleet->size() - 1, options.at_once, [&](size_t index) { return treat(index + 1); });
+  progress.reset();
+
+  Json json = {
+      {"done", Json::array()}, {"failed", Json::array()}, {"untouched", Json::array()}, {"what", Json::object()}};
+  for (size_t index = 0; index < results.size(); ++index) {
+    const std::string& name = (*fleet)[index].name;
+    const auto& result = results[index];
+    if (!result) {
+      json["untouched"].push_back(name);
+    } else if (result->ok()) {
+      json["done"].push_back(name);
+      json["what"][name] = **result;
+    } else {
+      json["failed"].push_back({{"pair", name}, {"why", std::string(result->status().message())}});
+    }
+  }
+  format == Format::kJson
+      ? PrintJson(json)
+      : fmt::print("{} {}, {} failed, {} untouched.\n", json["done"].size(), options.dry_run ? "checked" : "done",
+                   json["failed"].size(), json["untouched"].size());
+  return json["failed"].empty() ? Exit::kDone : Exit::kFailed;
+}
+
+}  // namespace hitless::cli

@@ -11,7 +11,7 @@ static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLES
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered> &&
               kIs<HITLESS_PATH_CHANGED, PathChanged> && kIs<HITLESS_REACHABILITY, Reachability> &&
-              kIs<HITLESS_WAL_RESUMED, WalResumed>);
+              kIs<HITLESS_WAL_RESUMED, WalResumed> && kIs<HITLESS_TABLE_CHANGED, TableChanged>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -28,6 +28,11 @@ void Carry(hitless_event& flat, const std::vector<uint8_t>& checkpoint) {
   flat.checkpoint_size = checkpoint.size();
 }
 
+void Carry(hitless_event& flat, const Entries& entries) {
+  flat.entries = {entries.packed().data(), entries.packed().size()};
+}
+
+void Fill(hitless_event& flat, const TableChanged& table) { Carry(flat, table.changes); }
 void Fill(hitless_event& flat, const Message& message) { Carry(flat, message, 0); }
 void Fill(hitless_event& flat, const Accepted& accepted) {
   flat.ticket = accepted.ticket;
@@ -63,9 +68,11 @@ void Fill(hitless_event& flat, const SendFailed& failed) {
 
 void Fill(hitless_event& flat, const Resumed& resumed) {
   Carry(flat, resumed.checkpoint);
+  Carry(flat, resumed.table);
   Flag(flat, resumed.fresh, HITLESS_FRESH);
   flat.generation = resumed.generation;
   flat.workers = resumed.workers;
+  flat.worker = resumed.worker;
 }
 
 void Fill(hitless_event& flat, const Refused& refused) {

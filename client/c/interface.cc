@@ -17,10 +17,10 @@ struct hitless_client {
 
 namespace {
 
-static_assert(static_cast<int>(Mistake::kNoSuchTicket) == HITLESS_NO_SUCH_TICKET);
+static_assert(static_cast<int>(Mistake::kGatewayTooOld) == HITLESS_GATEWAY_TOO_OLD);
 static_assert(static_cast<int>(Status::kTimedOut) == HITLESS_TIMED_OUT);
 static_assert(static_cast<int>(Status::kStateLost) == HITLESS_STATE_LOST);
-static_assert(static_cast<int>(Status::kSpoolDamaged) == HITLESS_SPOOL_DAMAGED);
+static_assert(static_cast<int>(Status::kTableFull) == HITLESS_TABLE_FULL);
 
 std::chrono::nanoseconds ToTimeout(int milliseconds) {
   return milliseconds < 0 ? kForever : std::chrono::milliseconds(milliseconds);
@@ -42,6 +42,14 @@ std::vector<Outgoing> ToOutgoing(const hitless_message* sends, size_t count) {
 
 std::optional<std::span<const uint8_t>> ToCheckpoint(const void* data, size_t size) {
   return data ? std::optional(ToBytes(data, size)) : std::nullopt;
+}
+
+std::vector<Progress> ToProgress(const hitless_progress* progress, size_t count) {
+  std::vector<Progress> entries;
+  for (const hitless_progress& each : std::span(progress, count)) {
+    entries.push_back({each.association, each.through, ToCheckpoint(each.checkpoint, each.checkpoint_size)});
+  }
+  return entries;
 }
 
 Options ToOptions(const hitless_options& given) {
@@ -117,13 +125,40 @@ hitless_status hitless_commit(hitless_client* client, const hitless_message* sen
 hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
                                        const hitless_message* sends, size_t send_count, const void* checkpoint,
                                        size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
-  std::vector<Progress> entries;
-  for (const hitless_progress& each : std::span(progress, progress_count)) {
-    entries.push_back({each.association, each.through, ToCheckpoint(each.checkpoint, each.checkpoint_size)});
-  }
-  return Report(client->client->CommitProgress(entries, ToOutgoing(sends, send_count),
+  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), ToOutgoing(sends, send_count),
                                                ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms)),
                 ticket);
+}
+
+hitless_status hitless_commit_changes(hitless_client* client, const hitless_progress* progress, size_t progress_count,
+                                      const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                      size_t checkpoint_size, hitless_entries changes, int timeout_ms,
+                                      uint64_t* ticket) {
+  const std::vector<Outgoing> outgoing = ToOutgoing(sends, send_count);
+  const auto state = ToCheckpoint(checkpoint, checkpoint_size);
+  const std::span<const uint8_t> packed = ToBytes(changes.packed, changes.size);
+  const Entries entries({packed.begin(), packed.end()});
+  const auto timeout = ToTimeout(timeout_ms);
+  if (!progress) return Report(client->client->Commit(outgoing, state, timeout, entries), ticket);
+  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), outgoing, state, timeout, entries),
+                ticket);
+}
+
+size_t hitless_pack_entry(void* to, size_t room, const hitless_entry* entry) {
+  const hitless::mailbox::TableEntry packable = ToTableEntry(
+      {entry->association, ToBytes(entry->key, entry->key_size), ToCheckpoint(entry->value, entry->value_size)});
+  if (packable.packed_size() <= room) packable.PackAt(static_cast<uint8_t*>(to));
+  return packable.packed_size();
+}
+
+int hitless_take_entry(hitless_entries* entries, hitless_entry* entry) {
+  std::span<const uint8_t> rest = ToBytes(entries->packed, entries->size);
+  const auto first = hitless::mailbox::TakeEntry(rest);
+  if (!first) return 0;
+  *entries = {rest.data(), rest.size()};
+  const std::span<const uint8_t> value = first->value.value_or(std::span<const uint8_t>());
+  *entry = {first->association.value, first->key.data(), first->key.size(), value.data(), value.size()};
+  return 1;
 }
 
 uint64_t hitless_full_association(void) { return last_full; }

@@ -18,6 +18,8 @@ inline frame::Outgoing ToFrame(const Outgoing& outgoing) {
   return {AssociationId{association}, context, payload, payload_protocol, stream, unordered};
 }
 
+mailbox::TableEntry ToTableEntry(const Entry& entry);
+
 inline MessageName NameOf(const Lineage& lineage, uint64_t tags, sctp::Extent tsns) {
   return {lineage.number(), static_cast<uint32_t>(tags >> 32), static_cast<uint32_t>(tags), tsns.first.value};
 }

@@ -30,9 +30,9 @@ class Core {
   bool readable() const;
 
   Result Send(const Outgoing& message);
-  Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
+  Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, ByteView changes = {});
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
-                        std::optional<ByteView> checkpoint);
+                        std::optional<ByteView> checkpoint, ByteView changes = {});
   bool HasRoom(Association association);
   void SetReserve(bool open);
   Result Close(Association association, bool abort);
@@ -50,6 +50,7 @@ class Core {
   Lineage lineage() const { return current_ ? current_->lineage() : Lineage{}; }  // that it owns, or bids for
   bool spool_readable() const { return spools_.readable(); }
   size_t earlier_sends() const { return earlier_.sends().size(); }
+  size_t relayed_bytes() { return earlier_.relayed().charge(); }
   bool has_spool_work() const { return spools_.wants_flush(); }
 
  private:
@@ -63,8 +64,9 @@ class Core {
   void StepDown(Instant now);
   void CheckInvariants() const;
   void Bid(Lineage lineage, bool incumbent);
-  Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends,
-                std::optional<ByteView> checkpoint);
+  Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
+                ByteView changes);
+  Result AdmitChanges(ByteView changes) const;
   Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
                   std::optional<ByteView> checkpoint);
   bool IsAnothers(Association association) const { return !current_->share().Has(AssociationId{association}); }

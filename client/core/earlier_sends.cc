@@ -21,6 +21,7 @@ void EarlierSends::OnSendFailed(AssociationId id, RequestNumber number) {
 
 void EarlierSends::OnDeposed() {
   for (auto& [key, kept] : sends_) kept.told = false;
+  relayed_.ForgetUnaccepted();
 }
 
 void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
@@ -29,9 +30,9 @@ void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
 
 void EarlierSends::Ask(Instant now, Link& primary) {
   const std::pair<const Link*, uint64_t> asked(&primary, primary.generation());
-  if (sends_.empty()) return;
+  if (sends_.empty() && relayed_.empty()) return;
   if (awaited_ == asked || now < asked_at_ + kInquiryInterval) return;
-  frame::Inquiry inquiry{primary.role().term};
+  frame::Inquiry inquiry{.term = primary.role().term, .relayed = relayed_.Ask()};
   auto next = sends_.upper_bound(EndOf(asked_through_));
   if (next == sends_.end()) next = sends_.begin();
   while (next != sends_.end() && inquiry.sends.size() < frame::kMaxInquiry) {
@@ -51,6 +52,7 @@ void EarlierSends::OnSettled(const Link& link, const frame::Settled& settled, bo
   awaited_ = {};
   if (!is_owner) OnWalResumption(settled.wal_resumption, /*vouched_for=*/false);
   if (settled.wal_resumption != wal_resumption_) return;
+  relayed_.OnAnswer(settled.relayed);
   for (const auto& [id, through] : settled.sends) {
     sends_.erase(sends_.lower_bound({id, RequestNumber{}}), sends_.upper_bound({id, through}));
   }
@@ -63,6 +65,7 @@ void EarlierSends::ReturnAll() {
   for (auto& [key, kept] : std::exchange(sends_, {})) {
     if (!kept.told) inbox_.PushOwn({std::move(kept.notice)});
   }
+  relayed_.ReturnAll();
   awaited_ = {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/inbox.h"
 #include "core/link.h"
+#include "core/relayed_sends.h"
 
 namespace hitless::client {
 
@@ -36,10 +37,12 @@ class EarlierSends {
   // Issues a notice for each that has had none, and forgets them all.
   void ReturnAll();
   const absl::btree_map<Key, Kept>& sends() const { return sends_; }
+  RelayedSends& relayed() { return relayed_; }  // They are asked about, and returned, with these.
 
  private:
   Inbox& inbox_;
   absl::btree_map<Key, Kept> sends_;
+  RelayedSends relayed_{inbox_};
   uint64_t wal_resumption_ = 0;
   AssociationId asked_through_;
   Instant asked_at_ = kLongAgo;

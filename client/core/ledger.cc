@@ -157,7 +157,7 @@ void Ledger::OnDeposed() {
   }
 }
 
-void Ledger::ReportAllFailed() {
+void Ledger::ReportAllFailed(bool others_relay) {
   earlier_.ReturnAll();
   std::vector<AssociationId> ids;
   for (const auto& [id, entry] : entries_) ids.push_back(id);
@@ -170,7 +170,7 @@ void Ledger::ReportAllFailed() {
     });
     if (IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,
-                           /*sends_may_be_missing=*/entry.last_failed < entry.last_inherited}});
+                           /*sends_may_be_missing=*/others_relay || entry.last_failed < entry.last_inherited}});
     }
   }
   entries_.clear();

@@ -38,7 +38,7 @@ class Ledger {
   void OnDown(const mailbox::Down& down);
 
   // Issues the notices for everything on record, and forgets it.
-  void ReportAllFailed();
+  void ReportAllFailed(bool others_relay);
   // Passes its sends to the earlier ones, and forgets the rest.
   void OnDeposed();
 

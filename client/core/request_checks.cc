@@ -22,7 +22,7 @@ Result CheckMessage(const Outgoing& message) {
 }
 
 Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing> sends,
-                   std::optional<ByteView> checkpoint) {
+                   std::optional<ByteView> checkpoint, ByteView changes) {
   if (sends.size() > kMaxSendsInCommit) {
     return Invalid(Mistake::kCommitTooLarge, "the commit has {} sends, and the limit is {}", sends.size(),
                    kMaxSendsInCommit);
@@ -31,7 +31,16 @@ Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing>
     return Invalid(Mistake::kCheckpointTooLarge, "the checkpoint has {} bytes, and the limit is {}", checkpoint->size(),
                    kMaxCheckpointSize);
   }
-  size_t bytes = 0;
+  const mailbox::ChangesMeasured measured(changes);
+  if (!measured.are_sound) {
+    return Invalid(Mistake::kBadEntry, "an entry is cut short, or its key has over {} bytes or its value over {}",
+                   kMaxKeySize, kMaxValueSize);
+  }
+  if (measured.count > kMaxChangesInCommit) {
+    return Invalid(Mistake::kCommitTooLarge, "the commit has {} changes, and the limit is {}", measured.count,
+                   kMaxChangesInCommit);
+  }
+  size_t bytes = changes.size();
   for (const Progress& each : progress) {
     const size_t size = each.checkpoint ? each.checkpoint->size() : 0;
     if (size > kMaxAssociationCheckpointSize) {
@@ -46,8 +55,8 @@ Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing>
   }
   if (bytes > kMaxBytesInCommit) {
     return Invalid(Mistake::kCommitTooLarge,
-                   "the commit has {} bytes of sends and of associations' checkpoints, and the limit is {}", bytes,
-                   kMaxBytesInCommit);
+                   "the commit has {} bytes of sends, changes and associations' checkpoints, and the limit is {}",
+                   bytes, kMaxBytesInCommit);
   }
   return {};
 }

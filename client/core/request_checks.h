@@ -20,7 +20,7 @@ Result AtSend(size_t index, Result refusal);
 // Each returns kOk, with no ticket, if it finds nothing.
 Result CheckMessage(const Outgoing& message);
 Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing> sends,
-                   std::optional<ByteView> checkpoint);
+                   std::optional<ByteView> checkpoint, ByteView changes);
 Result CheckOrder(const sctp::Order& order);
 Result CheckAddresses(const Peer& peer);
 

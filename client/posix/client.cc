@@ -99,12 +99,13 @@ class ThreadedClient : public Client {
   Result Send(const Outgoing& message, Duration timeout) override {
     return Request(timeout, [&] { return core_.Send(message); });
   }
-  Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout) override {
-    return Request(timeout, [&] { return core_.Commit(sends, checkpoint); });
+  Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout,
+                const Entries& changes) override {
+    return Request(timeout, [&] { return core_.Commit(sends, checkpoint, changes.packed()); });
   }
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
-                        std::optional<ByteView> checkpoint, Duration timeout) override {
-    return Request(timeout, [&] { return core_.CommitProgress(progress, sends, checkpoint); });
+                        std::optional<ByteView> checkpoint, Duration timeout, const Entries& changes) override {
+    return Request(timeout, [&] { return core_.CommitProgress(progress, sends, checkpoint, changes.packed()); });
   }
   bool HasRoom(Association association) override {
     const std::lock_guard lock(mutex_);
@@ -341,6 +342,8 @@ const char* Describe(Status status) {
       return "the spool has been read to its end";
     case Status::kSpoolDamaged:
       return "the spool has been read to its end, but some of it is damaged";
+    case Status::kTableFull:
+      return "the table is full; delete entries, or raise table_memory";
   }
   return "unknown status";
 }

@@ -36,6 +36,7 @@ class JsonLines final : public SpoolExporter {
   }
 
   void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) override {
+    if (association.id == AssociationId{}) return AddEntries(checkpoint);
     Json line = Describe({{"type", "checkpoint"}}, association);
     line["checkpoint"] = Base64(checkpoint);
     Write(line);
@@ -62,6 +63,15 @@ class JsonLines final : public SpoolExporter {
   }
 
  private:
+  void AddEntries(ByteView packed) {
+    while (const std::optional<mailbox::TableEntry> entry = mailbox::TakeEntry(packed)) {
+      Write({{"type", "entry"},
+             {"association", entry->association.value},
+             {"key", Base64(entry->key)},
+             {"value", Base64(entry->value.value_or(ByteView()))}});
+    }
+  }
+
   std::string NameOf(const sctp::AssociationInfo& association, sctp::Tsn tsn) const {
     return mailbox::NameOfMessage(lineage_.number(), association.tags(), tsn.value);
   }

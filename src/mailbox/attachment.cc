@@ -43,6 +43,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       counters_(counters),
       share_(share),
       requests_(service, config, send_memory, mailbox_, application, share, counters),
+      table_(service.store, application, attach, share),
       instance_(attach.instance),
       worker_(attach.worker),
       term_(attach.term),
@@ -70,9 +71,9 @@ Instant Attachment::Flush(Instant now) {
 }
 
 Instant Attachment::Report(Instant now, ByteBuffer& out) {
-  if (roll_call_after_ && !resuming_ && !HasRoomForRollCall()) return now + kRollCallRest;
+  if (!welcomed_ && !resuming_ && !HasRoomForRollCall()) return now + kRollCallRest;
   if (roll_call_after_ && !StepRollCall(out)) roll_call_after_.reset();
-  const bool welcomes = !welcomed_ && (resuming_ || !roll_call_after_);
+  const bool welcomes = !welcomed_ && (resuming_ || (!roll_call_after_ && table_.Load(out)));
   if (welcomes) Welcome(out);
   if (!welcomed_) {
     roll_call_unread_ += out.size();
@@ -81,7 +82,10 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   }
 
   if (share_.is_workers()) PassOthersBacklog();
-  const bool offered = OfferMore();
+  // A message may be the answer to what another worker has sent, so that worker's changes go first.
+  const TableFeed::Standing table = table_.Tell(out, credit_, requests_.last());
+  if (table == TableFeed::Standing::kOutOfReach) AskToYield();
+  const bool offered = table == TableFeed::Standing::kCurrent && OfferMore();
   if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last || offered || welcomes) {
     accepted_ = last;
     AppendRecord(out, frame::Accepted{accepted_, Vouch()});
@@ -101,7 +105,7 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   }
   if (offered || !out.empty()) last_output_ = now;
 
-  if (roll_call_after_) return now;
+  if (roll_call_after_ || table == TableFeed::Standing::kBehind) return now;
   return confirmed_.empty() ? kNever : last_output_ + kConfirmationDelay;
 }
 
@@ -150,11 +154,13 @@ void Attachment::Mention(AssociationId id, ByteBuffer& out) {
   for (const sctp::PeerAddress& address : service_.associations.table().Find(id)->addresses.list) {
     if (address.unreachable) unreachable.push_back(address.ip);
   }
+  // No confirmation would tell the new owner that relayed sends have left the queue.
+  const size_t queued = sending.last_confirmed < sending.last_queued ? sending.queued : 0;
   AppendRecord(out, frame::Inherited{.term = term_,
                                      .info = service_.associations.InfoOf(id),
                                      .up_to_come = mailbox_.IsOpening(id),
-                                     .queued = sending.queued,
-                                     .unconfirmed = sending.queued > 0 ? sending.last_queued : RequestNumber{},
+                                     .queued = queued,
+                                     .unconfirmed = queued > 0 ? sending.last_queued : RequestNumber{},
                                      .checkpoint = mailbox_.CheckpointOf(id),
                                      .unreachable = std::move(unreachable)});
 }

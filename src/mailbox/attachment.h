@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mailbox/requests.h"
+#include "mailbox/table_feed.h"
 #include "mailbox/unconsumed.h"
 
 namespace hitless::mailbox {
@@ -69,6 +70,7 @@ class Attachment {
   Counters& counters_;
   Share share_;
   Requests requests_;
+  TableFeed table_;
   InstanceId instance_;
   WorkerId worker_;
   uint32_t term_;

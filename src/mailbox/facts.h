@@ -8,6 +8,7 @@
 #include "mailbox/selection.h"
 #include "mailbox/share.h"
 #include "mailbox/spool_releases.h"
+#include "mailbox/table.h"
 
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
@@ -186,10 +187,11 @@ struct Restated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
 
-using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
-                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
-                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed,
-                          SpoolReleased, ReleasesSettled, ReleasePartStored, ReleasesForgotten, ReleasePieceRestated>;
+using Fact =
+    std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
+                 Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated, Restated<Answered>,
+                 Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, SpoolReleased, ReleasesSettled,
+                 ReleasePartStored, ReleasesForgotten, ReleasePieceRestated, TableChanged, TableRestated>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

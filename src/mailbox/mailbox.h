@@ -71,6 +71,10 @@ class Mailbox {
   size_t failed_send_bytes() const { return failed_send_bytes_; }
   // The highest number up to `through` that lies before every send of that association whose notice is here.
   RequestNumber BeforeFailedSendsOf(AssociationId id, RequestNumber through) const;
+  bool HasFailedRelayedSends(AssociationId id) const {
+    const auto first = failed_sends_.lower_bound({id, sctp::kFirstRelayed});
+    return first != failed_sends_.end() && first->first == id;
+  }
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }

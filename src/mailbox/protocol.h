@@ -27,7 +27,8 @@ inline constexpr size_t kMaxCredit = 16 * kMiB;
 // A commit frees what it consumes in one step, so this bounds how long that can take.
 inline constexpr uint64_t kMaxUncommitted = 65536;
 
-inline constexpr size_t kMaxInquiry = 512;    // associations
+inline constexpr size_t kMaxInquiry = 512;  // associations
+inline constexpr size_t kMaxRelayedInquiry = 2048;
 inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 
 inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
@@ -96,10 +97,11 @@ struct Attach {
   // If it is resuming, what its first Attached said. A mailbox that stands before that has forgotten this ownership.
   std::optional<InstanceId> predecessor;
   uint64_t generation = 0;
-  MailboxVoucher voucher;  // the latest that it has had
+  MailboxVoucher voucher;                 // the latest that it has had
+  std::optional<uint64_t> table_version;  // of its last TableEntries, or zero; nothing if it cannot read those
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          self.worker, self.predecessor, self.generation, self.voucher);
+          self.worker, self.predecessor, self.generation, self.voucher, Appended(self.table_version));
   }
 };
 
@@ -148,6 +150,17 @@ struct Commit {
   // A worker does not know what lies between its deliveries. It lists all that it consumes as released, and no more.
   static void Fields(auto& self, auto&& visit) {
     visit(self.first, self.through, self.checkpoint, self.sends, self.selection);
+  }
+};
+
+// From revision 1, and only while the Role has `table_room`. A commit that may also change the table, and by which a
+// worker may send on any association.
+struct RelayCommit : Commit {
+  static constexpr uint8_t kType = 11;
+  ByteView changes;  // see table_entry.h
+  static void Fields(auto& self, auto&& visit) {
+    Commit::Fields(self, visit);
+    visit(self.changes);
   }
 };
 
@@ -227,7 +240,8 @@ struct Inquiry {
   static constexpr uint8_t kType = 29;
   uint32_t term = 0;
   std::vector<SendsThrough> sends;
-  static void Fields(auto& self, auto&& visit) { visit(self.term, self.sends); }
+  std::vector<AssociationId> relayed;  // on which it has relayed sends
+  static void Fields(auto& self, auto&& visit) { visit(self.term, self.sends, Appended(self.relayed)); }
 };
 
 // From revision 1. Asks how one of the application's associations stands.
@@ -251,8 +265,9 @@ struct SetAside {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.change); }
 };
 
-using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield>;
+using FromLibrary =
+    std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool, ReadSpool, ReleaseSpool,
+                 LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield, RelayCommit>;
 
 // From the gateway.
 
@@ -290,13 +305,16 @@ struct Role {
   // While requests queue at the gateway: the last that it has read, and how many bytes may follow before sends wait.
   RequestNumber last_read;
   std::optional<uint64_t> request_window;
+  // How much the requests after `last_read` may add to the table. Nothing beside a mate of version 1.
+  std::optional<uint64_t> table_room;
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.former_spools,
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
-          Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window));
+          Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
+          Appended(self.table_room));
   }
 };
 
@@ -462,6 +480,20 @@ struct SendsBetween {
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.after, self.through); }
 };
 
+// How an association's send queue stands. All but the first two are zero once it has ended.
+struct RelayedQueue {
+  AssociationId association;
+  bool has_notices = false;  // The SendFailed of some relayed send is not committed.
+  sctp::Tsn first_unconfirmed;
+  sctp::Tsn end;
+  uint64_t queued = 0;  // in units of sctp::Charge
+  uint64_t buffer = 0;
+  IpAddress peer;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.association, self.has_notices, self.first_unconfirmed, self.end, self.queued, self.buffer, self.peer);
+  }
+};
+
 // Answers an Inquiry. Each of these sends is confirmed, or its SendFailed is committed.
 struct Settled {
   static constexpr uint8_t kType = 61;
@@ -469,8 +501,9 @@ struct Settled {
   uint64_t wal_resumption = 0;  // as in Attached
   std::vector<SendsThrough> sends;
   std::vector<SendsBetween> refused;  // by associations that are closing, whose earlier sends may still wait
+  std::vector<RelayedQueue> relayed;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.wal_resumption, self.sends, Appended(self.refused));
+    visit(self.term, self.wal_resumption, self.sends, Appended(self.refused), Appended(self.relayed));
   }
 };
 
@@ -505,6 +538,22 @@ struct Inspected {
   }
 };
 
+// The table's rows of the versions in that range, as far as the instance is to see them. Before Attached they are a new
+// owner's part, which begins anew if `after` is zero. Later they are what other workers have written, and their bytes
+// take credit. Each comes ahead of every delivery that is offered after the change.
+struct TableEntries {
+  static constexpr uint8_t kType = 62;
+  uint32_t term = 0;
+  uint64_t after = 0;
+  uint64_t through = 0;
+  RequestNumber last_request;  // of the instance's own, that the table had taken by then
+  bool may_replace = false;    // an entry of an earlier frame, or delete one
+  Bytes entries;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.after, self.through, self.last_request, self.may_replace, self.entries);
+  }
+};
+
 struct SetAsideOutcome {
   static constexpr uint8_t kType = 63;
   uint64_t number = 0;
@@ -512,9 +561,9 @@ struct SetAsideOutcome {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.has_all); }
 };
 
-using FromGateway =
-    std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
-                 Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
-                 SpoolBlocks, ReleaseOutcome, SpoolGone, Verified, Settled, Inspected, SetAsideOutcome, YieldAsked>;
+using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
+                                 Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
+                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, ReleaseOutcome, SpoolGone, Verified,
+                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries>;
 
 }  // namespace hitless::mailbox::frame

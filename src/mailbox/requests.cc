@@ -78,6 +78,18 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
   return {};
 }
 
+Requests::Outcome Requests::Execute(const frame::RelayCommit& commit) {
+  const RequestNumber before = last_;
+  relays_ = true;
+  Outcome refusal = Execute(static_cast<const frame::Commit&>(commit));
+  relays_ = false;
+  const Table* const table = service_.store.FindTable(application_);
+  if (last_ == before || (table && commit.changes.empty())) return refusal;
+  const Table none;
+  service_.recorder.Record((table ? *table : none).Prepare(application_, share_, commit.changes));
+  return {};
+}
+
 Requests::Outcome Requests::Execute(const frame::Consumed& consumed) {
   if (share_.is_workers()) return NotInShare();
   if (Outcome refusal = CheckConsumed(consumed.through)) return refusal;
@@ -154,14 +166,16 @@ Requests::Outcome Requests::CheckConsumed(DeliveryNumber through) const {
 }
 
 Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
-  if (!share_.Has(outgoing.association)) return NotInShare();
+  if (!share_.Has(outgoing.association) && !relays_) return NotInShare();
   const size_t size = outgoing.payload.size();
   if (size == 0 || size > sctp::kMaxMessageSize) {
     return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
   }
   const Sending sending = service_.associations.SendingOf(outgoing.association);
   const bool taken = Takes(sending, application_, outgoing);
-  if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer) {
+  // Where workers relay, no one library knows all that is in a queue.
+  if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
+      !(mailbox_.position().generation > 0 && (relays_ || service_.store.FindTable(application_)))) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   if (IsSendMemoryFull(taken)) return Refusal{Fault::kOverrun, "the send memory is full"};
@@ -185,7 +199,7 @@ void Requests::Expect(std::span<const frame::Outgoing> sends) const {
 void Requests::Queue(const frame::Outgoing& outgoing) {
   last_ = last_.next();
   ++counters_.sends;
-  sctp::Send send{last_,
+  sctp::Send send{relays_ && !share_.Has(outgoing.association) ? sctp::RelayedNumber(share_.seat, last_) : last_,
                   outgoing.context,
                   {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
   if (Takes(service_.associations.SendingOf(outgoing.association), application_, outgoing)) {

@@ -19,6 +19,7 @@ class Requests {
 
   Outcome Execute(const frame::Send& send);
   Outcome Execute(const frame::Commit& commit);
+  Outcome Execute(const frame::RelayCommit& commit);  // whose changes are sound
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
   Outcome Execute(const frame::Order& request);
@@ -53,6 +54,7 @@ class Requests {
   Counters& counters_;
   RequestNumber last_;
   uint64_t consumed_ = 0;
+  bool relays_ = false;  // the request in hand
   std::vector<AssociationId> reopened_;
 };
 

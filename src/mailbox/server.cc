@@ -134,12 +134,13 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  },
                  [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
                  [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
+                 [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit); },
                  [&](const frame::Yield&) {
                    if (attachment) Depose(connection);
                    return Outcome();
                  },
                  [&](const frame::Inquiry& inquiry) -> Outcome {
-                   if (inquiry.sends.size() > frame::kMaxInquiry)
+                   if (inquiry.sends.size() > frame::kMaxInquiry || inquiry.relayed.size() > frame::kMaxRelayedInquiry)
                      return Refusal{Fault::kMalformed, "an inquiry is too long"};
                    if (service_ && inquiry.term == term_) connection.inquiry = inquiry;
                    return {};
@@ -420,7 +421,7 @@ void Server::ChangeTerm(Instant now) {
   ages_.clear();
   aside_queues_.clear();
   redeliveries_.clear();
-  saw_later_state_ = false;
+  saw_later_state_ = is_relaying_barred_ = false;
   later_lineage_began_ = {};
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
@@ -441,7 +442,8 @@ void Server::Announce(const Connection& connection) {
                    .pair = pair_,
                    .endpoints = endpoints_,
                    .revision = frame::kRevision,
-                   .spool = service_ ? spools_.List(connection.application).offer : std::nullopt};
+                   .spool = service_ ? spools_.List(connection.application).offer : std::nullopt,
+                   .table_room = TableRoomOf(connection.application)};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (connection.attachment) {
@@ -462,6 +464,7 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
+  is_relaying_barred_ = service_ && !MayRelay();
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
@@ -504,6 +507,8 @@ void Server::AnswerInquiry(Connection& connection) {
       settled.sends.push_back({id, without_notice});
     }
   }
+  for (const AssociationId id : connection.inquiry->relayed)
+    settled.relayed.push_back(DescribeQueue(connection.application, id));
   connection.inquiry.reset();
   outbox_.Send(connection.id, Encode(settled));
 }
@@ -570,6 +575,8 @@ std::vector<ApplicationStatus> Server::Describe() const {
       status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
       if (const auto age = ages_.find(name); age != ages_.end()) status.oldest_unconsumed = age->second.age();
       status.checkpoint_size = mailbox.position().checkpoint.size();
+      if (const Table* const table = service_->store.FindTable(name))
+        std::tie(status.table_entries, status.table_bytes) = std::pair(table->entries(), table->charge());
     }
   }
   std::vector<ApplicationStatus> statuses;

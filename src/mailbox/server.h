@@ -100,6 +100,10 @@ class Server {
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   std::optional<frame::Refusal> TellOfUnreadableSpool(const Connection& connection);
   std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
+  std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit);
+  bool MayRelay() const;
+  std::optional<uint64_t> TableRoomOf(const std::string& application) const;
+  frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
   size_t most_aside_bytes() const { return config_.receive_memory / 8; }
   void CountDelivery(const std::string& application);
   bool DeliverTo(Connection& connection);
@@ -163,6 +167,7 @@ class Server {
   std::map<std::string, std::optional<AssociationId>> disputers_;
   std::set<uint64_t> told_of_spool_;  // instances, whichever try
   bool saw_later_state_ = false;
+  bool is_relaying_barred_ = false;  // as of the last turn. A new term cannot tell yet.
   Duration unfinished_for_{};
   Epoch later_lineage_began_;
 };

@@ -12,6 +12,7 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
     remainders_.push_back({{.application = application}, mailbox.position().last});
+    if (const Table* const table = store.FindTable(application)) remainders_.back().table_through = table->version();
   }
 }
 
@@ -34,6 +35,7 @@ bool Snapshot::StepPayloads() {
       emitted += RestateNewest(remainder);
     }
     if (RestateAside(mailbox, remainder, emitted) || RestateCheckpoints(mailbox, remainder, emitted)) return true;
+    if (RestateTable(remainder)) return true;
   }
   return false;
 }
@@ -67,6 +69,15 @@ bool Snapshot::RestateCheckpoints(const Mailbox& mailbox, Remainder& remainder, 
     remainder.checkpoints_after = *id;
   }
   return false;
+}
+
+bool Snapshot::RestateTable(Remainder& remainder) {
+  if (!remainder.table_through) return false;
+  TableRestated some{remainder.queue.application};
+  remainder.table_after = store_.FindTable(some.application)->Restate(remainder.table_after, some);
+  if (remainder.table_after >= remainder.table_through) remainder.table_through.reset();
+  out_.Record(std::move(some));
+  return true;
 }
 
 bool Snapshot::StepNewest(size_t count) {

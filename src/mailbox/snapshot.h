@@ -24,11 +24,14 @@ class Snapshot {
     DeliveryNumber newest;  // that the follower lacks
     size_t hurried = 0;
     AssociationId checkpoints_after;
+    uint64_t table_after = 0;
+    std::optional<uint64_t> table_through;  // Later rows come with the live facts.
   };
 
   size_t RestateNewest(const Remainder& remainder);  // returns its size
   // Each returns whether some are left, when `emitted` has reached a step's worth.
   bool RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted);
+  bool RestateTable(Remainder& remainder);
   bool RestateCheckpoints(const Mailbox& mailbox, Remainder& remainder, size_t& emitted);
 
   const Store& store_;

@@ -49,12 +49,13 @@ struct SpoolBlock {
   sctp::AssociationInfo association;  // only the id, for sends that failed after its Down was committed
   std::vector<SpooledMessage> messages;
   std::vector<sctp::Send> sends;
-  // A block that has one has nothing else.
+  // A block that has one has nothing else. Without an association, it is some entries of the application's table.
   Bytes checkpoint;
   // The same holds for these. They are consecutive and of one message, and their block has its place among the
   // messages.
   std::vector<SpooledFragment> fragments;
 
+  bool is_table() const { return !checkpoint.empty() && association.id == AssociationId{}; }
   size_t size() const { return checkpoint.empty() && fragments.empty() ? messages.size() + sends.size() : 1; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.number, self.association, self.messages, self.sends, Appended(self.checkpoint),

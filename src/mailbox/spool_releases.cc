@@ -35,6 +35,10 @@ SpoolDigest DigestOfCheckpoint(const SpoolBlock& block) {
   return DigestOfBytes(block.checkpoint, block.association.id, block.association.tags(), block.checkpoint.size());
 }
 
+SpoolDigest DigestOfEntry(const TableEntry& entry) {
+  return DigestOfBytes(entry.value.value_or(ByteView()), AssociationId{}, entry.association, entry.key);
+}
+
 void ReleasedNames::AddMessage(uint64_t tags, sctp::Extent tsns) {
   const Range added{tags, tsns};
   const auto begin =

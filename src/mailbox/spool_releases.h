@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "mailbox/spool_contents.h"
+#include "mailbox/table_entry.h"
 
 // What applications have released of the spools of ended lineages. It is part of the present lineage's durable state.
 //
@@ -12,12 +13,13 @@
 // messages, on whichever machine that turns up, and it covers nothing that a damaged copy has left out.
 namespace hitless::mailbox {
 
-// Names what has no TSN: a send, an association's checkpoint, or a whole spool.
+// Names what has no TSN: a send, an association's checkpoint, an entry of a table, or a whole spool.
 using SpoolDigest = Strong<struct SpoolDigestTag, uint64_t>;
 
 SpoolDigest DigestOfSend(AssociationId id, RequestNumber number, uint64_t context, ByteView payload);
 SpoolDigest DigestOfSend(AssociationId id, const sctp::Send& send);
 SpoolDigest DigestOfCheckpoint(const SpoolBlock& block);
+SpoolDigest DigestOfEntry(const TableEntry& entry);
 
 // Some of what one lineage left for one application.
 struct ReleasedNames {

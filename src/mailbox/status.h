@@ -15,6 +15,8 @@ struct ApplicationStatus {
   size_t uncommitted = 0;
   size_t not_yet_offered = 0;
   size_t checkpoint_size = 0;
+  size_t table_entries = 0;
+  size_t table_bytes = 0;
   size_t set_aside = 0;
   Duration oldest_unconsumed{};  // the age of that message, as far as this primary has seen; zero if there is none
 

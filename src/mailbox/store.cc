@@ -69,8 +69,30 @@ void Store::StampCommits(uint64_t index) {
 void Store::SettleCommits(uint64_t index) {
   for (; !consumed_.empty() && consumed_.front().index <= index; consumed_.pop_front())
     Free(consumed_.front().deliveries);
-  for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit)
+  for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit) {
     commit->mailbox->RestoreCheckpoints(*commit);
+    if (commit->table) commit->table->Undo(std::exchange(commit->table_before, {}));
+  }
+}
+
+bool Store::Change(const TableChanged& fact) {
+  if (!Find(fact.application)) return false;
+  Table& table = tables_[fact.application];
+  // A WAL that has just begun is given changes without their commits.
+  const bool follows_commit = !consumed_.empty() && consumed_.back().mailbox == Find(fact.application);
+  if (follows_commit) consumed_.back().table = &table;
+  return table.Apply(fact, follows_commit ? &consumed_.back().table_before : nullptr);
+}
+
+const Table* Store::FindTable(std::string_view application) const {
+  const auto found = tables_.find(application);
+  return found == tables_.end() ? nullptr : &found->second;
+}
+
+size_t Store::table_bytes() const {
+  size_t total = 0;
+  for (const auto& [application, table] : tables_) total += table.charge();
+  return total;
 }
 
 bool Store::Change(const CheckpointRestated& fact) {

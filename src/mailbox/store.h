@@ -17,6 +17,8 @@ class Store : public sctp::User {
   struct Consumed : Mailbox::Removed {
     Mailbox* mailbox;
     uint64_t index = UINT64_MAX;  // in the log, once its turn has ended
+    Table* table = nullptr;
+    Bytes table_before;
   };
 
   // Called once, straight after both stores are constructed.
@@ -41,6 +43,10 @@ class Store : public sctp::User {
   void SettleCommits(uint64_t index);
   const Releases& releases() const { return releases_; }
   void RestateReleases(ReleasesImage image) { releases_.Restate(std::move(image)); }  // at the end of a snapshot
+  const std::map<std::string, Table, std::less<>>& tables() const { return tables_; }
+  const Table* FindTable(std::string_view application) const;
+  bool has_tables() const { return !tables_.empty(); }
+  size_t table_bytes() const;
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
@@ -56,7 +62,9 @@ class Store : public sctp::User {
   void OnConnectFailed(const std::string& application, AssociationId id, uint64_t context,
                        sctp::Answer answer) override;
 
-  friend bool operator==(const Store& a, const Store& b) { return a.mailboxes_ == b.mailboxes_; }
+  friend bool operator==(const Store& a, const Store& b) {
+    return a.mailboxes_ == b.mailboxes_ && a.tables_ == b.tables_;
+  }
 
  private:
   Mailbox& Open(const std::string& application);
@@ -72,6 +80,8 @@ class Store : public sctp::User {
   bool Change(const FedBack& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
+  bool Change(const TableChanged& fact);
+  bool Change(const TableRestated& fact) { return Find(fact.application) && tables_[fact.application].Apply(fact); }
   bool Change(const SpoolReleased& fact) { return releases_.Apply(fact); }
   bool Change(const ReleasesSettled& fact) { return releases_.Apply(fact); }
   bool Change(const ReleasePartStored& fact) { return releases_.Apply(fact); }
@@ -85,6 +95,7 @@ class Store : public sctp::User {
   Mailboxes::value_type* last_opened_ = nullptr;
   std::deque<Consumed> consumed_;
   Releases releases_;
+  std::map<std::string, Table, std::less<>> tables_;  // None is ever removed.
   ConfirmationWatcher watcher_;
 };
 

@@ -24,13 +24,15 @@ void Follower::BeginSnapshot(std::unique_ptr<Holdings> holdings) {
 
 void Follower::RestateFirst(Unreplicated unreplicated) {
   for (const mailbox::CheckpointRestated& checkpoint : unreplicated.checkpoints) Restate(checkpoint);
+  for (const mailbox::TableChanged& changes : unreplicated.table_changes) Restate(changes);
   urgent_ = std::move(unreplicated);
 }
 
 size_t Follower::snapshot_size() const {
   constexpr size_t kImageSize = 256;
   const sctp::Store& store = log_.replica().associations;
-  return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize;
+  return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize +
+         log_.replica().mailboxes.table_bytes();
 }
 
 const SharedBytes& Follower::Unsealed() const {

@@ -115,6 +115,13 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
     return Dismiss(id, reason);
   }
   if (context_.mate.is_too_old()) return Dismiss(id, pair::Mate::kTooOld);
+  if (log_.replica().mailboxes.has_tables() && !context_.MateIsCurrent()) {
+    if (!context_.mate.alive()) return context_.link.Close(id);  // It will dial again, and have been heard by then.
+    const std::string reason =
+        "An application keeps a table or relays between workers, so a gateway of version 1 cannot join.";
+    context_.environment.Write(Severity::kAlarm, "link_version", reason);
+    return Dismiss(id, reason);
+  }
   if (hello.lineage != term_.lineage || hello.epoch != term_.epoch || hello.network > pair::Network::kManagement) {
     return Dismiss(id, "The primary is in another epoch.");
   }

@@ -28,6 +28,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     HITLESS_ASSERT(copy->whole || !ended.exact);
     order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
                             ended.provisional, ended.no_successor});
+    order.copies.back().is_partial = !copy->whole;
     consignment.bytes += order.copies.back().bytes();
   }
   coordinator_.Hand(std::move(order));
@@ -120,7 +121,8 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
   const pair::Role role = context_.membership.role();
   const sctp::Store& store = circumstances.replica.associations;
   // In steps, so that the shelf is not told of each message.
-  const size_t held = (store.inbound_bytes() + store.outbound_bytes()) / (4 * kMiB) * (4 * kMiB);
+  const size_t held = (store.inbound_bytes() + store.outbound_bytes() + circumstances.replica.mailboxes.table_bytes()) /
+                      (4 * kMiB) * (4 * kMiB);
   const bool is_leaving = circumstances.stopping || context_.membership.may_leave();
   const bool writes_wal = !is_leaving && (!context_.config.pair.single || context_.config.pair.wal_always);
   spool::View view{.wal_room = writes_wal ? kWalRoomPerByteHeld * held + context_.config.wal_slack : 0,

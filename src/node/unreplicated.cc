@@ -25,6 +25,9 @@ void Unreplicated::Add(ByteView facts) {
           checkpoints.push_back(mailbox::CheckpointRestated::Of(commit.application, each));
         break;
       }
+      case mailbox::TableChanged::kType:
+        table_changes.push_back(DecodeRecordAs<mailbox::TableChanged>(*fact).value());
+        break;
       case sctp::HorizonMoved::kType:
       case sctp::SendsAcknowledged::kType:
         break;

@@ -20,6 +20,7 @@ struct Unreplicated {
   std::vector<std::pair<AssociationId, sctp::Tsn>> chunks;
   std::map<AssociationId, size_t> send_bytes;  // at most this much of a queue's newest, in units of sctp::Charge
   std::vector<mailbox::CheckpointRestated> checkpoints;  // the oldest first
+  std::vector<mailbox::TableChanged> table_changes;      // likewise
 };
 
 }  // namespace hitless::node

@@ -26,13 +26,16 @@ std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
   return names;
 }
 
-Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(copy)) {
+Extract::Extract(Copy copy, const std::string& application)
+    : copy_(std::move(copy)), table_(copy_.mailboxes->FindTable(application)) {
   const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
   const mailbox::Position& position = mailbox.position();
   head_ = {.summary = {copy_.exact, position.owner, position.committed, position.last, position.last_request,
                        position.checkpoint},
            .branch = copy_.associations->first_since_wal().value};
   for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
+  head_.is_partial = copy_.is_partial;
+  CutTable();
   TakeDeliveries(mailbox);
   for (const AssociationId id : mailbox.checkpoints().ids()) remnants_[id].checkpoint = mailbox.checkpoints().Of(id);
   const sctp::TcbTable& table = copy_.associations->table();
@@ -118,6 +121,14 @@ void Extract::Sort(Remnant& remnant) {
   std::ranges::sort(remnant.sends, {}, &sctp::Send::number);
 }
 
+void Extract::CutTable() {
+  Bytes entries;
+  for (uint64_t after = 0; table_ != nullptr && after < table_->version(); entries.clear()) {
+    const uint64_t start = std::exchange(after, table_->Pack(after, {}, entries));
+    if (!entries.empty()) slices_.push_back({.of = nullptr, .table_after = start});
+  }
+}
+
 void Extract::Cut(const Remnant& remnant) {
   if (!remnant.checkpoint.empty()) slices_.push_back({&remnant});
   std::span<const Message> messages = remnant.messages;
@@ -154,7 +165,12 @@ Extract::Fragments Extract::TakeRun(Fragments& fragments) {
 
 mailbox::SpoolBlock Extract::Block(uint32_t number) const {
   const Slice& slice = slices_.at(number - 1);
-  mailbox::SpoolBlock block{.number = number, .association = slice.of->info};
+  mailbox::SpoolBlock block{.number = number};
+  if (slice.of == nullptr) {
+    table_->Pack(slice.table_after, {}, block.checkpoint);
+    return block;
+  }
+  block.association = slice.of->info;
   for (const Message& one : slice.messages) block.messages.push_back({one.tsns, one.offered, *one.message});
   for (const sctp::Send* send : slice.sends) block.sends.push_back(*send);
   for (const Fragment& one : slice.fragments) block.fragments.push_back({one.tsn, *one.chunk});

@@ -21,8 +21,11 @@ struct Copy {
   bool provisional = false;
   bool no_successor = false;  // Nobody went on from it. That holds for an exact one, and for the last primary's WAL.
   WalReach wal_synced;        // as its primary last said. No copy that stems from less of that WAL replaces it.
+  bool is_partial = false;
 
-  size_t bytes() const { return associations->inbound_bytes() + associations->outbound_bytes(); }
+  size_t bytes() const {
+    return associations->inbound_bytes() + associations->outbound_bytes() + mailboxes->table_bytes();
+  }
 };
 
 // What a copy holds for one application, laid out as a spool: every message that is whole and not committed, whether or
@@ -57,23 +60,26 @@ class Extract {
     std::vector<const sctp::Send*> sends;
     std::vector<Fragment> fragments;  // of no whole message
   };
-  // With none of the three, it stands for the checkpoint.
+  // With none of the three, it stands for the checkpoint. Without a remnant, it is a step through the table.
   struct Slice {
     const Remnant* of;
     std::span<const Message> messages;
     std::span<const sctp::Send* const> sends;
     Fragments fragments;
+    uint64_t table_after = 0;
   };
 
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
   void TakeAssociation(const sctp::Tcb& tcb);
   void TakeOrphans(const sctp::Orphans::OfAssociation& orphans);
   static void Sort(Remnant& remnant);
+  void CutTable();
   void Cut(const Remnant& remnant);
   void CutMessages(const Remnant& remnant, std::span<const Message> messages);
   static Fragments TakeRun(Fragments& fragments);
 
   Copy copy_;
+  const mailbox::Table* table_;
   Head head_;
   std::map<AssociationId, Remnant> remnants_;
   std::deque<sctp::Message> assembled_;  // from held chunks

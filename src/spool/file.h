@@ -44,8 +44,9 @@ struct Head {
   uint64_t branch = 0;
   // What the application had released, in that lineage, of earlier lineages' spools.
   std::vector<mailbox::ReleasedNames> releases;
+  bool is_partial = false;  // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
 
-  static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases); }
+  static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
 };
 
 // Comes before an item of a block.

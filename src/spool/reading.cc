@@ -66,11 +66,20 @@ Reading::Reading(Collection& collection, const mailbox::Releases& releases, std:
   const std::vector<const Spool*> fork = UnreadFork(releases, spools);
   if (fork.empty()) {
     BeginMerge(spools, accepted);
-    return;
+  } else {
+    opened_ = {.summary = HeadOf(*fork.front()).summary, .is_fork = true};
+    opened_.summary.exact = false;
+    for (const Spool* spool : fork) sources_.push_back({spool->id(), spool->serial});
   }
-  opened_ = {.summary = HeadOf(*fork.front()).summary, .is_fork = true};
-  opened_.summary.exact = false;
-  for (const Spool* spool : fork) sources_.push_back({spool->id(), spool->serial});
+  RankTables();
+}
+
+void Reading::RankTables() {
+  for (size_t rank = 0; rank < sources_.size(); ++rank) {
+    sources_[rank].table_rank = rank;
+    const Spool& spool = *collection_.Find(sources_[rank].id);
+    if (!spool.index.is_damaged() && !HeadOf(spool).is_partial) return;
+  }
 }
 
 void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber accepted) {
@@ -140,6 +149,7 @@ bool Reading::Fill(Source& source) {
 
 Reading::Key Reading::Source::key() const {
   const uint64_t tags = block->association.tags();
+  if (block->is_table()) return {tags, Kind::kTable, UINT64_MAX - table_rank.value_or(0)};
   if (!block->checkpoint.empty()) return {tags, Kind::kCheckpoint, 0};
   if (!block->fragments.empty()) return {tags, Kind::kMessage, block->fragments.front().tsn.value};
   if (item < block->messages.size()) return {tags, Kind::kMessage, block->messages[item].tsns.first.value};
@@ -157,6 +167,7 @@ Reading::Source* Reading::FirstInOrder() {
 void Reading::Take(Source& source, frame::SpoolBlocks& out) {
   const mailbox::SpoolBlock& block = *source.block;
   const size_t item = source.item++;
+  if (block.is_table()) return source.table_rank ? TakeTable(block, out) : void();
   if (!block.checkpoint.empty()) return TakeCheckpoint(source, out);
   if (!block.fragments.empty()) {
     if (const auto joined = joiner_.Add(lineage_, block)) TakeMessage(block.association, *joined, out);
@@ -169,6 +180,12 @@ void Reading::Take(Source& source, frame::SpoolBlocks& out) {
     BlockFor(block.association, /*is_message=*/false, out).sends.push_back(send);
     output_ += sctp::Charge(send.message.payload.size());
   }
+}
+
+void Reading::TakeTable(const mailbox::SpoolBlock& block, frame::SpoolBlocks& out) {
+  Bytes entries = opened_.is_fork ? block.checkpoint : released_.UnreleasedEntries(block);
+  output_ += entries.size();
+  if (!entries.empty()) out.blocks.push_back({.checkpoint = std::move(entries)});
 }
 
 // The latest copy's hides the others', even if it has been released.

@@ -10,7 +10,8 @@ namespace hitless::spool {
 // block of each in memory, and leaves out what has been released.
 //
 // Every spool has the same order: associations by their tags, then each one's checkpoint, its messages by TSN, and its
-// sends by number. Of equal items, the latest copy's is taken.
+// sends by number. Of equal items, the latest copy's is taken. Ahead of them all comes the table of the latest whole
+// copy, and then those of the partial copies since.
 //
 // If the copies' histories have forked, no single checkpoint accounts for all that was committed. Each earlier branch
 // then gets a reading of its own first, which has nothing but its checkpoints.
@@ -26,7 +27,7 @@ class Reading {
   std::optional<mailbox::frame::SpoolBlocks> Next();
 
  private:
-  enum class Kind : uint8_t { kCheckpoint, kMessage, kSend };
+  enum class Kind : uint8_t { kTable, kCheckpoint, kMessage, kSend };
   using Key = std::tuple<uint64_t, Kind, uint64_t>;
 
   struct Source {
@@ -37,15 +38,19 @@ class Reading {
     std::optional<mailbox::SpoolBlock> block;  // nothing at its end
     size_t item = 0;
     size_t blocks_on_other_disk = 0;  // when the reading began
+    // Tables come from the highest rank down. Nothing, if a later copy has a whole one.
+    std::optional<uint64_t> table_rank;
 
     Key key() const;
   };
 
   void BeginMerge(std::span<const Spool* const> spools, RequestNumber accepted);
+  void RankTables();
   bool Wants(const Source& source, uint32_t number, const Index::Entry& entry) const;
   bool Fill(Source& source);  // false if the reading is broken
   Source* FirstInOrder();
   void Take(Source& source, mailbox::frame::SpoolBlocks& out);
+  void TakeTable(const mailbox::SpoolBlock& block, mailbox::frame::SpoolBlocks& out);
   void TakeCheckpoint(const Source& source, mailbox::frame::SpoolBlocks& out);
   void TakeMessage(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message,
                    mailbox::frame::SpoolBlocks& out);

@@ -33,7 +33,12 @@ bool ReleaseFilter::HasMessage(uint64_t tags, sctp::Tsn tsn) const {
   return earlier_.ranges.HasMessage(tags, tsn) || newest_.ranges.HasMessage(tags, tsn);
 }
 
+Bytes ReleaseFilter::UnreleasedEntries(const mailbox::SpoolBlock& table) const {
+  return mailbox::FilterEntries(table.checkpoint, [&](const auto& entry) { return !HasItem(DigestOfEntry(entry)); });
+}
+
 bool ReleaseFilter::Has(const mailbox::SpoolBlock& block, size_t item) const {
+  if (block.is_table()) return UnreleasedEntries(block).empty();
   if (!block.checkpoint.empty()) return HasItem(DigestOfCheckpoint(block));
   if (item < block.messages.size()) return HasMessage(block.association.tags(), block.messages[item].tsns.first);
   return HasItem(mailbox::DigestOfSend(block.association.id, block.sends[item - block.messages.size()]));

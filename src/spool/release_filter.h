@@ -27,6 +27,7 @@ class ReleaseFilter {
   bool Awaits(const Index::Entry& entry) const {
     return entry.fragments && !HasMessage(entry.fragments->tags, entry.fragments->tsns.first);
   }
+  Bytes UnreleasedEntries(const mailbox::SpoolBlock& table) const;
   mailbox::ReleasedNames NewAmong(const mailbox::ReleasedNames& names) const;
 
  private:

@@ -12,7 +12,7 @@ using Requests = std::vector<std::string>;
 // Notes each request as a line: "mark" or "consume" with each association, then each payload.
 struct RecordingClient final : client::Client {
   Result CommitProgress(std::span<const client::Progress> progress, std::span<const client::Outgoing> sends,
-                        std::optional<ByteView>, Duration) override {
+                        std::optional<ByteView>, Duration, const client::Entries&) override {
     if (is_jammed) return {Status::kNotOwner};
     if (std::ranges::count(sends, full, &client::Outgoing::association) != 0) return {Status::kQueueFull, 0, full};
     std::string line;
@@ -35,7 +35,9 @@ struct RecordingClient final : client::Client {
   bool Receive(std::vector<client::Event>&, Duration, size_t) override { return false; }
   int descriptor() const override { return -1; }
   Result Send(const client::Outgoing&, Duration) override { return {}; }
-  Result Commit(std::span<const client::Outgoing>, std::optional<ByteView>, Duration) override { return {}; }
+  Result Commit(std::span<const client::Outgoing>, std::optional<ByteView>, Duration, const client::Entries&) override {
+    return {};
+  }
   bool HasRoom(client::Association) override { return true; }
   void OpenReserve() override {}
   void CloseReserve() override {}

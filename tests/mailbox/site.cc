@@ -17,6 +17,13 @@ std::string Inheritance(const auto& state) {
 
 }  // namespace
 
+std::string Listing(const client::Entries& entries) {
+  std::string text;
+  for (const client::Entry& entry : entries)
+    text += " " + Text(entry.key) + (entry.value ? "=" + Text(*entry.value) : " deleted");
+  return text;
+}
+
 std::string Line(const client::Event& event) {
   const Overloaded describe{
       [](const client::Message& message) { return Text(message.payload); },
@@ -32,13 +39,14 @@ std::string Line(const client::Event& event) {
         const bool never = failed.outcome == client::SendOutcome::kNeverSent;
         return (never ? "never sent " : "unknown ") + Text(failed.message.payload);
       },
-      [](const client::Resumed& resumed) { return "resumed " + Inheritance(resumed); },
+      [](const client::Resumed& resumed) { return "resumed " + Inheritance(resumed) + Listing(resumed.table); },
       [](const client::Spooled& spooled) {
         return fmt::format("spooled '{}'{}{}{}", Text(spooled.checkpoint), spooled.exact ? " exact" : "",
                            spooled.late ? " late" : "", spooled.damaged ? " damaged" : "");
       },
       [](const client::PathChanged& path) { return path.peer_address + (path.up ? " up" : " down"); },
       [](const client::Deposed&) { return std::string("deposed"); },
+      [](const client::TableChanged& table) { return "table" + Listing(table.changes); },
       [](const client::Lost&) { return std::string("lost"); },
       [](const client::Accepted& accepted) { return fmt::format("accepted {}", accepted.ticket); },
       [](const client::Writable& writable) { return fmt::format("writable {}", Short(writable.association)); },

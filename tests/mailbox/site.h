@@ -22,6 +22,7 @@ struct Machine {
   bool silent = false;  // paused, or without power
 };
 
+std::string Listing(const client::Entries& entries);
 // Associations go by the last digits of their ids.
 std::string Line(const client::Event& event);
 

@@ -194,6 +194,7 @@ TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
 }
 
 TEST_F(Workers, CommitThatNamesAnothersAssociationIsRefusedWhole) {
+  a().replica->has_old_follower = true;  // Otherwise its sends are relayed: see relay_test.cc.
   Staff(2, 2);
   const AssociationId ours = FirstOf(workers.front()), theirs = FirstOf(workers.back());
   Application& worker = *workers.front().application;

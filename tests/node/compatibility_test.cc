@@ -40,9 +40,9 @@ TEST(Compatibility, FactsOfAssociationsNeedNoMoreThanEarlierBuildsWrite) {
 
 TEST(Compatibility, FactsOfMailboxesNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::Fact>,
-            (LeastSizes{{64, 12}, {65, 12}, {66, 12},  {67, 25}, {68, 39},  {70, 64},  {71, 64}, {72, 47},
-                        {73, 48}, {74, 81}, {80, 21},  {81, 37}, {90, 13},  {91, 16},  {92, 8},  {93, 16},
-                        {94, 16}, {95, 39}, {110, 48}, {111, 8}, {112, 40}, {113, 12}, {114, 33}}));
+            (LeastSizes{{64, 12},  {65, 12}, {66, 12},  {67, 25},  {68, 39},  {70, 64},  {71, 64}, {72, 47}, {73, 48},
+                        {74, 81},  {80, 21}, {81, 37},  {90, 13},  {91, 16},  {92, 8},   {93, 16}, {94, 16}, {95, 39},
+                        {110, 48}, {111, 8}, {112, 40}, {113, 12}, {114, 33}, {115, 32}, {116, 24}}));
 }
 
 TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
@@ -62,6 +62,7 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {8, 17},
                                                                   {9, 8},
                                                                   {10, 0},
+                                                                  {11, 26},
                                                                   {12, 17},
                                                                   {16, 51},
                                                                   {20, 28},
@@ -76,7 +77,7 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromGateway>,
             (LeastSizes{{32, 27}, {33, 5},  {34, 77}, {35, 49}, {36, 4},  {37, 8},  {38, 16}, {39, 60},
                         {40, 43}, {41, 44}, {42, 77}, {48, 17}, {49, 33}, {50, 40}, {51, 0},  {52, 59},
-                        {53, 14}, {54, 9},  {55, 4},  {60, 8},  {61, 16}, {63, 9}}));
+                        {53, 14}, {54, 9},  {55, 4},  {60, 8},  {61, 16}, {62, 33}, {63, 9}}));
 }
 
 }  // namespace

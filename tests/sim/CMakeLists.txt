@@ -47,6 +47,9 @@ add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --cla
 add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --seed 770002152)
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint" "application: send dropped by a deposition")
+add_test(NAME sim.keeps_the_table_of_a_relay COMMAND hitless-sim --class relays --seeds 150 --reach
+         "application: resumed with a table" "application: told of another's change" "application: table in a spool"
+         "application: send on another's association")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")

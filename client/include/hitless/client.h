@@ -29,16 +29,17 @@ class Client {
 
   // Queues a message without waiting for the gateway. If the association's queue is full, waits up to `timeout`.
   virtual Result Send(const Outgoing& message, std::chrono::nanoseconds timeout = {}) = 0;
-  // Records as one step that every event received so far is consumed, these sends, and the checkpoint if one is given.
-  // A send to an association that has ended does not hold up the commit: it comes back as SendFailed.
+  // Records as one step that every event received so far is consumed, these sends, the checkpoint if one is given, and
+  // the changes of the table. A worker may send on any association of the application. A send to one that has ended
+  // does not hold up the commit: it comes back as SendFailed, to the worker that has that association.
   virtual Result Commit(std::span<const Outgoing> sends = {},
                         std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
-                        std::chrono::nanoseconds timeout = {}) = 0;
+                        std::chrono::nanoseconds timeout = {}, const Entries& changes = {}) = 0;
   // The same, with Options::per_association: it consumes only what `progress` says, and events of no association.
   // It takes at most kMaxSendsInCommit entries, and is kInvalid if they consume more than kMaxUncommittedEvents.
   virtual Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends = {},
                                 std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
-                                std::chrono::nanoseconds timeout = {}) = 0;
+                                std::chrono::nanoseconds timeout = {}, const Entries& changes = {}) = 0;
   // False if a send to that association would now give kQueueFull. Writable then follows.
   virtual bool HasRoom(Association association) = 0;
   // For an instance that is about to leave, and cannot wait for a slow peer: for the rest of this ownership each
@@ -70,9 +71,10 @@ class Client {
   // all of the last batch. If it has, it calls Commit first. If not, the next instance gets that batch.
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
 
-  // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any: for each association
-  // an Up that says whose it was and has its checkpoint, its messages in stream order, and a SendFailed for each send
-  // whose outcome is unknown. No Commit covers these, and the associations take no sends.
+  // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any. The table comes first,
+  // as TableChanged. Then follow, for each association, an Up that says whose it was and has its checkpoint, its
+  // messages in stream order, and a SendFailed for each send whose outcome is unknown. No Commit covers these, and the
+  // associations take no sends.
   virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                            size_t limit = 1024) = 0;
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are

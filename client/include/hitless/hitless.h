@@ -27,6 +27,7 @@ typedef enum {
   HITLESS_NO_SPOOL = 7,
   HITLESS_END_OF_SPOOL = 8,
   HITLESS_SPOOL_DAMAGED = 9,
+  HITLESS_TABLE_FULL = 10,
 } hitless_status;
 
 typedef enum {
@@ -41,6 +42,8 @@ typedef enum {
   HITLESS_BAD_PORT = 8,
   HITLESS_NO_CONTEXT = 9,
   HITLESS_NO_SUCH_TICKET = 10,
+  HITLESS_BAD_ENTRY = 11,
+  HITLESS_GATEWAY_TOO_OLD = 12,
 } hitless_mistake;
 
 typedef enum {
@@ -59,6 +62,7 @@ typedef enum {
   HITLESS_PATH_CHANGED = 12,
   HITLESS_REACHABILITY = 13,
   HITLESS_WAL_RESUMED = 14,
+  HITLESS_TABLE_CHANGED = 15,
 } hitless_event_type;
 
 typedef enum {
@@ -168,6 +172,20 @@ typedef struct {
   size_t checkpoint_size;
 } hitless_progress;
 
+typedef struct {
+  uint64_t association;
+  const void* key;
+  size_t key_size;
+  const void* value; /* NULL for a deletion */
+  size_t value_size;
+} hitless_entry;
+
+/* Entries, packed one after the other. */
+typedef struct {
+  const void* packed;
+  size_t size; /* in bytes */
+} hitless_entries;
+
 /* Fields that do not concern the type are zero. */
 typedef struct {
   hitless_event_type type;
@@ -199,6 +217,8 @@ typedef struct {
   const char* const* unreachable_addresses; /* RESUMED: one list, separated by spaces, for each of `associations` */
   uint64_t first_ticket;                    /* ACCEPTED */
   uint64_t send_name;                       /* SEND_FAILED */
+  hitless_entries entries;                  /* RESUMED, TABLE_CHANGED */
+  uint32_t worker;                          /* RESUMED */
 } hitless_event;
 
 typedef struct {
@@ -248,6 +268,15 @@ const hitless_error* hitless_last_error(void);
 hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
                                        const hitless_message* sends, size_t send_count, const void* checkpoint,
                                        size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
+/* Either commit, with changes of the table. A NULL `progress` consumes all that has been received. */
+hitless_status hitless_commit_changes(hitless_client* client, const hitless_progress* progress, size_t progress_count,
+                                      const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                      size_t checkpoint_size, hitless_entries changes, int timeout_ms,
+                                      uint64_t* ticket);
+/* Returns the entry's packed size. It writes the entry only if that is no more than `room`. */
+size_t hitless_pack_entry(void* to, size_t room, const hitless_entry* entry);
+/* Takes the first entry off `entries`, and returns zero if there is none. */
+int hitless_take_entry(hitless_entries* entries, hitless_entry* entry);
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket);
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
 /* `tuning` may be NULL. `addresses` are separated by spaces. */

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <compare>
 #include <cstdint>
+#include <iterator>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,7 +20,11 @@ inline constexpr size_t kMaxMessageSize = 1 << 20;
 inline constexpr size_t kMaxCheckpointSize = 64 << 10;
 inline constexpr size_t kMaxAssociationCheckpointSize = 8 << 10;
 inline constexpr size_t kMaxSendsInCommit = 8192;
-inline constexpr size_t kMaxBytesInCommit = 4 << 20;  // of its sends' payloads, and its associations' checkpoints
+inline constexpr size_t kMaxKeySize = 1 << 10;
+inline constexpr size_t kMaxValueSize = 2 << 20;
+inline constexpr size_t kMaxChangesInCommit = 8192;
+// Of its sends' payloads, its associations' checkpoints and its packed changes.
+inline constexpr size_t kMaxBytesInCommit = 4 << 20;
 // The gateway delivers no further until some of these have been committed.
 inline constexpr size_t kMaxUncommittedEvents = 65536;
 
@@ -98,18 +103,65 @@ struct Progress {
   std::optional<std::span<const uint8_t>> checkpoint;  // lasts until the association's Down is consumed
 };
 
+// An entry of the application's table, or a change of one. The association and the key together name it.
+struct Entry {
+  // The worker that has this association sees the entry, and all see those of zero. It outlasts the association.
+  Association association = 0;
+  std::span<const uint8_t> key;
+  std::optional<std::span<const uint8_t>> value;  // nothing for a deletion
+};
+
+// A list of entries, which holds their bytes. A later one overrides an earlier one of the same name.
+class Entries {
+ public:
+  class Iterator {
+   public:
+    using value_type = Entry;
+    using difference_type = std::ptrdiff_t;
+
+    explicit Iterator(std::span<const uint8_t> packed) : rest_(packed) { ++*this; }
+    const Entry& operator*() const { return *entry_; }
+    Iterator& operator++();
+    void operator++(int) { ++*this; }
+    bool operator==(std::default_sentinel_t) const { return !entry_; }
+
+   private:
+    std::span<const uint8_t> rest_;
+    std::optional<Entry> entry_;
+  };
+
+  Entries() = default;
+  explicit Entries(std::vector<uint8_t> packed) : packed_(std::move(packed)) {}
+
+  void Add(const Entry& entry);
+  void Put(Association association, std::span<const uint8_t> key, std::span<const uint8_t> value) {
+    Add({association, key, value});
+  }
+  void Delete(Association association, std::span<const uint8_t> key) { Add({association, key, std::nullopt}); }
+  void clear() { packed_.clear(); }
+
+  bool empty() const { return packed_.empty(); }
+  Iterator begin() const { return Iterator(packed_); }
+  static std::default_sentinel_t end() { return {}; }
+  std::span<const uint8_t> packed() const { return packed_; }  // Each takes 14 bytes beside its key and value.
+
+ private:
+  std::vector<uint8_t> packed_;
+};
+
 enum class Status {
   kOk,
   kQueueFull,      // try again after a Writable event
   kNoAssociation,  // it has ended, or is shutting down
   kInvalid,        // see Mistake
-  kNotOwner,  // this instance has not received Resumed, or has had Deposed or Lost since; or it names another worker's
+  kNotOwner,  // this instance has not received Resumed, or has had Deposed or Lost since; or it needs another worker's
               // association
   kTimedOut,
   kStateLost,  // no gateway has the request; the notices that follow Lost account for it
   kNoSpool,    // none has been announced, or the primary has changed; Spooled comes again for what is left
   kEndOfSpool,
   kSpoolDamaged,  // its end, and some of it could not be read
+  kTableFull,     // the commit's puts might exceed `table_memory`, if each were of a new key. Deletions always fit.
 };
 
 // Why a request is kInvalid. To ask again in the same way is of no use.
@@ -119,12 +171,14 @@ enum class Mistake {
   kEmptyMessage,
   kMessageTooLarge,
   kCheckpointTooLarge,
-  kCommitTooLarge,     // in its sends, its bytes, its entries of progress or the events that it consumes
+  kCommitTooLarge,     // in its sends, its bytes, its changes, its entries of progress or the events that it consumes
   kNotPerAssociation,  // CommitProgress needs that option
   kBadAddress,
   kBadPort,
   kNoContext,
   kNoSuchTicket,
+  kBadEntry,       // its key or value is too large, or it is cut short
+  kGatewayTooOld,  // the table needs version 2 on both machines
 };
 
 // A request that is not kOk has had no effect.
@@ -230,6 +284,16 @@ struct Resumed {
   bool fresh = false;            // the gateway knows of no commit: it has just started, or made a cold start
   uint64_t generation = 0;       // grows whenever the workers change; an association has one owner in each
   uint32_t workers = 0;          // how many share the associations; zero for a sole owner
+  Entries table;                 // all that this instance sees of it, each once, the least recently written first
+  uint32_t worker = 0;           // It has the associations that leave this remainder when divided by `workers`.
+};
+
+// Other workers have changed entries that this one sees. It comes ahead of any message that arrived after the change,
+// and needs no commit. It leaves out a change that a commit which this instance has made by now will override.
+//
+// From a spool, it has some entries of the lost lineage's table.
+struct TableChanged {
+  Entries changes;
 };
 
 // Another instance owns the mailbox, or the workers have changed. Forget all uncommitted work and wait for Resumed.
@@ -331,7 +395,7 @@ struct Figures {
 
 struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
-               PathChanged, Reachability, WalResumed>
+               PathChanged, Reachability, WalResumed, TableChanged>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
   uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost

@@ -11,6 +11,7 @@ from .client import (
     QueueFull,
     SpoolDamaged,
     StateLost,
+    TableFull,
     TimedOut,
 )
 from .events import (
@@ -34,6 +35,7 @@ from .events import (
     Resumed,
     SendFailed,
     Spooled,
+    TableChanged,
     Up,
     WalResumed,
     Writable,
@@ -70,6 +72,8 @@ __all__ = [
     "SpoolDamaged",
     "Spooled",
     "StateLost",
+    "TableChanged",
+    "TableFull",
     "TimedOut",
     "Up",
     "WalResumed",

@@ -5,7 +5,7 @@ import enum
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import native
+from . import entries, native
 
 
 class CloseReason(enum.Enum):
@@ -51,6 +51,8 @@ class Mistake(enum.Enum):
     BAD_PORT = 8
     NO_CONTEXT = 9
     NO_SUCH_TICKET = 10
+    BAD_ENTRY = 11
+    GATEWAY_TOO_OLD = 12
     # Only in Python.
     EVENTS_NOT_TAKEN = 100
     OUT_OF_RANGE = 101
@@ -152,6 +154,13 @@ class Resumed(Event):
     fresh: bool
     generation: int = 0
     workers: int = 0
+    table: dict[entries.Name, bytes] = field(default_factory=dict, repr=False)  # by (association, key)
+    worker: int = 0
+
+
+@dataclass
+class TableChanged(Event):
+    changes: dict[entries.Name, bytes | None]  # None for a deletion
 
 
 @dataclass
@@ -246,6 +255,17 @@ def _checkpoint(event: native.Event | native.Progress) -> bytes:
     return ctypes.string_at(event.checkpoint, event.checkpoint_size)
 
 
+def _entries(event: native.Event) -> dict:
+    # string_at takes no more than 2 GiB.
+    size = event.entries.size
+    packed = (
+        ctypes.string_at(event.entries.packed, size)
+        if size < 2**31
+        else bytes((ctypes.c_char * size).from_address(event.entries.packed))
+    )
+    return entries.unpack(packed)
+
+
 def _has(event: native.Event, flag: int) -> bool:
     return bool(event.flags & flag)
 
@@ -267,8 +287,15 @@ _CONVERTERS = {
     ),
     native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT), flat.send_name),
     native.RESUMED: lambda flat: Resumed(
-        _checkpoint(flat), _associations(flat), _has(flat, native.FRESH), flat.generation, flat.workers
+        _checkpoint(flat),
+        _associations(flat),
+        _has(flat, native.FRESH),
+        flat.generation,
+        flat.workers,
+        _entries(flat),
+        flat.worker,
     ),
+    native.TABLE_CHANGED: lambda flat: TableChanged(_entries(flat)),
     native.DEPOSED: lambda flat: Deposed(),
     native.LOST: lambda flat: Lost(),
     native.SPOOLED: lambda flat: Spooled(

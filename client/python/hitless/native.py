@@ -8,9 +8,9 @@ MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
 EXACT, DAMAGED, PATH_UP, REACHABLE, UNCONFIRMED = 64, 128, 256, 512, 1024
 MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED = range(12)
-PATH_CHANGED, REACHABILITY, WAL_RESUMED = 12, 13, 14
+PATH_CHANGED, REACHABILITY, WAL_RESUMED, TABLE_CHANGED = range(12, 16)
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
-NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
+NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED, TABLE_FULL = range(7, 11)
 
 
 class Options(ctypes.Structure):
@@ -81,6 +81,10 @@ class Progress(ctypes.Structure):
     ]
 
 
+class Entries(ctypes.Structure):
+    _fields_ = [("packed", c_void_p), ("size", c_size_t)]
+
+
 class Event(ctypes.Structure):
     _fields_ = [
         ("type", c_int),
@@ -112,6 +116,8 @@ class Event(ctypes.Structure):
         ("unreachable_addresses", POINTER(c_char_p)),
         ("first_ticket", c_uint64),
         ("send_name", c_uint64),
+        ("entries", Entries),
+        ("worker", c_uint32),
     ]
 
 
@@ -160,22 +166,10 @@ receive = _function("receive", c_size_t, c_void_p, c_size_t, c_int)
 event_at = _function("event_at", POINTER(Event), c_void_p, c_size_t)
 descriptor = _function("descriptor", c_int, c_void_p)
 send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
-commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
 full_association = _function("full_association", c_uint64)
 last_error = _function("last_error", POINTER(Error))
-commit_progress = _function(
-    "commit_progress",
-    c_int,
-    c_void_p,
-    POINTER(Progress),
-    c_size_t,
-    POINTER(Message),
-    c_size_t,
-    c_char_p,
-    c_size_t,
-    c_int,
-    _TICKET,
-)
+_COMMIT = c_void_p, POINTER(Progress), c_size_t, POINTER(Message), c_size_t, c_char_p, c_size_t
+commit_changes = _function("commit_changes", c_int, *_COMMIT, Entries, c_int, _TICKET)
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
 listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET)

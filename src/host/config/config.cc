@@ -355,6 +355,9 @@ void ReadApplications(Section& file, Config& config) {
     if (uint32_t limit = 0; section.Read("max_deliveries", limit, 2, 1000)) {
       config.node.sctp.max_deliveries[application.name] = limit;
     }
+    if (size_t most = 0; section.Read("table_memory", most, kMiB, int64_t{1} << 36)) {
+      config.node.sctp.table_memory[application.name] = most;
+    }
     config.applications.push_back(std::move(application));
   });
   file.Table("application_tls", [&](Section& section) {

@@ -90,6 +90,8 @@ Json Applications(const node::Status& status) {
                             {"stalled", each.is_stalled()},
                             {"set_aside", each.set_aside},
                             {"not_yet_offered", each.not_yet_offered},
+                            {"table_entries", each.table_entries},
+                            {"table_bytes", each.table_bytes},
                             {"checkpoint_size", each.checkpoint_size}});
   }
   return applications;

@@ -27,7 +27,7 @@ bool SendQueue::Push(const Send& send) {
     queued.ssn = std::exchange(next_ssn, next_ssn.next());
   }
   position_.next = EndOf(queued);
-  position_.last_queued = send.number;
+  if (!send.is_relayed()) position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());
   if (send.message.payload.size() > fragment_size_ || send.message.payload.joined()) {
     queued.send.message.payload = send.message.payload.Cut(fragment_size_);
@@ -132,7 +132,9 @@ size_t SendQueue::PayloadSizeAt(Tsn tsn) const {
 
 RequestNumber SendQueue::LastConfirmedBy(Tsn cumulative) const {
   RequestNumber last = position_.last_confirmed;
-  for (size_t i = 0; i < sends_.size() && EndOf(sends_[i]) <= cumulative.next(); ++i) last = sends_[i].send.number;
+  for (size_t i = 0; i < sends_.size() && EndOf(sends_[i]) <= cumulative.next(); ++i) {
+    if (!sends_[i].send.is_relayed()) last = sends_[i].send.number;
+  }
   return last;
 }
 

@@ -87,8 +87,10 @@ struct Tcb : Control {
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.
 inline bool HasCarriedNothing(const Tcb& tcb) {
-  return tcb.outbound.position().last_confirmed == RequestNumber{} &&
-         std::ranges::all_of(tcb.inbound.next_ssn, [](Ssn ssn) { return ssn == Ssn{}; });
+  const auto is_first = [](Ssn ssn) { return ssn == Ssn{}; };
+  const OutboundPosition& outbound = tcb.outbound.position();
+  return outbound.last_confirmed == RequestNumber{} && std::ranges::all_of(tcb.inbound.next_ssn, is_first) &&
+         (tcb.outbound.bytes() > 0 || std::ranges::all_of(outbound.next_ssn, is_first));  // Nor a relayed one.
 }
 
 }  // namespace hitless::sctp

@@ -130,6 +130,11 @@ struct Config {
   // unattended. Off because instances that crash for another reason, such as a bad configuration, would have good
   // messages taken out of their streams. Set it where that is the lesser harm. See journal/pair-holds-set-aside.md.
   std::map<std::string, uint32_t> max_deliveries;
+  std::map<std::string, size_t> table_memory;  // by application
+  size_t TableMemoryOf(const std::string& application) const {
+    const auto found = table_memory.find(application);
+    return found == table_memory.end() ? 512 * kMiB : found->second;
+  }
   // A broken invariant in one association's volatile state ends that association, and not both machines. That gain has
   // no figure. Off because tests would rather crash; the daemon always turns it on. See
   // journal/bug-one-packet-crashes-both.md.

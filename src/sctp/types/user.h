@@ -26,11 +26,19 @@ struct Message {
 // What a message of `size` bytes takes of a window or a send buffer: itself and our bookkeeping.
 constexpr size_t Charge(size_t size) { return size + 64; }
 
+// A worker's send on another's association is *relayed*. Its number is marked so, and with that worker's seat. It is
+// left out of the association's last queued and last confirmed, which therefore still ascend for the owner.
+inline constexpr RequestNumber kFirstRelayed{uint64_t{1} << 63};
+constexpr RequestNumber RelayedNumber(uint32_t seat, RequestNumber number) {
+  return {kFirstRelayed.value | uint64_t{seat} << 54 | number.value};
+}
+
 struct Send {
   RequestNumber number;
   uint64_t context = 0;  // the application's own, returned if the send fails
   Message message;
 
+  bool is_relayed() const { return number >= kFirstRelayed; }
   friend bool operator==(const Send&, const Send&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.context, self.message); }
 };

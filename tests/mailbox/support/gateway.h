@@ -34,7 +34,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   // Each takes its state from `log`, and makes a cold start if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
   // Hands the state in `log` to the shelf.
-  void Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact);
+  void Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact, bool is_partial = false);
   void Withdraw(Instant now);
 
   bool serving() const { return engine_.has_value(); }

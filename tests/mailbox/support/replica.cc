@@ -61,7 +61,8 @@ std::vector<std::string> Replica::Confirm(AssociationId id) {
     texts.push_back(Text(queue.sends()[i].send.message.payload.Flat().view()));
   if (texts.empty()) return texts;
   Transmit(id);
-  Record(sctp::SendsAcknowledged{id, Previous(queue.position().next), queue.position().last_queued});
+  const sctp::Tsn last = Previous(queue.position().next);
+  Record(sctp::SendsAcknowledged{id, last, queue.LastConfirmedBy(last)});
   return texts;
 }
 

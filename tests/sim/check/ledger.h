@@ -5,6 +5,7 @@
 
 #include "check/association_book.h"
 #include "check/custody.h"
+#include "check/table_book.h"
 
 namespace hitless::sim {
 
@@ -40,6 +41,11 @@ class Ledger : public Witness {
   }
   void OnProcessDied(Process process) { living_[process] = false; }
   Letter WriteOutbound(Process writer, client::Association association, Letter form);
+  // Only one writer's letters have an order.
+  Letter WriteRelayed(Process writer, client::Association association, Letter form) {
+    return Write({.letter = form, .association = association, .writer = writer}, association ^ (writer + 1) << 48);
+  }
+  Instant WrittenAt(uint32_t letter) const { return entries_[letter].written; }
   void OnSeen(const client::Event& event);
   TransactionNumber next_transaction() const { return transactions_.size(); }
   TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
@@ -73,6 +79,7 @@ class Ledger : public Witness {
     Instant owner_since;
     Lineage living;
     client::Up association;
+    TableBook::Copy table;
     std::map<std::pair<Conversation, uint16_t>, uint32_t> latest;  // letter, by stream
 
     // An owner may be deposed unawares, and get round to its spool only after its successor has read one that was
@@ -101,6 +108,8 @@ class Ledger : public Witness {
   std::function<void(uint32_t)> on_vouched_for;
   Custody& custody() { return custody_; }
   const Circumstances& circumstances() const { return circumstances_; }
+  TableBook& table() { return table_; }
+  const TableBook& table() const { return table_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
 
@@ -171,12 +180,13 @@ class Ledger : public Witness {
   Run& run_;
   const Circumstances& circumstances_;
   AssociationBook book_;
+  TableBook table_{run_, *this};
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
-  std::map<client::Association, TransactionNumber> checkpoints_;   // as real transactions of workers have left them
-  std::set<std::pair<client::Association, uint64_t>> last_words_;  // with the sequence
-  std::vector<bool> living_;                                       // by Process
+  std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
+  std::set<std::tuple<client::Association, uint64_t, uint32_t>> last_words_;  // with the sequence, and any letter
+  std::vector<bool> living_;                                                  // by Process
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

@@ -13,6 +13,7 @@ struct Correspondence {
   size_t largest = 300;
   unsigned unordered_percent = 0;
   unsigned answer_percent = 50;  // of the messages that the application receives
+  bool relays = false;           // Its commits change the table, and send on any association.
 
   Letter Draw(Dice& dice, uint16_t streams) const;
 };
@@ -35,6 +36,8 @@ class Application final : public Program, private Random {
 
   Place place() const { return place_; }
   bool owner() const { return owner_; }
+  const TableBook::Copy& table() const { return table_; }
+  Lineage lineage() const { return core_.lineage(); }
   bool idle() const {
     return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && last_words_.empty() && !spool_ &&
            dropped_.empty();
@@ -65,7 +68,7 @@ class Application final : public Program, private Random {
   std::optional<client::Association> AnyAssociation();
   void EndBatch();
   bool TryCommit(std::span<const client::Outgoing> sends);
-  client::Result CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint);
+  client::Result CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint, ByteView changes);
   void ConsumeLastWords();
   void SettleLastWords(client::Ticket settled);
   TransactionNumber Propose(std::span<const client::Outgoing> sends);
@@ -86,6 +89,8 @@ class Application final : public Program, private Random {
   uint64_t generation_ = 0;
   Instant owner_since_;
   TransactionNumber head_ = 0;
+  TableBook::Copy table_;
+  mailbox::Share share_;
   std::map<client::Association, uint16_t> streams_;  // of those that are up
   std::vector<client::Event> consumed_;              // since the last commit
   std::vector<client::Association> to_write_;

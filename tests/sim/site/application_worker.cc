@@ -30,9 +30,12 @@ void Application::SettleLastWords(client::Ticket settled) {
   }
 }
 
-client::Result Application::CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint) {
+client::Result Application::CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint,
+                                        ByteView changes) {
   std::map<client::Association, uint64_t> through;
-  for (const client::Outgoing& send : sends) through[send.association];
+  for (const client::Outgoing& send : sends) {
+    if (streams_.contains(send.association)) through[send.association];
+  }
   for (const client::Event& event : consumed_) through[event.association()] = event.sequence;
   std::vector<client::Progress> progress;
   touched_.clear();
@@ -40,7 +43,7 @@ client::Result Application::CommitShare(std::span<const client::Outgoing> sends,
     progress.push_back({association, sequence, checkpoint});
     touched_.push_back(association);
   }
-  return core_.CommitProgress(progress, sends, std::nullopt);
+  return core_.CommitProgress(progress, sends, std::nullopt, changes);
 }
 
 }  // namespace hitless::sim

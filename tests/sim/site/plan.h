@@ -25,6 +25,7 @@ enum class Class : uint8_t {
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
   kCrews,     // drawn as kMultiple or kRaces, with workers; only on request
+  kRelays,    // drawn as one of several others, with a table and sends on any association; only on request
   kSwarm,     // drawn as kRaces, kRejoin or kRollback, with many faults of a few kinds; only on request
   kMedley,    // a swarm, with any timers, spares, stops and workers
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "core/convert.h"
+#include "core/inbox.h"
+
+namespace hitless::client {
+
+// One ownership's side of the application's table. The application keeps the entries; this keeps what it takes for that
+// copy to agree with the gateway's.
+//
+// The gateway's order of commits decides a key's value. So another worker's change is kept from the application if one
+// of its own commits, which the gateway had not carried out by then, changes the same key.
+class TableView {
+ public:
+  explicit TableView(Inbox& inbox) : inbox_(inbox) {}
+
+  // A new owner's part comes in pieces. After the last it is taken as one, with each key once.
+  void OnBid() { load_ = {}; }
+  void OnLoaded(const frame::TableEntries& piece);
+  Entries TakeLoaded(mailbox::Share share);
+
+  void OnChangedByOthers(const frame::TableEntries& piece);
+  // After the application has received `events`. Its requests up to `accepted` have been carried out.
+  void OnTaken(std::span<Event> events, RequestNumber accepted);
+
+  void OnRole(const frame::Role& role);
+  void OnCommit(RequestNumber number, ByteView changes);
+  bool is_offered() const { return room_.has_value(); }  // by the gateway, as is relaying
+  bool HasRoomFor(ByteView changes) const;
+
+  std::optional<uint64_t> version() const { return version_; }  // nothing unless the table is known to exist
+  size_t waiting_bytes() const { return waiting_bytes_; }       // which take credit
+
+ private:
+  using Key = std::pair<uint64_t, std::string_view>;
+  struct Load {
+    std::vector<Bytes> pieces;
+    Bytes later_changes;
+    std::optional<uint64_t> version;
+  };
+  struct Waiting {
+    Place place;
+    RequestNumber follows;  // the last of our requests that the gateway had carried out
+    size_t size = 0;
+  };
+
+  static Key KeyOf(const mailbox::TableEntry& entry);
+  void ForgetOwnThrough(RequestNumber through);
+
+  Inbox& inbox_;
+  mailbox::Share share_;
+  Load load_;
+  std::optional<uint64_t> version_;
+  std::deque<Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+
+  std::deque<std::pair<RequestNumber, Bytes>> own_;   // a worker's commits that others' changes may yet cross
+  absl::flat_hash_map<Key, RequestNumber> own_keys_;  // the latest of those for each key, into which it points
+
+  std::optional<uint64_t> room_;                            // as the last Role said
+  std::deque<std::pair<RequestNumber, size_t>> uncounted_;  // the charges of the commits since
+  size_t uncounted_charge_ = 0;
+};
+
+}  // namespace hitless::client

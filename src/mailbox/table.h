@@ -1,0 +1,108 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+
+#include "mailbox/share.h"
+#include "mailbox/table_entry.h"
+
+namespace hitless::mailbox {
+
+// What a commit has put and deleted. It follows that commit's own fact. The first one, which may be empty, creates the
+// table. A mate of version 1 can read neither of these two, so none is fed from then on.
+struct TableChanged {
+  static constexpr uint8_t kType = 115;
+  std::string application;
+  Share writer;
+  uint64_t after = 0;  // The changes take the versions that follow this one.
+  uint64_t forgotten_through = 0;
+  Bytes changes;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.application, self.writer.seat, self.writer.seats, self.after, self.forgotten_through, self.changes);
+  }
+};
+
+// Only in snapshots.
+struct TableRestated {
+  static constexpr uint8_t kType = 116;
+  std::string application;
+  uint64_t version = 0;
+  uint64_t forgotten_through = 0;
+  Bytes rows;  // each a u64 version, the writer's u16 seat and the entry
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.application, self.version, self.forgotten_through, self.rows);
+  }
+};
+
+// One application's keyed state: see journal/keyed-table.md.
+//
+// Every change takes the next *version*, and the rows are kept in that order. So whoever walks from some version to the
+// end has seen all that has changed since, however slowly it walks. That one walk fills a new owner, a follower and a
+// spool, and tells each worker what the others write.
+//
+// A deletion that another worker must hear of leaves a row without a value, a *tombstone*. Only the latest are kept.
+class Table {
+ public:
+  static constexpr size_t kMostTombstones = 1 << 16;
+
+  // Which rows a walk packs.
+  struct View {
+    Share share;
+    uint64_t tombstones_after = UINT64_MAX;
+    bool leaves_out_own = false;  // that the share's seat has written
+  };
+
+  // Each returns false, and changes nothing, if the fact is malformed. What was replaced is appended to `undo`.
+  [[nodiscard]] bool Apply(const TableChanged& fact, Bytes* undo);
+  [[nodiscard]] bool Apply(const TableRestated& fact);
+  void Undo(ByteView undo);
+  TableChanged Prepare(std::string application, Share writer, ByteView changes) const;
+
+  // Each takes a bounded step from the row after that version, and returns the version that it has reached.
+  uint64_t Pack(uint64_t after, const View& view, Bytes& out) const;
+  uint64_t Restate(uint64_t after, TableRestated& out) const;
+
+  uint64_t version() const { return version_; }
+  uint64_t forgotten_through() const { return forgotten_through_; }  // No tombstone up to here is kept.
+  size_t entries() const { return rows_.size() - tombstones_.size(); }
+  size_t charge() const { return charge_; }
+
+  friend bool operator==(const Table& one, const Table& other) {
+    return one.version_ == other.version_ && one.rows_ == other.rows_;
+  }
+
+ private:
+  struct Row {
+    std::unique_ptr<uint8_t[]> packed;
+    AssociationId association;  // so that a walk reads no entry that it leaves out
+    uint32_t size = 0;
+    uint16_t writer = 0;
+
+    TableEntry entry() const;
+    bool operator==(const Row& other) const;
+  };
+  // Trees, because a hash table of millions would stall the loop whenever it grew.
+  struct Key {
+    size_t hash = 0;
+    mutable const uint8_t* packed = nullptr;  // These two follow the key's row.
+    mutable uint64_t version = 0;
+
+    bool operator<(const Key& other) const { return hash != other.hash ? hash < other.hash : HasLowerName(other); }
+    bool HasLowerName(const Key& other) const;
+  };
+
+  void Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Bytes* undo);
+  void Forget(uint64_t through);
+  static Key KeyOf(ByteView packed);
+
+  absl::btree_map<uint64_t, Row> rows_;  // by version
+  absl::btree_set<Key> keys_;
+  absl::btree_set<uint64_t> tombstones_;
+  uint64_t version_ = 0;
+  uint64_t forgotten_through_ = 0;
+  size_t charge_ = 0;
+};
+
+}  // namespace hitless::mailbox

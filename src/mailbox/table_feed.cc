@@ -1,0 +1,61 @@
+#include "mailbox/table_feed.h"
+
+namespace hitless::mailbox {
+namespace {
+
+constexpr int kTableStepsPerTurn = 8;
+// A worker for whom nothing changes is still told the version now and then, so that it resumes near the end.
+constexpr uint64_t kMostVersionsUntold = Table::kMostTombstones / 4;
+
+}  // namespace
+
+TableFeed::TableFeed(const Store& store, std::string application, const frame::Attach& attach, Share share)
+    : store_(store),
+      application_(std::move(application)),
+      share_(share),
+      term_(attach.term),
+      is_wanted_(attach.table_version.has_value()),
+      reached_(attach.resuming ? attach.table_version.value_or(0) : 0) {}
+
+const Table* TableFeed::FindTable() {
+  if (is_wanted_ && table_ == nullptr) table_ = store_.FindTable(application_);
+  return table_;
+}
+
+bool TableFeed::Load(ByteBuffer& out) {
+  const Table* const table = FindTable();
+  if (table == nullptr) return true;
+  if (table->forgotten_through() > std::max(reached_, began_at_)) reached_ = 0;
+  if (reached_ == 0) began_at_ = table->version();
+  for (int step = 0; step < kTableStepsPerTurn; ++step) {
+    frame::TableEntries piece{.term = term_, .after = reached_};
+    told_ = piece.through = reached_ = table->Pack(reached_, {share_, began_at_}, piece.entries);
+    piece.may_replace = reached_ > began_at_;
+    AppendRecord(out, piece);
+    if (reached_ == table->version()) return true;
+  }
+  return false;
+}
+
+TableFeed::Standing TableFeed::Tell(ByteBuffer& out, int64_t& credit, RequestNumber last_request) {
+  const Table* const table = share_.seats > 1 ? FindTable() : nullptr;
+  if (table == nullptr) return Standing::kCurrent;
+  if (reached_ < table->forgotten_through() || reached_ > table->version()) {
+    reached_ = UINT64_MAX;  // for good, though the table may grow past what a resumed WAL has forgotten
+    return Standing::kOutOfReach;
+  }
+  for (int step = 0; !told_ || reached_ < table->version(); ++step) {
+    if (credit <= 0) return Standing::kOutOfCredit;
+    if (step == kTableStepsPerTurn) return Standing::kBehind;
+    frame::TableEntries piece{.term = term_, .after = reached_, .last_request = last_request, .may_replace = true};
+    piece.through = reached_ =
+        table->Pack(reached_, {.share = share_, .tombstones_after = 0, .leaves_out_own = true}, piece.entries);
+    if (piece.entries.empty() && told_ && reached_ < *told_ + kMostVersionsUntold) continue;
+    told_ = reached_;
+    credit -= static_cast<int64_t>(piece.entries.size());
+    AppendRecord(out, piece);
+  }
+  return Standing::kCurrent;
+}
+
+}  // namespace hitless::mailbox

@@ -33,8 +33,7 @@ constexpr Duration kIdleAfter = kSourceRate.saved_for;
 constexpr Duration kRatePoll = 1ms;
 
 bool IsInit(const sctp::Datagram& datagram) {
-  constexpr size_t kTypeAt = wire::CommonHeader::kSize;
-  return datagram.packet.size() > kTypeAt && wire::ChunkType{datagram.packet[kTypeAt]} == wire::ChunkType::kInit;
+  return wire::SeemsToBeginWith(wire::ChunkType::kInit, datagram.packet);
 }
 
 }  // namespace

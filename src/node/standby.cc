@@ -62,7 +62,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {
     context_.peers.OnPacket();
-    Keep(datagram);
+    if (!IsDoneOnceAnswered(datagram)) Keep(datagram);
     return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kReplayed);
   }
   if (NeedsRelay(datagram)) return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect);
@@ -73,6 +73,16 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
 bool Standby::IsToUs(const sctp::Datagram& datagram) const {
   return !context_.steering.shadows() ||
          sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
+}
+
+bool Standby::MayAnswer(const sctp::Datagram& datagram) const {
+  return linked() && IsToUs(datagram) && context_.membership.fence() > context_.watch.now();
+}
+
+// Neither the primary nor a successor needs such a packet. Only a standby's copy is recent enough to tell.
+bool Standby::IsDoneOnceAnswered(const sctp::Datagram& datagram) const {
+  return sctp::IsHeartbeatWithoutNews(context_.config.sctp, replica_.associations, datagram) && MayAnswer(datagram) &&
+         context_.membership.role() == pair::Role::kStandby;
 }
 
 bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
@@ -102,13 +112,12 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
     }
     return sctp::work::kPacket;
   }
-  const bool may_speak = IsToUs(datagram) && context_.membership.fence() > context_.watch.now();
-  const auto answer = may_speak ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
+  const auto answer = MayAnswer(datagram) ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
   if (answer) {
     context_.environment.SendPacket(*answer);
     ++context_.counters.heartbeats_answered;
   }
-  if (!shadowing || (!answer && NeedsRelay(datagram))) Relay(datagram, answer.has_value());
+  if (answer ? !shadowing && !IsDoneOnceAnswered(datagram) : NeedsRelay(datagram)) Relay(datagram, answer.has_value());
   if (!kept) return sctp::work::kPacket + sctp::work::kPacketSent + kStrangersByte * datagram.packet.size();
   return sctp::work::kPacket + sctp::work::kByte * datagram.packet.size() + (answer ? sctp::work::kPacketSent : 0s);
 }

@@ -60,6 +60,8 @@ class Standby {
   void Acknowledge();
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
+  bool MayAnswer(const sctp::Datagram& datagram) const;
+  bool IsDoneOnceAnswered(const sctp::Datagram& datagram) const;
   // Whether the primary may not have heard it for itself.
   bool NeedsRelay(const sctp::Datagram& datagram) const;
   // Answers or relays it, and returns the work that it took.

@@ -14,10 +14,6 @@ constexpr Epoch kEpochOfProbesFromMatesAddress{UINT32_MAX};
 constexpr size_t kQuestionsRemembered = 512;
 constexpr size_t kQuestionsToSuspectFirewall = 4;
 
-bool SeemsToBeginWith(wire::ChunkType type, ByteView packet) {
-  return packet.size() > wire::CommonHeader::kSize && wire::ChunkType{packet[wire::CommonHeader::kSize]} == type;
-}
-
 // Every packet passes through here, so this looks no further than the control chunks, which come first.
 bool SeemsToHoldHeartbeatAck(ByteView packet) {
   for (size_t at = wire::CommonHeader::kSize; at + wire::kTlvHeaderSize <= packet.size();) {
@@ -109,13 +105,16 @@ std::optional<Prober::Answer> Prober::Answered(const Store& store, const Datagra
       SeemsToBeginWith(wire::ChunkType::kHeartbeat, datagram.packet) && SideOf(config_, datagram.route.remote);
   if (!came_from_mate && !SeemsToHoldHeartbeatAck(datagram.packet)) return std::nullopt;
   const auto packet = wire::Packet::Parse(datagram.packet);
-  if (!packet || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
+  if (!packet || !datagram.IsIntact()) return std::nullopt;
   const auto chunk = packet->chunks.Find(came_from_mate ? wire::ChunkType::kHeartbeat : wire::ChunkType::kHeartbeatAck);
   if (!chunk) return std::nullopt;
   if (came_from_mate && packet->header.tag == TagOfPortProbes(store, packet->header.destination_port)) {
     const bool full_size = chunk->value().size() > wire::kTlvHeaderSize;
     return Answer{.full_size = full_size, .kind = Answer::Kind::kPortProbe, .came_from_mate = true};
   }
+  // Nearly all answers are the engine's, which verifies them itself.
+  const std::optional<Epoch> epoch = HeartbeatInfo::ReadUnverifiedEpoch(*chunk);
+  if (epoch != kEpochOfProbes && epoch != kEpochOfProbesFromMatesAddress) return std::nullopt;
   const Tcb* const tcb = store.table().FindByKey(Incoming{datagram.route, packet->header}.identity().key());
   const auto info = tcb ? HeartbeatInfo::Read(*chunk, store.secret(), tcb->identity) : std::nullopt;
   if (!info) return std::nullopt;

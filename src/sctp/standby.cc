@@ -1,6 +1,7 @@
 #include "sctp/standby.h"
 
 #include "sctp/packets/bundler.h"
+#include "sctp/types/addresses.h"
 #include "wire/data.h"
 #include "wire/sack.h"
 
@@ -16,15 +17,23 @@ void Expect(const Store& store, std::span<const Datagram> datagrams) {
 }
 
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram) {
-  const bool intact = datagram.checksum_verified || wire::HasValidChecksum(datagram.packet);
-  if (!intact || !wire::Packet::Parse(datagram.packet)) return std::nullopt;
+  if (!datagram.IsIntact() || !wire::Packet::Parse(datagram.packet)) return std::nullopt;
   const Tcb* const tcb = AddresseeOf(store, datagram);
   return tcb && tcb->is_up() ? Evidence::kPeer : Evidence::kNone;
 }
 
 bool IsLoneHeartbeat(const Datagram& datagram) {
+  if (!wire::SeemsToBeginWith(wire::ChunkType::kHeartbeat, datagram.packet)) return false;
   const auto packet = wire::Packet::Parse(datagram.packet);
-  return packet && packet->chunks.front().type() == wire::ChunkType::kHeartbeat && packet->chunks.has_just_one();
+  return packet && packet->chunks.has_just_one();
+}
+
+bool IsHeartbeatWithoutNews(const Config& config, const Store& store, const Datagram& datagram) {
+  const Tcb* const tcb = IsLoneHeartbeat(datagram) ? AddresseeOf(store, datagram) : nullptr;
+  if (!tcb || !tcb->is_up()) return false;
+  const Route& route = datagram.route;
+  const auto side = SideOf(config, route.local);
+  return side && tcb->steering.HasReached(*side) && tcb->UdpPortOf(route.local, route.remote) == route.remote_udp_port;
 }
 
 bool HasData(const Datagram& datagram) {
@@ -60,7 +69,7 @@ std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& data
   if (!packet) return std::nullopt;
   const wire::Chunk heartbeat = packet->chunks.front();
   if (heartbeat.type() != wire::ChunkType::kHeartbeat || !packet->chunks.has_just_one()) return std::nullopt;
-  if (!wire::Parameters::Parse(heartbeat.value()) || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
+  if (!wire::Parameters::Parse(heartbeat.value()) || !datagram.IsIntact()) return std::nullopt;
 
   const Tcb* const tcb = AddresseeOf(store, datagram);
   if (!tcb || tcb->state == State::kCookieWait) return std::nullopt;
@@ -75,7 +84,7 @@ std::optional<Datagram> ReassureSender(const Store& store, const Datagram& datag
   if (!tcb || tcb->state != State::kEstablished || !tcb->addresses.IndexOf(datagram.route.remote)) return std::nullopt;
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet || !packet->chunks.Find(wire::ChunkType::kData) || packet->chunks.Find(wire::ChunkType::kCookieEcho) ||
-      !(datagram.checksum_verified || wire::HasValidChecksum(datagram.packet))) {
+      !datagram.IsIntact()) {
     return std::nullopt;
   }
   PacketBuilder answer(*tcb, buffer);

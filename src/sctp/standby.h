@@ -13,6 +13,8 @@ std::optional<Evidence> Examine(const Store& store, const Datagram& datagram);
 
 // The only kind of packet that a standby can answer.
 bool IsLoneHeartbeat(const Datagram& datagram);
+// A lone one that would make no fact: the store knows that the peer uses that machine, and from which UDP port.
+bool IsHeartbeatWithoutNews(const Config& config, const Store& store, const Datagram& datagram);
 
 bool HasData(const Datagram& datagram);
 // Whether the packet's first DATA chunk is one that the store lacks.

@@ -29,6 +29,11 @@ struct Packet {
   static std::optional<Packet> Parse(ByteView bytes);
 };
 
+// It looks at one byte, so the packet may be malformed.
+inline bool SeemsToBeginWith(ChunkType type, ByteView packet) {
+  return packet.size() > CommonHeader::kSize && ChunkType{packet[CommonHeader::kSize]} == type;
+}
+
 // RFC 9260, 6.8.
 bool HasValidChecksum(ByteView packet);
 // Whether the field is zero, as Linux leaves it for hardware.

@@ -27,6 +27,13 @@ void HeartbeatInfo::WriteChunk(wire::Writer& writer, const Secret& secret, const
                    [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, info); });
 }
 
+std::optional<Epoch> HeartbeatInfo::ReadUnverifiedEpoch(const wire::Chunk& chunk) {
+  if (chunk.whole.size() < kChunkSize) return std::nullopt;
+  HeartbeatInfo info;
+  Decoder(chunk.value().subspan(wire::kTlvHeaderSize))(info);
+  return info.epoch;
+}
+
 std::optional<HeartbeatInfo> HeartbeatInfo::Read(const wire::Chunk& chunk, const Secret& secret,
                                                  const Identity& identity) {
   const auto parameters = wire::Parameters::Parse(chunk.value());

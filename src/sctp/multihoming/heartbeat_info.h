@@ -18,6 +18,7 @@ struct HeartbeatInfo {
   void WriteChunk(wire::Writer& writer, const Secret& secret, const Identity& identity) const;
   // From a HEARTBEAT ACK, if it answers a heartbeat of this association.
   static std::optional<HeartbeatInfo> Read(const wire::Chunk& chunk, const Secret& secret, const Identity& identity);
+  static std::optional<Epoch> ReadUnverifiedEpoch(const wire::Chunk& chunk);
 
   static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.local, self.remote, self.sent_at); }
 };

@@ -35,10 +35,15 @@ bool Heartbeats::HasQuestionsForMate() const {
   });
 }
 
+// The heartbeats of many associations fall due at the same moments, so that they share a turn and a system call.
 void Heartbeats::PlanNext(Path& path) {
+  constexpr Duration kBetweenRounds = 25ms;
   const Duration rto = paths_.DestinationOf(path).rto.value();
   const Duration jitter(context_.random.Next() % static_cast<uint64_t>(rto.count()));
-  path.heartbeat_at = context_.now + std::clamp<Duration>(tcb_.group.heartbeat_interval, 0s, 24h) + rto / 2 + jitter;
+  const Instant earliest = context_.now + std::clamp<Duration>(tcb_.group.heartbeat_interval, 0s, 24h) + rto / 2;
+  const Instant drawn = earliest + jitter;
+  const Instant round = drawn - (drawn - context_.started) % kBetweenRounds;
+  path.heartbeat_at = round >= earliest ? round : std::min(round + kBetweenRounds, earliest + rto);
 }
 
 bool Heartbeats::IsDue(Path& path) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/address.h"
+#include "wire/packet.h"
 
 namespace hitless::sctp {
 
@@ -28,6 +29,7 @@ struct Datagram {
   bool perishable = false;         // For SendWith: it needs DiscountWait. Nor this.
   uint16_t mtu = 0;                // If set, the packet is too large for its path, and must leave as IP fragments.
 
+  bool IsIntact() const { return checksum_verified || wire::HasValidChecksum(packet); }
   static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet, self.dscp); }
 };
 

@@ -1,0 +1,84 @@
+#include "host/system/huge_pages.h"
+
+#include <linux/mman.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/bytes.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kHugePage = 2 * kMiB;
+constexpr Duration kBetweenPasses = 1s;
+constexpr Duration kBetweenLooks = 500ms;
+constexpr int kRestPerMove = 8;  // times as long as it took
+// A move fills the gaps, so the process grows by a fifteenth at most.
+constexpr double kLeastInUse = 15.0 / 16;
+
+uintptr_t NextPlaceFrom(uintptr_t address) { return (address + kHugePage - 1) / kHugePage * kHugePage; }
+
+// In the private, anonymous mappings.
+std::vector<uintptr_t> PlacesForHugePages() {
+  std::vector<uintptr_t> places;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    uintptr_t begin = 0, end = 0;
+    char dash = 0;
+    std::string access, offset, device, inode, name;
+    std::istringstream(line) >> std::hex >> begin >> dash >> end >> access >> offset >> device >> inode >> name;
+    if (access != "rw-p" || !name.empty()) continue;
+    for (uintptr_t at = NextPlaceFrom(begin); at + kHugePage <= end; at += kHugePage) places.push_back(at);
+  }
+  return places;
+}
+
+void* PointerTo(uintptr_t place) { return reinterpret_cast<void*>(place); }  // NOLINT(performance-no-int-to-ptr)
+
+// Of its pages, from 0 to 1.
+double ShareInUse(uintptr_t place) {
+  std::vector<uint8_t> pages(kHugePage / getpagesize());
+  if (mincore(PointerTo(place), kHugePage, pages.data()) != 0) return 0;
+  return static_cast<double>(std::ranges::count(pages, 1)) / static_cast<double>(pages.size());
+}
+
+// A virtual machine's host supplies fresh memory at the first touch, which takes five times as long as a move. So this
+// touches a huge page and frees it, and the kernel hands that one out next.
+void WarmUpHugePage() {
+  void* const area = mmap(nullptr, 2 * kHugePage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (area == MAP_FAILED) return;
+  void* const page = PointerTo(NextPlaceFrom(reinterpret_cast<uintptr_t>(area)));
+  if (madvise(page, kHugePage, MADV_HUGEPAGE) == 0) *static_cast<volatile char*>(page) = 1;
+  munmap(area, 2 * kHugePage);
+}
+
+// The kernel would make a move even if the operator has said "never".
+bool AreAllowed() {
+  std::string setting;
+  std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);
+  return !setting.empty() && setting.find("[never]") == std::string::npos;
+}
+
+}  // namespace
+
+Instant HugePages::Step(Instant now) {
+  if (!wanted_) return now + kBetweenLooks;
+  if (unvisited_.empty() && AreAllowed()) unvisited_ = PlacesForHugePages();
+  while (!unvisited_.empty()) {
+    const uintptr_t place = unvisited_.back();
+    unvisited_.pop_back();
+    const double in_use = ShareInUse(place);
+    if (in_use < kLeastInUse) tried_.erase(place);  // The allocator has given some of it back.
+    if (in_use < kLeastInUse || !tried_.insert(place).second) continue;
+    WarmUpHugePage();
+    const Instant began_at = Now();
+    madvise(PointerTo(place), kHugePage, MADV_COLLAPSE);  // It fails if the kernel has none, which only costs speed.
+    return Now() + kRestPerMove * (Now() - began_at);
+  }
+  return now + kBetweenPasses;
+}
+
+}  // namespace hitless::host

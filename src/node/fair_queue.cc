@@ -32,9 +32,7 @@ constexpr Duration kOffenceRemembered = 1min;
 constexpr Duration kIdleAfter = kSourceRate.saved_for;
 constexpr Duration kRatePoll = 1ms;
 
-bool IsInit(const sctp::Datagram& datagram) {
-  return wire::SeemsToBeginWith(wire::ChunkType::kInit, datagram.packet);
-}
+bool IsInit(const sctp::Datagram& datagram) { return wire::SeemsToBeginWith(wire::ChunkType::kInit, datagram.packet); }
 
 }  // namespace
 

@@ -112,7 +112,8 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
     }
     return sctp::work::kPacket;
   }
-  const auto answer = MayAnswer(datagram) ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
+  const auto answer =
+      MayAnswer(datagram) ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
   if (answer) {
     context_.environment.SendPacket(*answer);
     ++context_.counters.heartbeats_answered;

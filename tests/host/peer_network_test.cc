@@ -62,6 +62,29 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
   EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
 }
 
+TEST_P(PeerNetworkTest, OnlyLoneHeartbeatsWaitForATurnAndOnlyIfTheyMay) {
+  const auto packet_of = [](std::initializer_list<wire::ChunkType> types) {
+    Bytes packet;
+    wire::Writer writer = wire::BeginPacket(packet, {1, 2});
+    for (const wire::ChunkType type : types) writer.PutChunk(type, Bytes(5));
+    writer.Pad();
+    return packet;
+  };
+  using enum wire::ChunkType;
+  const Bytes heartbeat = packet_of({kHeartbeat}), answer = packet_of({kHeartbeatAck});
+  const Bytes with_data = packet_of({kHeartbeatAck, kData});
+  b_.SetPace({}, /*heartbeats_may_wait=*/true);
+  for (const Bytes& packet : {heartbeat, answer, with_data}) a_.Send({a_to_b_, packet}, 0);
+  ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
+  EXPECT_EQ(received_, std::vector<Bytes>{with_data});
+  b_.PollHeartbeats();
+  EXPECT_EQ(received_, (std::vector{with_data, heartbeat, answer}));
+
+  b_.SetPace({}, /*heartbeats_may_wait=*/false);
+  a_.Send({a_to_b_, answer}, 0);
+  EXPECT_TRUE(RunUntil([&] { return Flushed() && received_.size() == 4; }));
+}
+
 TEST_P(PeerNetworkTest, PacketLeavesWithItsDscpAndHopLimit) {
   const SocketAddress to(Address(7), Ports().sctp_udp);
   const FileDescriptor socket = BindSocket(to, SOCK_DGRAM, IPPROTO_UDP).value();

@@ -128,6 +128,7 @@ void Gateway::ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t
 }
 
 Instant Gateway::Turn() {
+  if (heed() == Urgency::kLoad) peers_.PollHeartbeats();
   const Instant now = HearMateUntilNow();
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
@@ -146,12 +147,15 @@ Instant Gateway::RunNode(Instant now) {
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
-  peers_.SetPace(node_.pace());
+  peers_.OnTurnEnded();
+  peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());
   return deadline;
 }
 
 void Gateway::FollowHost(Instant now) {
+  constexpr size_t kAssociationsForHugePages = 5000;
+  huge_pages_.set_wanted(node_.pace().heavy || node_.store().table().size() >= kAssociationsForHugePages);
   if (node_.holds_associations_over_ip() && !has_bare_ip_ && now >= bare_ip_tried_at_ + kSocketRetry) {
     bare_ip_tried_at_ = now;
     const absl::Status opened = peers_.Open(config_, /*also_bare_ip=*/true);

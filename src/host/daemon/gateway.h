@@ -11,6 +11,7 @@
 #include "host/packets/peer_network.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
+#include "host/system/huge_pages.h"
 #include "host/system/secure_random.h"
 #include "host/wal/revealed_note.h"
 #include "host/wal/wal.h"
@@ -107,6 +108,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   CoreWatch cores_;
+  HugePages huge_pages_;
   size_t wasted_memory_ = 0;
   Instant waste_measured_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;

@@ -11,8 +11,7 @@ namespace hitless::host {
 namespace {
 
 constexpr size_t kMaxUnreadBytes = 8 * kMiB;
-// A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
-constexpr Duration kReadAgainAfter = 100us;
+constexpr int kReadsInPoll = 4;
 
 // The kernel stamps packets by a clock that may be set.
 constexpr Duration kOldestBelieved = 10s;
@@ -31,24 +30,40 @@ void Prefetch(const PacketBatch<sctp::Datagram>& batch) {
 
 }  // namespace
 
-Intake::Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler)
+Intake::Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
+               const PacketHandler& handler)
     : descriptor_(descriptor),
       read_(std::move(read)),
+      between_reads_(between_reads),
       loop_(loop),
       space_(space),
       handler_(handler),
       batches_watch_(loop, batches_.descriptor(), Urgency::kLoad, [this] { ReadBatches(); }) {
-  SetOffloaded(false);
+  SetMode(Mode::kWatched);
   ArrivalOfLatest(Now());  // The kernel notes arrivals only once it has been asked.
 }
 
-void Intake::SetOffloaded(bool offloaded) {
-  if (offloaded != socket_watch_.has_value()) return;
+void Intake::SetMode(Mode mode) {
+  const bool is_behind = mode_ != Mode::kOffloaded && left_since_ != kNever;
+  if (mode == Mode::kPolled && is_behind) mode = Mode::kWatched;
+  if (std::exchange(mode_, mode) == mode) return;
   left_since_ = kNever;
-  if (!offloaded) return void(socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); }));
   socket_watch_.reset();
+  if (mode == Mode::kWatched) socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); });
+  if (mode != Mode::kOffloaded) return;
   helper_read_at_ = Now();
   behind_since_ = kNever;
+}
+
+void Intake::Poll(Instant now) {
+  if (mode_ != Mode::kPolled || now < polled_at_ + between_reads_) return;
+  polled_at_ = now;
+  ReadSocket();
+}
+
+void Intake::OnTurnEnded() {
+  for (auto& batch : in_this_turn_) spares_.Give(std::move(batch));
+  in_this_turn_.clear();
 }
 
 // A ring does not tell, so there it is when the ring was last seen empty.
@@ -65,9 +80,10 @@ void Intake::ReadSocket() {
   // What a helper has read came earlier.
   if (unread_bytes_ == 0) {
     bool more = false;
+    int reads = 0;
     do {
       more = read_(space_, handler_) == ReceiveSpace::kSlots;
-    } while (more && loop_.has_time(node::TurnShares::kPackets));
+    } while (more && (mode_ == Mode::kPolled ? ++reads < kReadsInPoll : loop_.has_time(node::TurnShares::kPackets)));
     const Instant now = Now();
     // A socket that the last read has just emptied would never be reported ready, to say so.
     more = more && HasInput(descriptor_);
@@ -87,7 +103,7 @@ void Intake::ReadBatches() {
     if (!taken_.empty()) Prefetch(*taken_.front().packets);
     handler_(batch->entries);
     unread_bytes_ -= batch->room();
-    spares_.Give(std::move(batch));
+    in_this_turn_.push_back(std::move(batch));
     if (!loop_.has_time(node::TurnShares::kPackets)) break;
   }
   left_since_ = taken_.empty() ? kNever : taken_.front().arrived_at;
@@ -96,7 +112,7 @@ void Intake::ReadBatches() {
 
 bool Intake::ReadForLoop(ReceiveSpace& space) {
   const Instant now = Now();
-  if ((behind_since_.load() == kNever && now < helper_read_at_.load() + kReadAgainAfter) || claimed_.exchange(true))
+  if ((behind_since_.load() == kNever && now < helper_read_at_.load() + between_reads_) || claimed_.exchange(true))
     return false;
   const bool has_room = unread_bytes_ < kMaxUnreadBytes;
   const bool more = has_room && read_(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
@@ -114,6 +130,7 @@ void Intake::HandOver(std::span<const sctp::Datagram> datagrams) {
     sctp::Datagram& entry = batch->entries.emplace_back(datagram);
     entry.packet = batch->Keep(datagram.packet);
     entry.checksum_verified = wire::HasValidChecksum(datagram.packet);
+    entry.lasts = true;
   }
   unread_bytes_ += batch->room();
   const bool may_have_waited = datagrams.size() == ReceiveSpace::kSlots;

@@ -15,16 +15,25 @@ namespace hitless::host {
 class Intake {
  public:
   using Read = std::function<size_t(ReceiveSpace&, const PacketHandler&)>;
+  enum class Mode : uint8_t {
+    kWatched,    // A packet wakes the loop.
+    kPolled,     // It waits for a turn that the loop makes anyway, which comes with each heartbeat to the mate.
+    kOffloaded,  // The packet threads read it.
+  };
 
-  // All of these must outlive it.
-  Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
+  // Unless it is watched, an empty socket is read again only after `between_reads`. The references must outlive it.
+  Intake(int descriptor, Read read, Duration between_reads, EventLoop& loop, ReceiveSpace& space,
+         const PacketHandler& handler);
 
-  void SetOffloaded(bool offloaded);
+  void SetMode(Mode mode);
+  void Poll(Instant now);
+  // The node no longer needs the packets that were to last until now.
+  void OnTurnEnded();
   // For any other thread. Returns whether more may be waiting.
   bool ReadForLoop(ReceiveSpace& space);
 
   // When another thread last looked at the socket; kNever unless that is their task.
-  Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
+  Instant helper_read_at() const { return mode_ == Mode::kOffloaded ? helper_read_at_.load() : kNever; }
   // How long ago the oldest packet arrived that the loop had no time for.
   Duration wait(Instant now) const { return now - std::min(left_since_, now); }
 
@@ -42,13 +51,17 @@ class Intake {
 
   const int descriptor_;
   const Read read_;
+  const Duration between_reads_;
   EventLoop& loop_;
   ReceiveSpace& space_;
   const PacketHandler& handler_;
-  std::optional<Watch> socket_watch_;  // none while offloaded
+  Mode mode_ = Mode::kPolled;
+  std::optional<Watch> socket_watch_;
+  Instant polled_at_ = kLongAgo;
   Instant left_since_ = kNever;
   std::vector<Batch> arrived_;
   std::deque<Batch> taken_;
+  std::vector<SpareBatches<sctp::Datagram>::Batch> in_this_turn_;
 
   alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
   std::atomic<Instant> behind_since_ = kNever;             // Nobody has read the socket to its end since then.

@@ -63,7 +63,7 @@ class SpareBatches {
   }
 
  private:
-  static constexpr size_t kMostSpares = 64;
+  static constexpr size_t kMostSpares = 128;
   static constexpr size_t kMostRoom = 4 * kUsualRoom;
 
   Mutex mutex_;

@@ -13,6 +13,7 @@ namespace {
 constexpr unsigned kQueuesPerThread = 2;
 // A packet costs from 1 to 20 µs, by the card and the peer. So work is measured in time, and not counted.
 constexpr Duration kWorthWakingFor = 50us;
+constexpr Duration kWorthWakingForIfIdle = 300us;
 constexpr Duration kWorkPerThread = 100us;
 // The helper's own work waits meanwhile, so it is spared what the threads will soon have done anyway.
 constexpr Duration kWorthHelpingWith = 1ms;
@@ -53,7 +54,7 @@ size_t PacketThreads::backlog() const {
 }
 
 bool PacketThreads::Dispatch() {
-  if (has_threads() && (awake_ != 0 || UnclaimedWork() > kWorthWakingFor)) {
+  if (has_threads() && (awake_ != 0 || UnclaimedWork() > (caller_is_idle_ ? kWorthWakingForIfIdle : kWorthWakingFor))) {
     WakeOneIfNeeded();
     if (!lagging_) return true;
   }

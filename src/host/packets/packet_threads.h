@@ -45,6 +45,8 @@ class PacketThreads {
   void set_in_gso_batches(bool in_gso_batches) { in_gso_batches_ = in_gso_batches; }
   // A loop that runs in real time can keep these threads from their cores. So while packets lag, Dispatch sends too.
   void set_lagging(bool lagging) { lagging_ = lagging; }
+  // A loop with little else to do sends more by itself before it wakes a thread.
+  void set_caller_is_idle(bool is_idle) { caller_is_idle_ = is_idle; }
   // While they read the sockets, the first thread only naps.
   void SetReceiving(bool receiving);
   // While they are not, the caller sends everything.
@@ -77,6 +79,7 @@ class PacketThreads {
   std::optional<uint64_t> steps_at_last_look_;
   std::atomic<bool> in_use_ = true;
   bool lagging_ = false;
+  bool caller_is_idle_ = false;
   unsigned callers_next_queue_ = 0;
   unsigned helpers_next_queue_ = 0;
   std::atomic<Instant> fence_ = kNever;

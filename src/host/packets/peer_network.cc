@@ -10,6 +10,10 @@
 namespace hitless::host {
 namespace {
 
+// A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
+constexpr Duration kBetweenReads = 100us;
+constexpr Duration kBetweenReadsOfHeartbeats = 3ms;
+
 // One I/O thread is the loop, and from four on one is left to the thread that serves the link and the applications.
 unsigned PacketThreadsFor(unsigned io_threads) { return io_threads < 4 ? io_threads - 1 : io_threads - 2; }
 
@@ -87,7 +91,9 @@ absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string&
   if (!receive.ok()) return receive.status();
   rings.receive = *std::move(receive);
   ReceiveRing* const ring = rings_.emplace(&socket, std::move(rings)).first->second.receive.get();
-  AddIntake(ring->descriptor(), [ring](ReceiveSpace&, const PacketHandler& handler) { return ring->Receive(handler); });
+  AddIntake(
+      ring->descriptor(), [ring](ReceiveSpace&, const PacketHandler& handler) { return ring->Receive(handler); },
+      kBetweenReads);
   return absl::OkStatus();
 }
 
@@ -101,9 +107,10 @@ void PeerNetwork::FollowInterfaces() {
   }
 }
 
-void PeerNetwork::AddIntake(int descriptor, Intake::Read read) {
-  intakes_.at(intake_count_) = std::make_unique<Intake>(descriptor, std::move(read), loop_, space_, handler_);
-  ++intake_count_;
+Intake& PeerNetwork::AddIntake(int descriptor, Intake::Read read, Duration between_reads) {
+  intakes_.at(intake_count_) =
+      std::make_unique<Intake>(descriptor, std::move(read), between_reads, loop_, space_, handler_);
+  return *intakes_[intake_count_++];
 }
 
 absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
@@ -112,7 +119,11 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
       PeerSocket::Open(local, transport, udp_port, sender_.threads().queue_count(), log_);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
-  AddIntake(opened.descriptor(), std::bind_front(&PeerSocket::Receive, &opened, PeerSocket::Queue::kEstablished));
+  const auto add_intake = [&](PeerSocket::Queue queue, Duration between_reads) {
+    return &AddIntake(opened.descriptor(queue), std::bind_front(&PeerSocket::Receive, &opened, queue), between_reads);
+  };
+  add_intake(PeerSocket::Queue::kEstablished, kBetweenReads);
+  heartbeat_intakes_.push_back(add_intake(PeerSocket::Queue::kHeartbeats, kBetweenReadsOfHeartbeats));
   for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
     handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
                                     [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
@@ -175,14 +186,28 @@ void PeerNetwork::SendWithHeaders(const PeerSocket& socket, const sctp::Datagram
   }
 }
 
-void PeerNetwork::SetPace(const node::Pace& pace) {
+void PeerNetwork::SetPace(const node::Pace& pace, bool heartbeats_may_wait) {
   pace_ = pace;
   sender_.set_wait_for_company(pace.wait_for_company);
   sender_.threads().set_in_gso_batches(pace.heavy);
+  sender_.threads().set_caller_is_idle(pace.gather == 0s);
   sender_.threads().set_in_use(pace.uses_threads);
   const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
-  for (const auto& intake : intakes()) intake->SetOffloaded(offloads);
+  for (const auto& intake : intakes()) {
+    using enum Intake::Mode;
+    const bool may_wait = heartbeats_may_wait && std::ranges::count(heartbeat_intakes_, intake.get()) > 0;
+    intake->SetMode(offloads ? kOffloaded : may_wait ? kPolled : kWatched);
+  }
   sender_.threads().SetReceiving(offloads);
+}
+
+void PeerNetwork::PollHeartbeats() {
+  const Instant now = Now();
+  for (Intake* const intake : heartbeat_intakes_) intake->Poll(now);
+}
+
+void PeerNetwork::OnTurnEnded() {
+  for (const auto& intake : intakes()) intake->OnTurnEnded();
 }
 
 bool PeerNetwork::ReadForLoop(ReceiveSpace& space) {

@@ -30,7 +30,10 @@ class PeerNetwork {
 
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   // Carries out its part of the pace, until the next call.
-  void SetPace(const node::Pace& pace);
+  void SetPace(const node::Pace& pace, bool heartbeats_may_wait = false);
+  // Call these before and after each turn of the node.
+  void PollHeartbeats();
+  void OnTurnEnded();
   // Call it every turn. While the packets that are to be sent lag, the loop helps to send them.
   void WatchBacklog(Instant now);
   // How long packets have waited to be sent, or a socket for its helper thread, as when that gets no core.
@@ -45,7 +48,7 @@ class PeerNetwork {
   uint64_t packets_received() const { return received_; }
 
  private:
-  static constexpr size_t kMostSockets = 4 * kFenceAddresses;  // with both transports, and rings
+  static constexpr size_t kMostSockets = 6 * kFenceAddresses;  // with both transports, heartbeats and rings
   static constexpr Duration kLag = 10ms;
 
   // For packets whose IP headers are ours.
@@ -63,7 +66,7 @@ class PeerNetwork {
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
   absl::Status OpenRings(const Config& config);
   absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
-  void AddIntake(int descriptor, Intake::Read read);
+  Intake& AddIntake(int descriptor, Intake::Read read, Duration between_reads);
   absl::Status OpenUplinks(const kernel::Config& config);
   const Uplink* UplinkToMate(const sctp::Route& route) const;
   void SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark, const RawWay& way);
@@ -87,6 +90,7 @@ class PeerNetwork {
   // A reload may add one while the packet threads go through the others.
   std::array<std::unique_ptr<Intake>, kMostSockets> intakes_;
   std::atomic<size_t> intake_count_ = 0;
+  std::vector<Intake*> heartbeat_intakes_;
   node::Pace pace_;
   std::deque<Watch> handshake_watches_;
   std::deque<Watch> error_watches_;

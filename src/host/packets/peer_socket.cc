@@ -47,15 +47,33 @@ using Verdicts = std::array<uint32_t, PeerSocket::kQueues.size()>;  // by the qu
 // Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
 bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
   const sock_filter ip_header_size = BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0), zero = BPF_STMT(BPF_LDX | BPF_IMM, 0);
-  std::array<sock_filter, 7> code = {{
+  const auto if_type = [](wire::ChunkType type, uint8_t skip, uint8_t otherwise = 0) -> sock_filter {
+    return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(type), skip, otherwise);
+  };
+  const auto choose = [&](PeerSocket::Queue queue) -> sock_filter {
+    return BPF_STMT(BPF_RET | BPF_K, verdicts[static_cast<size_t>(queue)]);
+  };
+  using enum PeerSocket::Queue;
+  constexpr uint32_t kLengthAt = wire::CommonHeader::kSize + 2, kMostPadding = 3;
+  auto code = std::to_array<sock_filter>({
       has_ip_header ? ip_header_size : zero,
       BPF_STMT(BPF_LD | BPF_B | BPF_IND, wire::CommonHeader::kSize),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kInit), 2, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kCookieEcho), 2, 0),
-      BPF_STMT(BPF_RET | BPF_K, verdicts[0]),
-      BPF_STMT(BPF_RET | BPF_K, verdicts[1]),
-      BPF_STMT(BPF_RET | BPF_K, verdicts[2]),
-  }};
+      if_type(wire::ChunkType::kInit, 11),
+      if_type(wire::ChunkType::kCookieEcho, 11),
+      if_type(wire::ChunkType::kHeartbeat, 1),
+      if_type(wire::ChunkType::kHeartbeatAck, 0, 7),
+      // Whether the packet is longer than that chunk.
+      BPF_STMT(BPF_LD | BPF_H | BPF_IND, kLengthAt),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, wire::CommonHeader::kSize + kMostPadding),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_LEN, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, 1, 0),
+      choose(kHeartbeats),
+      choose(kEstablished),
+      choose(kInits),
+      choose(kCookies),
+  });
   const sock_fprog program = {code.size(), code.data()};
   return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
 }
@@ -115,7 +133,7 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   bool roomy = true;
   for (const FileDescriptor& sender : socket.senders_) roomy &= PrepareToSend(sender.get(), local.family());
   for (const Queue queue : kQueues) {
-    const int size = queue == Queue::kEstablished ? kReceiveBuffer : kHandshakeBuffer;
+    const int size = queue == Queue::kInits || queue == Queue::kCookies ? kHandshakeBuffer : kReceiveBuffer;
     roomy &= GrowBuffer(socket.descriptor(queue), SO_RCVBUFFORCE, SO_RCVBUF, size);
   }
   if (!roomy) {
@@ -148,7 +166,7 @@ absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
 absl::Status PeerSocket::Sort() {
   bool attached = true;
   if (transport_ == sctp::Transport::kUdp) {
-    attached = AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {0, 1, 2});
+    attached = AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {0, 1, 2, 3});
   } else {
     for (const Queue queue : kQueues) {
       Verdicts bytes_kept{};

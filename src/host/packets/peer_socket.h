@@ -36,11 +36,12 @@ class ReceiveSpace {
 // nothing needs to be opened during a takeover.
 //
 // The kernel sorts INITs and COOKIE ECHOs into queues of their own. There they survive an avalanche of peers that all
-// connect at once, and a flood of them crowds out no live association.
+// connect at once, and a flood of them crowds out no live association. Lone HEARTBEATs and their answers have a queue
+// too, so that they need not wake anybody.
 class PeerSocket {
  public:
-  enum class Queue { kEstablished, kInits, kCookies };
-  static constexpr std::array kQueues = {Queue::kEstablished, Queue::kInits, Queue::kCookies};
+  enum class Queue { kEstablished, kInits, kCookies, kHeartbeats };
+  static constexpr std::array kQueues = {Queue::kEstablished, Queue::kInits, Queue::kCookies, Queue::kHeartbeats};
 
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                          unsigned senders, EventLog& log);

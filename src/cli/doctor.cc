@@ -254,6 +254,7 @@ class Examination {
     }
     Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
            "unprotected: " + Text(status.at("why_unprotected")));
+    if (const std::string way = pair_.nodes.front().UntestedWayIn(); !way.empty()) Note("pair", Verdict::kWarning, way);
   }
 
   void CheckFailoverMethods() {

@@ -72,6 +72,14 @@ std::string Node::WhyNotStop(const std::string& node) const {
   return Text(reasons.is_object() ? reasons.at(node == name ? "primary" : "standby") : status->at("why_unprotected"));
 }
 
+std::string Node::UntestedWayIn() const {
+  for (const Json& check : status.ok() ? status->value("checks", Json::array()) : Json::array()) {
+    if (check.at("check") == "way-in" && check.at("result") == "nothing-to-test")
+      return "the way to " + Text(check.at("node")) + " from a peer that takes only its mate's address is untested";
+  }
+  return "";
+}
+
 bool Node::has_spool(std::string_view state) const {
   const auto is_in_state = [&](const Json& spool) { return spool.at("state") == state; };
   return status.ok() && std::ranges::any_of(status->value("spools", Json::array()), is_in_state);

@@ -121,8 +121,6 @@ void PrintUntested(const Json& status) {
   for (const Json& check : status.value("checks", Json::array())) {
     if (check.at("check") == "some-peers" && check.at("result") == "nothing-to-test")
       PrintRow("untested", Text(check.at("node")) + "'s way to the peers: no association can show it");
-    if (check.at("check") == "way-in" && check.at("result") == "nothing-to-test")
-      PrintRow("untested", "the way to " + Text(check.at("node")) + " from a peer that takes only its mate's address");
     if (check.at("check") == "route" && check.at("result") == "passed") {
       PrintRow("route", fmt::format("{}'s to its mate's address was last tried {} ago", Text(check.at("node")),
                                     TimeText(check.at("age_ms").get<int64_t>() * 1ms)));
@@ -145,8 +143,9 @@ void Print(const Pair& pair, const Json& self, bool away) {
   const std::string standing = self.at("single")      ? "a single gateway"
                                : self.at("protected") ? "protected"
                                                       : "UNPROTECTED: " + Text(self.at("why_unprotected"));
+  const std::string untested = pair.nodes.front().UntestedWayIn();
   fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
-             standing + ExposureIn(self.at("failover_method")));
+             standing + (untested.empty() ? "" : "; " + untested) + ExposureIn(self.at("failover_method")));
   Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "WAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
   if (!away) table[1][0] += " (here)";

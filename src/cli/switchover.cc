@@ -15,8 +15,13 @@ Outcome Switchover(const host::Config& config, const std::string& to, bool force
         : fmt::print("Node {} is the primary already.\n", to);
     return Exit::kDone;
   }
-  if (!force) pair.AwaitSelfTests(/*needs_standby=*/true);
-  const absl::StatusOr<Json> after = pair.SwitchOver(force);
+  // Only a flaw that forbids it is worth a wait. Two slow disks do not, and count for seconds.
+  absl::StatusOr<Json> after = pair.SwitchOver(force);
+  if (!force && absl::IsFailedPrecondition(after.status())) {
+    pair.Refresh();
+    pair.AwaitSelfTests(/*needs_standby=*/true);
+    after = pair.SwitchOver(force);
+  }
   if (!after.ok()) {
     const char* verdict = absl::IsFailedPrecondition(after.status()) ? "was refused" : "is not confirmed";
     return absl::Status(after.status().code(),

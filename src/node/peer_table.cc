@@ -26,6 +26,12 @@ constexpr Duration kProofLasts = 2500ms;
 
 bool MayBlame(const PeerTable::Peer& peer, Side side) { return peer.unheard != side || peer.wall == Wall::kAbsent; }
 
+// None while a silence may be only a few lost packets.
+std::optional<Outcome> SettledOutcome(const PeerTable::Peer& peer, const PeerTable::Way& way, Side side) {
+  const PeerTable::Row& row = (way.rows[0].latest(side) ? way : peer.any).rows[0];
+  return row.latest(side) == Outcome::kSilent && row.failures(side) <= kQuickRetries ? std::nullopt : row.latest(side);
+}
+
 }  // namespace
 
 PeerTable::Way* PeerTable::Peer::WayTo(const IpAddress& remote) {
@@ -52,6 +58,7 @@ void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
     peer.any.rows = {};
     peer.ways.clear();
     peer.probed_at = kLongAgoAwake;
+    return;  // The sample that tells of a wall is no round's outcome.
   }
   const auto way = std::ranges::find(peer.ways, sample.way, [](const Way& each) { return KeyOf(each); });
   if (sample.way != 0 && way == peer.ways.end()) return;
@@ -132,9 +139,8 @@ void PeerTable::Judge(Peer& peer) {
     JudgeNetwork(peer, way);
   }
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
-  const Row& any = peer.any.rows[0];
-  const bool is_known = any.latest(Other(self_)) == Outcome::kAnswered || any.failures(Other(self_)) > kQuickRetries;
-  survey_.awaits_mate |= !is_known && CameInAt(peer) == kLongAgoAwake;
+  const auto is_known = [&](const Way& way) { return SettledOutcome(peer, way, Other(self_)).has_value(); };
+  survey_.awaits_mate |= CameInAt(peer) == kLongAgoAwake && !std::ranges::all_of(peer.ways, is_known);
   // Another moment, or another association, will bring an answer that is not held back.
   const Duration unproven_for = watch_.AwakeSince(peer.any.rows[0].proven_at(self_)) / slowdown();
   if (peer.is_required && peer.may_hold_answers && !peer.pause && unproven_for > 1s)
@@ -227,10 +233,9 @@ AwakeTime PeerTable::CameInAt(const Peer& peer) const {
   AwakeTime oldest = kNeverAwake;
   if (!peer.is_required || !peer.Shuns(self_)) return oldest;
   for (const Way& way : peer.ways) {
-    const Row& row = way.rows[0];
-    const bool is_narrow = row.failures(Other(self_)) > kQuickRetries;
-    const bool is_dead = is_narrow && row.latest(Other(self_)) == Outcome::kSilent;
-    if (way.should_work && !is_dead) oldest = std::min(oldest, is_narrow ? way.any_came_in_at : way.came_in_at);
+    const std::optional<Outcome> mates = SettledOutcome(peer, way, Other(self_));
+    if (!way.should_work || mates == Outcome::kSilent) continue;
+    oldest = std::min(oldest, mates == Outcome::kOnlySmall ? way.any_came_in_at : way.came_in_at);
   }
   return oldest;
 }

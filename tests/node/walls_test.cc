@@ -61,7 +61,9 @@ TEST_P(BehindAWall, PairIsProtectedThoughThePathToThePeerIsNarrowToo) {
   site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
   site_->pair.reaches_mate = [](Side, size_t) { return true; };
   SetFilter([](const ProbedPair::Probe& probe) { return !probe.is_full_size; });
+  site_->follows_announcements = true;
   site_->AddPeer(Other(GetParam()));
+  site_->on_tick = [&] { ASSERT_FALSE(site_->verdict().Fails(GetParam(), pair::Check::kWayIn)); };
   ExpectSteadily(true);
 }
 

@@ -11,10 +11,14 @@ With six of these drills on four cores, three of six failed so. In each, the sta
 `strace` showed that `hitless switchover` had not yet connected to the gateway when the power went: beside the emulated Linux guests, it took over 2 s to start.
 The drill strikes its other faults at a raised priority, but ran this one at the usual one. With the drill's priority for its commands, the same programs passed eleven of twelve runs under that load.
 In the twelfth the command was late again, so it now has a session of its own too, like the drill's other programs. On four busier cores, ten of eighteen runs still failed, with the peers themselves up to 9 s behind in four.
-The log of the first failure was not kept, so its cause is inferred.
 
-The guess did lead to a bug. A peer's associations take up a narrow path's MTU one by one, and an idle one not for half a minute.
-Each machine probes a random association at that association's size. So chance decided whether a probe passed, and the pair took that for loss. All are now probed at the smallest size that any has taken up.
+Two of thirty further runs failed alike, for a second reason. One slow sync had made both disks count as late for 5 s. That allows a switchover, but the command first waited up to 4 s for every flaw to clear.
+It now asks at once, and waits only if it is refused. The log of the first failure was not kept, so we do not know which reason it had.
+
+The guess did lead to a bug. A round had a small probe only after a failure, so a machine's first rounds could seem silent where its mate's got small answers. No full-size answer came to clear that, and a sound pair was unprotected for seconds.
+A round now has a small probe whenever the mate gets only those.
+
+We also guessed that associations which had lowered their MTU were probed at another size than the rest, and mended that. No probe is ever lowered, so the mend did nothing, and was removed.
 
 ## Large messages that stuck
 

@@ -23,3 +23,7 @@ It is made when such a peer is found, for `hitless status`, `doctor` and `drain`
 A trial that fails lasts 0.4 s, and can cost that peer a timeout. It is repeated after 3.5 s, like that of a [held-down standby](hold-down.md), so that a mended pair is protected within 5 s.
 
 Where a hook moves the addresses there is no trial: see [the limit](limits.md#a-filter-hides-behind-an-address-that-a-hook-moves).
+
+## What went wrong
+
+Behind a narrow path, 15 of 35 first trials failed on a sound pair. The sample that tells of a wall was also noted as a full-size answer, so the trial demanded one. The unit test had looked only after 3 s.

@@ -154,11 +154,6 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   peer.seen_in_pass = pass_;
   peer.seen_at = context_.watch.awake();
   peer.is_required |= pass_ <= first_pass_;
-  const size_t narrowed = tcb.lowered_mtu != 0 ? tcb.max_packet_size() : SIZE_MAX;
-  if (narrowed <= peer.narrowest || peer.narrowest_in_pass + 1 < pass_) {
-    peer.narrowest = narrowed;
-    peer.narrowest_in_pass = pass_;
-  }
   const std::optional<Side> was_unheard = std::exchange(peer.unheard, std::nullopt);
   for (const Side side : {Other(self()), self()}) {
     if (heard[Index(side)]) peer.heard_in_pass[Index(side)] = pass_;
@@ -342,7 +337,11 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
     const bool any_size_will_do =
         &tally == &peer.from_mates_address || (peer.Shuns(self()) && context_.steering.loan().draws());
-    if (tally.failures() > 0 || any_size_will_do) Send(store, on, peer, way, /*full_size=*/false);
+    // Without a small probe, the first rounds on a narrow path could only do worse than the mate's.
+    const bool is_narrow =
+        !tally.has_answered() &&
+        std::max(way.rows[0].latest(Other(self())), peer.any.rows[0].latest(Other(self()))) == Outcome::kOnlySmall;
+    if (tally.failures() > 0 || any_size_will_do || is_narrow) Send(store, on, peer, way, /*full_size=*/false);
     tally.OnSent(watch, context_.mate.extra_timeout());
     return true;
   };
@@ -368,8 +367,7 @@ bool PeerProbes::Send(const sctp::Store& store, const sctp::Tcb* tcb, const Peer
     has_way |= route.has_value();
     if (!route || !can_send()) continue;
     const Instant now = context_.watch.now();
-    tcb != nullptr ? prober_.Ask(store, *tcb, *route, now, full_size, peer.narrowest)
-                   : prober_.Ask(peer, *route, now, full_size);
+    tcb != nullptr ? prober_.Ask(store, *tcb, *route, now, full_size) : prober_.Ask(peer, *route, now, full_size);
   }
   return has_way;
 }

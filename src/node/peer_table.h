@@ -67,10 +67,6 @@ class PeerTable {
     std::optional<Side> unheard;              // if none had, where addresses move
     Wall wall = Wall::kUnknown;               // of that address
     pair::ProbeTally from_mates_address;      // for finding that out
-    // Its associations take up a narrow path's MTU one by one. All are probed at the smallest size that any has taken
-    // up, or the choice of association would decide a probe's fate, and pass for loss.
-    size_t narrowest = SIZE_MAX;
-    uint64_t narrowest_in_pass = 0;
 
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;

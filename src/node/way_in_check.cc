@@ -20,16 +20,16 @@ bool WayInCheck::HasTrials() const {
 void WayInCheck::Step(bool may_try, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();
   const bool draws = context_.steering.loan().draws();
+  const bool can_try = may_try && HasTrials() && !table_.found().awaits_mate;
   if (state_ == State::kOnTrial) {
     // Many peers take longer than the address does.
     const AwakeTime hopeful_at = std::max(table_.came_in_since + context_.config.pair.address_move, table_.came_in_at);
     if (proven_at() >= table_.came_in_since) return EndTrial(/*has_passed=*/true);
     if (now > hopeful_at + kTwoRounds * table_.slowdown() + 2 * round_trip) return EndTrial(/*has_passed=*/false);
-    if (draws && may_try) return;
+    if (draws && can_try) return;
     next_trial_at_ = now + kPauseAfterPass;  // It was broken off, and shows nothing.
   }
   const bool is_due = proven_at() < std::max(believed_since_, now - kBetweenTrials) && now >= next_trial_at_;
-  const bool can_try = may_try && HasTrials() && !table_.found().awaits_mate;
   state_ = !is_due || !can_try ? State::kIdle : draws ? State::kOnTrial : State::kAsking;
   if (state_ == State::kOnTrial) table_.came_in_since = now;
 }

@@ -32,11 +32,10 @@ VerificationTag TagOfPortProbes(const Store& store, uint16_t port) {
 
 }  // namespace
 
-void Prober::Ask(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size, size_t largest) {
+void Prober::Ask(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size) {
   PacketBuilder packet(tcb, packet_);
   wire::Writer& writer = packet.WriterFor(wire::ChunkType::kHeartbeat);
-  const size_t padding =
-      full_size ? std::min<size_t>(tcb.max_packet_size(), largest) - writer.size() - HeartbeatInfo::kChunkSize : 0;
+  const size_t padding = full_size ? tcb.max_packet_size() - writer.size() - HeartbeatInfo::kChunkSize : 0;
   const Epoch epoch = SideOf(config_, route.local) == config_.side ? kEpochOfProbes : kEpochOfProbesFromMatesAddress;
   HeartbeatInfo{epoch, route.local, route.remote, now, padding}.WriteChunk(writer, store.secret(), tcb.identity);
   send_({.route = route, .packet = packet.Seal(), .dscp = tcb.group.dscp});

@@ -67,10 +67,10 @@ TEST_P(BehindAWall, PairIsProtectedThoughThePathToThePeerIsNarrowToo) {
   ExpectSteadily(true);
 }
 
-// Only one of them has searched the path, and the others have had nothing to send since.
-TEST_P(BehindAWall, PairIsProtectedThoughOnlySomeAssociationsHaveTakenUpTheNarrowPathsMtu) {
+// Several rounds leave before the first has failed. No full-size answer ever comes to clear what they seem to show.
+TEST_P(BehindAWall, FirstRoundsOnANarrowPathDoNoWorseThanTheMates) {
   Form(0);
-  SetFilter([](const ProbedPair::Probe& probe) { return probe.size <= sctp::PacketSizeFor(1400); });
+  SetFilter([](const ProbedPair::Probe& probe) { return !probe.is_full_size; });
   site_->AddPeer(Other(GetParam()));
   for (int more = 0; more < 3; ++more) site_->AddAssociation(Other(GetParam()));
   site_->Run(500ms);

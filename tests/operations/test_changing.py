@@ -129,3 +129,13 @@ def test_pairs_key_changes_in_three_steps_and_none_can_be_skipped(site):
     assert site.a.ask("switchover")["epoch"] == 2
     assert ids(site.a.ask("associations")) == ids(before)
     assert "key" in reload(site.b, old, old, expect=1)["error"]
+
+
+def test_switchover_does_not_wait_for_a_flaw_that_allows_it(site):
+    site.a.host.shell(
+        "nft 'table ip deaf { chain rules { type filter hook input priority 0; udp dport 9899 drop; }; }'"
+    )
+    eventually(lambda: site.a.status()["all_flaws"] == ["primary-port"])
+    site.a.ask("switchover")
+    log = (site.folder / "log").read_text()
+    assert "/switchover was asked for" in log and "/try-standby" not in log

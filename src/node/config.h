@@ -16,6 +16,10 @@ struct Config {
   size_t wal_window = 8 * kMiB;
   // Steps are counted as well as bytes, because one that finds nothing to restate still takes time.
   int snapshot_steps_per_turn = 8192;
+  unsigned shards = 1;
+  // Forks them in every turn. Off because under a light load that costs time and gains none. Turn it on to test their
+  // threads without a heavy load. See journal/shards.md.
+  bool always_forks = false;
   std::string pair_name;  // by which an application tells this pair from another
 };
 

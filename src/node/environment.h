@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "base/event_log.h"
@@ -16,7 +18,7 @@
 namespace hitless::node {
 
 // Everything that a node does to the world: Linux in production, a model in the simulator.
-// No call blocks or calls back into the node, and bytes are copied before it returns.
+// No call but RunTogether blocks or calls back into the node, and bytes are copied before it returns.
 class Environment : public EventLog, public Random {
  public:
   // To a peer, from route.local. Packets between the same two SCTP ports and addresses leave in order.
@@ -69,6 +71,12 @@ class Environment : public EventLog, public Random {
 
   // For the machine's spool::Shelf, which carries out orders in turn. Node::OnSpoolReport follows each.
   virtual void OrderSpool(spool::Order order) = 0;
+
+  // Calls `task` once with each number below `tasks`, in any order or at the same time, and returns when all calls
+  // have. Task 0 runs on the caller's thread, and it alone may use the environment.
+  virtual void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
+    for (size_t number = 0; number < tasks; ++number) task(number);
+  }
 
   // Destroys `garbage` where that holds up nothing: freeing gigabytes would look like a pause to the mate.
   virtual void Dispose(std::shared_ptr<void> garbage) = 0;

@@ -40,6 +40,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
     feed_.AskForReceipt();
   }
   bool is_restating() const { return snapshot_.has_value(); }
+  bool Awaits(const sctp::Tcb& tcb) const { return snapshot_ && snapshot_->associations.Awaits(tcb); }
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(AwakeTime awake);
 

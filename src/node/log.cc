@@ -63,6 +63,10 @@ void Log::HandOut() {
   encoded_.Pop(encoded_.size());
 }
 
+bool Log::IsAwaitedBySnapshot(const sctp::Tcb& tcb) const {
+  return std::ranges::any_of(followers_, [&](const Follower* follower) { return follower->Awaits(tcb); });
+}
+
 void Log::OnReleased(replication::LogIndex index) {
   released_ = std::max(released_, index);
   while (HasUnreplicatedCommitThrough(index)) unreplicated_commits_.pop_front();

@@ -26,6 +26,8 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void RecordNoOp();
   // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
   [[nodiscard]] bool Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier);
+  // Whether some follower must be given the association's next fact through Record.
+  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const;
   // What another primary has said of later indexes no longer holds.
   void BeginEpoch() { released_ = std::min(released_, latest_); }
 

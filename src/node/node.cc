@@ -253,8 +253,14 @@ bool Node::StepMembership() {
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
   if (!primary()) return server_.Flush(now);
-  // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
-  return std::min({primary()->ingress().ProcessQueued(), server_.Flush(now), primary()->FlushEngine()});
+  // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
+  // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
+  const Instant input = primary()->ingress().ProcessQueued();
+  if (!primary()->engine().deals()) return std::min({input, server_.Flush(now), primary()->FlushEngine()});
+  const Instant deadline = std::min({input, primary()->FlushEngine(), server_.Flush(now)});
+  if (!primary()->engine().has_dealt()) return deadline;
+  primary()->engine().Settle();
+  return now;
 }
 
 pair::Progress Node::GatherProgress() const {

@@ -64,7 +64,8 @@ Primary::Primary(Context& context, LocalLog& local, Standby::Legacy legacy)
   }
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_, legacy));
+                  StartupFor(term_.reason, context_, legacy), &shards_);
+  engine_->SetDealing(shards_.ShouldFork());
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   engine_->SetMayBeRevived(durability_.lacks_witness());
   ingress_.emplace(context_, replica.associations, *engine_, egress_, std::move(legacy.packets),
@@ -157,8 +158,11 @@ Instant Primary::FlushEngine() {
   context_.load.OnEngineWait(engine_->output_wait());
   engine_->SetWastedMemory(context_.load.host().wasted_memory);
   engine_->OnInputWait(context_.watch.now(), InputWait());
-  if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
+  engine_->SetDealing(shards_.ShouldFork());
   const Pace& pace = context_.load.pace();
+  const bool is_long_shut = gate_.shut_for(context_.watch.now()) >= kLongShut;
+  if (is_long_shut || !pace.runs_engine) engine_->Settle();
+  if (is_long_shut) return context_.watch.now() + kLongShut / 100;
   const bool holds_back = engine_->throttles() || pace.requests == Pace::Requests::kOneReadNowAndThen;
   overload_.Note(context_.watch.awake(), holds_back ? std::optional(context_.load.bottleneck()) : std::nullopt,
                  context_.environment);
@@ -167,6 +171,7 @@ Instant Primary::FlushEngine() {
 }
 
 Instant Primary::EndTurn() {
+  HITLESS_ASSERT(!engine_->has_dealt());  // A commit and its sends are in one batch.
   if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.MatchWalToRules();
   DropDismissedMate();
@@ -231,6 +236,7 @@ bool Primary::Release() {
 }
 
 Primary::HandedOver Primary::HandOver() {
+  HITLESS_ASSERT(!engine_->has_dealt());
   if (engine_->PollIrrevocableEnd()) local_.DemandWitness(log_.latest());
   durability_.TellMateOfDisk();
   if (mate_) mate_->HandOver();

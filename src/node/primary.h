@@ -5,6 +5,7 @@
 #include "node/durability.h"
 #include "node/ingress.h"
 #include "node/overload_log.h"
+#include "node/shards.h"
 #include "replication/barrier.h"
 #include "replication/catch_up_pace.h"
 
@@ -78,9 +79,7 @@ class Primary final : private sctp::PacketSink {
   }
   GateMark MarkTurn() override { return gate_.Mark(); }
   void SendWith(GateMark turn, const sctp::Datagram& datagram) override {
-    if (datagram.perishable)
-      return gate_.HoldWith(turn, replication::PerishableToPeer{{datagram}, context_.watch.now()});
-    gate_.HoldWith(turn, replication::ToPeer{datagram});
+    gate_.HoldWith(turn, replication::OutputOf(datagram, context_.watch.now()));
   }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
@@ -113,6 +112,7 @@ class Primary final : private sctp::PacketSink {
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;
   Egress egress_{context_, term_.epoch, mate_};
+  Shards shards_{context_, log_, gate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   OverloadLog overload_;

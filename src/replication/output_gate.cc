@@ -6,9 +6,14 @@ namespace hitless::replication {
 
 void OutputGate::Hold(const Output& output) { AppendRecord(open_, output); }
 
+void OutputGate::HoldAll(ByteBuffer& outputs) {
+  Append(open_, outputs);
+  outputs.clear();
+}
+
 GateMark OutputGate::Mark() {
   marked_ = true;
-  return {passed_.value + turns_.size() + 1};
+  return open_turn();
 }
 
 void OutputGate::HoldWith(GateMark mark, const Output& output) {

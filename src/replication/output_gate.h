@@ -35,6 +35,10 @@ struct PerishableToPeer {
 
 using Output = std::variant<ToPeer, ToApplication, PerishableToPeer>;
 
+inline Output OutputOf(const sctp::Datagram& datagram, Instant now) {
+  return datagram.perishable ? Output(PerishableToPeer{{datagram}, now}) : ToPeer{datagram};
+}
+
 // Holds each output until the followers have the facts that it reveals: the one rule of the design.
 //
 // Nobody works out which facts those are. A turn's output waits for every fact up to the end of that turn, unless it
@@ -43,8 +47,11 @@ class OutputGate {
  public:
   // Copies the output's bytes.
   void Hold(const Output& output);
+  // Takes outputs that are encoded as records, and leaves the buffer empty.
+  void HoldAll(ByteBuffer& outputs);
   // Stands in the queue for output that is too large to keep here. Its maker sends it once the mark has passed.
   GateMark Mark();
+  GateMark open_turn() const { return {passed_.value + turns_.size() + 1}; }  // what that would return
   // For output that reveals nothing of any turn after that of `mark`. It leaves with that turn, or as soon as possible.
   void HoldWith(GateMark mark, const Output& output);
   GateMark passed() const { return passed_; }

@@ -1,6 +1,6 @@
 #include "sctp/dispatcher.h"
 
-#include "sctp/multihoming/round_trip_samples.h"
+#include "sctp/multihoming/learning.h"
 #include "sctp/packets/out_of_the_blue.h"
 #include "sctp/types/addresses.h"
 
@@ -9,17 +9,6 @@ namespace hitless::sctp {
 using wire::ChunkType;
 
 namespace {
-
-bool IsLoneHeartbeat(const wire::Chunks& chunks) {
-  return chunks.has_just_one() && chunks.front().type() == ChunkType::kHeartbeat;
-}
-
-// A peer answers to any of our addresses. It shows that it has confirmed one, or is about to, only by what it sends
-// there unasked, or in the handshake: nothing is left of a packet that held only a COOKIE ECHO.
-bool ShowsAddressInUse(const wire::Chunks& chunks) {
-  return chunks.empty() || chunks.Find(ChunkType::kData) || chunks.Find(ChunkType::kHeartbeat) ||
-         chunks.Find(ChunkType::kCookieAck);
-}
 
 constexpr size_t kQuotedHeaderSize = 8;  // All that ICMP must quote (RFC 792): the ports and the tag.
 
@@ -57,6 +46,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
     return context_.NoteMalformed("a malformed packet", datagram.route);
   }
   Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
+  if (association_table_.deals() && DealOrSettle(datagram, incoming)) return;
   const ChunkType first = incoming.chunks.front().type();
   if (first == ChunkType::kInit || first == ChunkType::kCookieEcho) context_.work += work::kSignature;
   if (first == ChunkType::kInit) {
@@ -66,6 +56,20 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   }
   Dispatch(incoming);
   if (first == ChunkType::kShutdownComplete) RetryEarlyInits();
+}
+
+// A packet that the loop reads itself must not overtake what has been dealt to any association that it may change.
+bool Dispatcher::DealOrSettle(const Datagram& datagram, const Incoming& incoming) {
+  const wire::Chunk first = incoming.chunks.front();
+  const bool opens = first.type() == ChunkType::kInit || first.type() == ChunkType::kCookieEcho;
+  const Tcb* const tcb = opens ? nullptr : FindByTag(incoming);
+  if (tcb && tcb->is_up()) {
+    NoteSender(*tcb, incoming);
+    if (association_table_.Deal(*tcb, datagram, incoming)) return true;
+  }
+  const bool ends = first.type() == ChunkType::kAbort || first.type() == ChunkType::kShutdownComplete;
+  if (tcb ? association_table_.MayHaveDealt(tcb->id) : opens || ends) association_table_.Settle();
+  return false;
 }
 
 // RFC 9260, 10: ICMP5, ICMP6 and ICMP8. Anybody can send ICMP, so what it quotes must bear the tag.
@@ -101,32 +105,26 @@ void Dispatcher::Dispatch(Incoming& incoming) {
     const Tcb* const tcb = Contain(incoming, [&] { return acceptor_.OnCookieEcho(incoming); });
     incoming.chunks = incoming.chunks.without_front();
     if (!tcb) return;
-    CookieAckTurnOf(*tcb) = context_.sink.MarkTurn();
-    return Deliver(*tcb, incoming);
+    association_table_.OnCookieAcknowledged(*tcb);
+    return DeliverRest(*tcb, incoming);
   }
 
-  const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
-  if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
-  if (association_table_.TakePredicted(*tcb, incoming)) return;
+  const Tcb* const tcb = FindByTag(incoming);
+  if (!tcb) return OnUnknownTag(incoming);
   if (tcb->is_up()) {
-    // Not for one behind a cookie, which may bear the time of an INIT's timeout.
-    if (IsLoneHeartbeat(incoming.chunks)) {
-      const Association* const association = association_table_.Find(tcb->id);
-      GiveRoundTripSamples(context_, *tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
-                           CookieAckTurnOf(*tcb));
-    }
-    return Deliver(*tcb, incoming);
+    NoteSender(*tcb, incoming);
+    return association_table_.OnPacket(*tcb, incoming);
   }
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
-  if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
+  if (first == ChunkType::kHeartbeat) LearnFrom(context_, *tcb, incoming);
   if (incoming.arrival == Arrival::kAnsweredByStandby) return;
-  if (Contain(incoming, [&] { return initiator_.OnPacket(*tcb, incoming); })) Deliver(*tcb, incoming);
+  if (Contain(incoming, [&] { return initiator_.OnPacket(*tcb, incoming); })) DeliverRest(*tcb, incoming);
 }
 
 void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   // With quick failover, usrsctp sends a heartbeat behind a repeated COOKIE ECHO. It can overtake, since cookies have a
   // queue of their own, and an ABORT would end the attempt just as we accept it.
-  if (IsLoneHeartbeat(incoming.chunks) && acceptor_.MayBeOpening(incoming)) return;
+  if (incoming.is_lone_heartbeat() && acceptor_.MayBeOpening(incoming)) return;
 
   const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint(), incoming.header.tag);
   const wire::Chunk chunk = incoming.chunks.front();
@@ -153,36 +151,18 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   }
 }
 
-void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
-  const bool repeat = IsFirstProbe(tcb, incoming);
-  LearnFrom(tcb, incoming);
-  for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
-    if (const Outcome outcome = association_table_.OnPacket(tcb, incoming))
-      return association_table_.Close(tcb, *outcome);
-  }
+const Tcb* Dispatcher::FindByTag(const Incoming& incoming) const {
+  const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
+  return tcb && tcb->identity.transport == incoming.route.transport ? tcb : nullptr;
 }
 
-// Such a heartbeat is answered twice. If the answer were lost we could not tell, and until its next probe, which can be
-// a minute away, the peer would not obey Set-Primary.
-bool Dispatcher::IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const {
-  if (!tcb.steering.offered || !IsLoneHeartbeat(incoming.chunks)) return false;
-  const auto side = SideOf(context_.config, incoming.route.local);
-  return side && !tcb.steering.HasReached(*side);
+void Dispatcher::NoteSender(const Tcb& tcb, const Incoming& incoming) {
+  if (tcb.addresses.IndexOf(incoming.route.remote)) evidence_ = Evidence::kPeer;
 }
 
-void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {
-  const Route& route = incoming.route;
-  if (!tcb.addresses.IndexOf(route.remote)) return;
-  // RFC 6951, 5.4: only now that the tag has been checked. A replayed packet may be from before the port changed.
-  if (tcb.UdpPortOf(route.local, route.remote) != route.remote_udp_port && !incoming.replayed()) {
-    context_.recorder.Record(AddressesChanged{tcb.id, tcb.WithUdpPortOf(route)});
-  }
-  const auto side = SideOf(context_.config, route.local);
-  if (side && !tcb.steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks)) {
-    Steering steering = tcb.steering;
-    steering.sides_reached |= 1 << Index(*side);
-    context_.recorder.Record(SteeringChanged{tcb.id, steering});
-  }
+void Dispatcher::DeliverRest(const Tcb& tcb, const Incoming& incoming) {
+  NoteSender(tcb, incoming);
+  association_table_.OnRestOfPacket(tcb, incoming);
 }
 
 }  // namespace hitless::sctp

@@ -16,6 +16,7 @@ class Dispatcher {
         acceptor_(context, association_table) {}
 
   void OnPacket(const Datagram& datagram, Arrival arrival);
+  Evidence PollEvidence() { return std::exchange(evidence_, Evidence::kNone); }  // of that packet
   void OnProtocolUnreachable(const Datagram& quoted);
 
  private:
@@ -24,19 +25,18 @@ class Dispatcher {
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
   void OnRejected(const Tcb& tcb, const Route& route, const Ending& ending);
-  void Deliver(const Tcb& tcb, const Incoming& incoming);
-  bool IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const;
-  void LearnFrom(const Tcb& tcb, const Incoming& incoming);
-  GateMark& CookieAckTurnOf(const Tcb& tcb) { return cookie_ack_turns_[tcb.id.value % cookie_ack_turns_.size()]; }
+  // Returns whether the packet has been dealt to a shard.
+  bool DealOrSettle(const Datagram& datagram, const Incoming& incoming);
+  const Tcb* FindByTag(const Incoming& incoming) const;
+  void NoteSender(const Tcb& tcb, const Incoming& incoming);
+  void DeliverRest(const Tcb& tcb, const Incoming& incoming);
 
   Context& context_;
   AssociationTable& association_table_;
   Initiator& initiator_;
   Acceptor acceptor_;
   EarlyInits early_inits_;
-  // Of the latest COOKIE ACK of the associations whose ids fall on each. Another's is later, and so errs on the safe
-  // side.
-  std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);
+  Evidence evidence_ = Evidence::kNone;
 };
 
 }  // namespace hitless::sctp

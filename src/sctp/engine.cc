@@ -5,7 +5,6 @@
 #include "sctp/containers/prefetch.h"
 #include "sctp/dispatcher.h"
 #include "sctp/handshake/order_desk.h"
-#include "sctp/multihoming/mtu_probes.h"
 #include "sctp/sweeps/invitation_sweep.h"
 #include "sctp/sweeps/peer_sweep.h"
 #include "sctp/sweeps/takeover_sweep.h"
@@ -13,39 +12,25 @@
 
 namespace hitless::sctp {
 
-namespace {
-
-// The store and the log are everybody's, so no fault in them can be contained.
-class UncontainedRecorder : public Recorder {
- public:
-  explicit UncontainedRecorder(Recorder& recorder) : recorder_(recorder) {}
-
-  void Record(const Fact& fact) override {
-    const AssertionsThrow never(false);
-    recorder_.Record(fact);
-  }
-
- private:
-  Recorder& recorder_;
-};
-
-}  // namespace
-
 struct Engine::Parts {
-  const Tcb* FindIfUp(AssociationId id) const {
+  // As it is after all that has been dealt.
+  const Tcb* FindIfUp(AssociationId id) {
+    association_table.Settle();
     const Tcb* const tcb = context.store.table().Find(id);
     return tcb && tcb->is_up() ? tcb : nullptr;
   }
 
   void OnMatesAddressMoved(Instant now) {
-    context.now = context.mates_address_moved_at = now;
-    context.first_id_since_move = context.store.next_id();
-    ++context.changes;
+    common.now = common.mates_address_moved_at = now;
+    common.first_id_since_move = common.store.next_id();
+    ++common.changes;
     invitation_sweep.Begin();
   }
 
-  Context context;
-  AssociationTable association_table{context, [this](AssociationId id) { dialer.OnClosed(id); }};
+  Common common;
+  Outlets outlets;
+  AssociationTable association_table{common, outlets, [this](AssociationId id) { dialer.OnClosed(id); }};
+  Context& context = association_table.context();
   Initiator initiator{context, association_table};
   Dialer dialer{context, initiator};
   OrderDesk orders{context, association_table, initiator, dialer};
@@ -56,14 +41,14 @@ struct Engine::Parts {
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
-               EventLog& log, Counters& counters, Instant now, const Startup& startup)
-    : recorder_(std::make_unique<UncontainedRecorder>(recorder)),
-      parts_(new Parts{{config, store, *recorder_, sink, random, log, counters, epoch, startup, now, now}}) {}
+               EventLog& log, Counters& counters, Instant now, const Startup& startup, ShardHost* host)
+    : parts_(
+          new Parts{{config, store, epoch, startup, now, now}, {store, recorder, sink, random, log, counters, host}}) {}
 
 Engine::~Engine() = default;
 
 void Engine::Expect(std::span<const Datagram> datagrams) const {
-  const TcbTable& table = parts_->context.store.table();
+  const TcbTable& table = parts_->common.store.table();
   absl::InlinedVector<uint64_t, kLookAhead> keys;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
@@ -71,41 +56,34 @@ void Engine::Expect(std::span<const Datagram> datagrams) const {
     table.ExpectKey(keys.emplace_back(incoming.identity().key()));
   }
   LookAhead<const Tcb> tcbs;
-  for (const uint64_t key : keys) {
-    if (const Tcb* const tcb = table.FindByKey(key); tcbs.Add(tcb)) tcb->PrefetchForPacket();
-  }
+  for (const uint64_t key : keys) tcbs.Add(table.FindByKey(key));
   parts_->association_table.ExpectPackets(tcbs);
 }
 
 void Engine::Expect(std::span<const AssociationId> ids) const { parts_->association_table.ExpectSends(ids); }
 
 Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
-  parts_->context.now = now;
+  parts_->common.now = now;
   parts_->dispatcher.OnPacket(datagram, arrival);
-  return std::exchange(parts_->context.evidence, Evidence::kNone);
+  return parts_->dispatcher.PollEvidence();
 }
 
 void Engine::OnProtocolUnreachable(Instant now, const Datagram& quoted) {
-  parts_->context.now = now;
+  parts_->common.now = now;
+  Settle();
   parts_->dispatcher.OnProtocolUnreachable(quoted);
 }
 
-void Engine::Send(AssociationId id, sctp::Send send) {
-  const Tcb* const tcb = parts_->FindIfUp(id);
-  HITLESS_ASSERT(tcb != nullptr);
-  ++parts_->context.counters.messages_sent;
-  MtuProbes(parts_->context, *tcb).FitFragments(send.message.payload.size());
-  parts_->context.recorder.Record(SendQueued{id, std::move(send)});
-  parts_->association_table.OnSendQueued(*tcb);
-}
+void Engine::Send(AssociationId id, sctp::Send send) { parts_->association_table.Send(id, std::move(send)); }
 
 Answer Engine::Take(const std::string& application, const Order& order) {
   HITLESS_ASSERT(order.IsValid());
+  Settle();
   return parts_->orders.Take(application, order);
 }
 
 void Engine::SkipIdsTo(AssociationId next) {
-  parts_->context.recorder.Record(Founded{parts_->context.store.secret(), next});
+  parts_->context.recorder.Record(Founded{parts_->common.store.secret(), next});
 }
 
 void Engine::Shutdown(AssociationId id) {
@@ -126,7 +104,10 @@ void Engine::AbortInDoubt(AssociationId id) {
   }
 }
 
-bool Engine::has_narrow_windows() const { return parts_->context.narrow_windows > 0; }
+bool Engine::has_narrow_windows() const {
+  return absl::c_any_of(parts_->association_table.shards(),
+                        [](const auto& shard) { return shard->context().narrow_windows > 0; });
+}
 
 void Engine::OnWindowOpened(AssociationId id) {
   if (!has_narrow_windows()) return;
@@ -136,76 +117,95 @@ void Engine::OnWindowOpened(AssociationId id) {
 }
 
 Instant Engine::Flush(Instant now, Duration linger) {
-  parts_->context.now = now;
+  parts_->common.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
-  const Instant associations = parts_->association_table.Flush(std::max(linger, parts_->context.throttle.sack_delay()));
+  const Instant associations = parts_->association_table.Flush(std::max(linger, parts_->common.throttle.sack_delay()));
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
 }
 
-void Engine::OnInputWait(Instant now, Duration wait) { parts_->context.throttle.OnWait(now, wait); }
+void Engine::SetDealing(bool deals) { parts_->association_table.SetDealing(deals); }
 
-void Engine::OnLateness(Instant now, Duration lateness) {
-  parts_->context.lateness.Note(now, lateness + output_wait());
+bool Engine::deals() const { return parts_->association_table.deals(); }
+
+bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
+
+void Engine::Settle() { parts_->association_table.Settle(); }
+
+void Engine::OnInputWait(Instant now, Duration wait) { parts_->common.throttle.OnWait(now, wait); }
+
+void Engine::OnLateness(Instant now, Duration lateness) { parts_->common.lateness.Note(now, lateness + output_wait()); }
+
+Duration Engine::output_wait() const {
+  Duration longest{};
+  for (const auto& shard : parts_->association_table.shards()) longest = std::max(longest, shard->output_wait());
+  return longest;
 }
 
-Duration Engine::output_wait() const { return parts_->association_table.output_wait(); }
+uint64_t Engine::peers_with_shut_windows() const {
+  uint64_t peers = 0;
+  for (const auto& shard : parts_->association_table.shards()) peers |= shard->context().shut_windows.peers();
+  return peers;
+}
 
-uint64_t Engine::peers_with_shut_windows() const { return parts_->context.shut_windows.peers(); }
+bool Engine::is_overdrawn() const { return parts_->common.memory.is_overdrawn(); }
 
-bool Engine::is_overdrawn() const { return parts_->context.memory.is_overdrawn(); }
+void Engine::SetWastedMemory(size_t bytes) { parts_->common.memory.SetWasted(bytes); }
 
-void Engine::SetWastedMemory(size_t bytes) { parts_->context.memory.SetWasted(bytes); }
+bool Engine::throttles() const { return parts_->common.throttle.limits(); }
 
-bool Engine::throttles() const { return parts_->context.throttle.limits(); }
-
-void Engine::ExtendSackDelay(Duration extra) { parts_->context.extra_sack_delay = extra; }
+void Engine::ExtendSackDelay(Duration extra) { parts_->common.extra_sack_delay = extra; }
 
 void Engine::Reconfigure(Instant now) {
-  parts_->context.now = now;
-  ++parts_->context.changes;
+  parts_->common.now = now;
+  ++parts_->common.changes;
   parts_->dialer.OnReconfigured();
   parts_->peer_sweep.Begin();
 }
 
 std::optional<std::string> Engine::Give(Instant now, Directive directive, const Selector& whom) {
-  parts_->context.now = now;
+  parts_->common.now = now;
+  Settle();
   if (directive == Directive::kUnblock) parts_->dialer.OnReconfigured();
   return parts_->peer_sweep.Give(directive, whom);
 }
 
-Duration Engine::work() const { return parts_->context.work; }
+Duration Engine::work() const {
+  Duration work{};
+  for (const auto& shard : parts_->association_table.shards()) work += shard->context().work;
+  return work;
+}
 
-bool Engine::condemned() const { return parts_->context.condemned; }
+bool Engine::condemned() const { return parts_->common.condemned; }
 
-void Engine::SetFollowersAreCurrent(bool are_current) { parts_->context.followers_are_current = are_current; }
+void Engine::SetFollowersAreCurrent(bool are_current) { parts_->common.followers_are_current = are_current; }
 
-void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
+void Engine::SetHasStandby(bool has_standby) { parts_->common.has_standby = has_standby; }
 
-void Engine::SetMayBeRevived(bool may) { parts_->context.may_be_revived = may; }
+void Engine::SetMayBeRevived(bool may) { parts_->common.may_be_revived = may; }
 
-bool Engine::PollIrrevocableEnd() { return std::exchange(parts_->context.has_irrevocable_end, false); }
+bool Engine::PollIrrevocableEnd() { return std::exchange(parts_->common.has_irrevocable_end, false); }
 
 void Engine::SetMateServes(Instant now, bool serves) {
-  Context& context = parts_->context;
-  if (serves == (context.mate_serves_since != kNever)) return;
-  context.mate_serves_since = serves ? now : kNever;
-  if (!serves) context.mate_left_at = now;
+  Common& common = parts_->common;
+  if (serves == (common.mate_serves_since != kNever)) return;
+  common.mate_serves_since = serves ? now : kNever;
+  if (!serves) common.mate_left_at = now;
   parts_->OnMatesAddressMoved(now);
 }
 
 void Engine::SetHoldsMatesAddress(Instant now, bool holds) {
-  Context& context = parts_->context;
-  const bool changed = std::exchange(context.holds_mates_address, holds) != holds;
-  if (changed && context.mate_serves_since == kNever) parts_->OnMatesAddressMoved(now);
+  Common& common = parts_->common;
+  const bool changed = std::exchange(common.holds_mates_address, holds) != holds;
+  if (changed && common.mate_serves_since == kNever) parts_->OnMatesAddressMoved(now);
 }
 
-void Engine::SetUnrivalledUntil(Instant until) { parts_->context.unrivalled_until = until; }
+void Engine::SetUnrivalledUntil(Instant until) { parts_->common.unrivalled_until = until; }
 
 std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {
-  const TcbTable& table = parts_->context.store.table();
+  const TcbTable& table = parts_->common.store.table();
   std::vector<AssociationStatus> described;
   for (const Tcb* tcb = table.After(after); tcb && described.size() < limit; tcb = table.After(tcb->id)) {
     const Association* const association = parts_->association_table.Find(tcb->id);

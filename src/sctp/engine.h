@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "sctp/context/status.h"
+#include "sctp/shards/shard_host.h"
 #include "sctp/state/store.h"
 #include "sctp/types/counters.h"
 #include "sctp/types/evidence.h"
@@ -19,9 +20,9 @@ namespace hitless::sctp {
 // every fact of that turn. None of these may be called from inside a call to the store's User.
 class Engine {
  public:
-  // `epoch` must be higher than that of any earlier engine on this store.
+  // `epoch` must be higher than that of any earlier engine on this store. Without a `host` it has one shard.
   Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
-         EventLog& log, Counters& counters, Instant now, const Startup& startup = {});
+         EventLog& log, Counters& counters, Instant now, const Startup& startup = {}, ShardHost* host = nullptr);
   ~Engine();
 
   // Hints of what is about to be asked of it, which make that faster.
@@ -51,6 +52,13 @@ class Engine {
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
   // An association's output waits for `linger`, so that more of it shares a packet.
   Instant Flush(Instant now, Duration linger = {});
+
+  // While it deals, OnPacket and Send only leave their work with the shards, which do it side by side in the next Flush
+  // or Settle. Until then the store does not show it. A turn must not end before one of those.
+  void SetDealing(bool deals);
+  bool deals() const;  // never with one shard
+  bool has_dealt() const;
+  void Settle();
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.
   void Reconfigure(Instant now);
@@ -95,7 +103,6 @@ class Engine {
 
  private:
   struct Parts;
-  std::unique_ptr<Recorder> recorder_;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -79,6 +79,8 @@ def test_keys_in_which_the_two_machines_may_differ_meanwhile(site):
         "run_dir": "other-run",
         "io_threads": 3,
         "packet_rings": True,
+        "state_threads": 5,
+        "always_parallel": True,
         "realtime_priority": 0,
         "log_format": "json",
         "ports.sctp_udp": 9900,

@@ -66,7 +66,7 @@ class Throttling : public ::testing::Test {
 
   void Serve(Flow& flow) {
     ++flow.delivered;
-    const size_t window = throttle_.Offer({*flow.peer, flow.id, kMessage});
+    const size_t window = Offer({*flow.peer, flow.id, kMessage});
     sacks_.push_back({&flow, now_ + flow.distance + throttle_.sack_delay(), window});
   }
 
@@ -78,7 +78,14 @@ class Throttling : public ::testing::Test {
 
   Instant now_ = Instant() + 1h;
   size_t capacity_ = 100;
+  size_t Offer(const Throttle::Sack& sack) {
+    const size_t offer = throttle_.Offer(sack, part_);
+    throttle_.Join(part_);
+    return offer;
+  }
+
   Throttle throttle_;
+  Throttle::Part part_;
   std::deque<PeerAccount> peers_;
   std::deque<Flow> flows_;
   std::deque<Message> queue_;
@@ -144,7 +151,7 @@ TEST_F(Throttling, BacklogOfOneDistantPeerDrainsAtFullSpeedOnceTheOthersAreQuiet
 TEST_F(Throttling, PeerThatLeavesOurDataUnansweredIsOfferedMoreUntilItAnswers) {
   AddPeer(2000, 0.25);
   Run(2s);
-  const auto offer = [&](uint64_t tsn) { return throttle_.Offer({peers_.front(), flows_.front().id, 0, Tsn{tsn}}); };
+  const auto offer = [&](uint64_t tsn) { return Offer({peers_.front(), flows_.front().id, 0, Tsn{tsn}}); };
   EXPECT_LT(offer(1), 2 * kKiB);
   for (int sack = 0; sack < 3; ++sack) offer(1);
   EXPECT_GT(offer(1), 8 * kKiB);

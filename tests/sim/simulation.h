@@ -8,6 +8,7 @@ struct Options {
   std::optional<Class> kind;  // otherwise the seed chooses
   Defect defect = Defect::kNone;
   bool trace = false;
+  bool shards = false;
 };
 
 struct Outcome {

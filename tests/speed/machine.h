@@ -7,6 +7,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "host/loop/shard_threads.h"
 #include "node/node.h"
 #include "peers.h"
 
@@ -14,16 +15,16 @@ namespace hitless::speed {
 
 inline IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
 
-// To the `index`th of those that the process was started on.
-inline void MoveToCore(size_t index) {
+// To the `index`th of those that the process was started on, and to those after it up to `count`.
+inline void MoveToCore(size_t index, int count = 1) {
   static const cpu_set_t kAllowed = [] {
     cpu_set_t allowed;
     sched_getaffinity(0, sizeof allowed, &allowed);
     return allowed;
   }();
   cpu_set_t one{};
-  for (size_t core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &kAllowed) && index-- == 0) CPU_SET(core, &one);
+  for (size_t core = 0, seen = 0; core < CPU_SETSIZE && CPU_COUNT(&one) < count; ++core) {
+    if (CPU_ISSET(core, &kAllowed) && seen++ >= index) CPU_SET(core, &one);
   }
   HITLESS_ASSERT(sched_setaffinity(0, sizeof one, &one) == 0);
 }
@@ -36,6 +37,7 @@ class Machine final : node::Environment {
 
   struct Surroundings {
     bool spread = false;  // each thread has a core
+    unsigned shards = 1;
     Instant now;
     pair::Reading arbiter{.arbiter = 1};
     std::array<Machine*, 2> machines;
@@ -46,10 +48,12 @@ class Machine final : node::Environment {
       : side_(side),
         surroundings_(surroundings),
         generator_(Index(side)),
-        node_({.pair = {.side = side},
+        node_({.pair = {.side = side, .wal_always = true},
                .sctp = {.side = side,
                         .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
                         .listeners = {{.port = kServicePort, .application = "bench"}}},
+               .shards = surroundings.shards,
+               .always_forks = true,
                .pair_name = "bench"},
               *this, surroundings.now) {
     surroundings.machines[Index(side)] = this;
@@ -81,9 +85,9 @@ class Machine final : node::Environment {
   static constexpr size_t kPacketsPerRead = 32;
   static constexpr size_t kBytesPerRead = 64 * kKiB;
 
-  static Duration ThreadTime() {
+  static Duration Time() {
     timespec time;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1s + time.tv_nsec * 1ns;
   }
 
@@ -95,6 +99,8 @@ class Machine final : node::Environment {
   }
 
   void Run() {
+    if (surroundings_.spread && surroundings_.shards > 1) MoveToCore(3, surroundings_.shards);
+    shard_threads_.emplace(surroundings_.shards - 1);
     if (surroundings_.spread) MoveToCore(1 + Index(side_));
     for (Await(go_); !stopping_; Await(go_)) {
       Work(surroundings_.now);
@@ -104,9 +110,9 @@ class Machine final : node::Environment {
 
   void Work(Instant now) {
     for (const auto& news : std::exchange(news_, {})) news(now);
-    Instant began(ThreadTime());
+    Instant began(Time());
     const auto end = [&](Phase phase) {
-      const Instant ended(ThreadTime());
+      const Instant ended(Time());
       spent[phase] += ended - std::exchange(began, ended);
     };
     link_bytes += from_mate_.size();
@@ -195,6 +201,7 @@ class Machine final : node::Environment {
   void OrderSpool(spool::Order) override {
     news_.push_back([this](Instant now) { node_.OnSpoolReport(now, {}); });
   }
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { shard_threads_->Run(tasks, task); }
   void Dispose(std::shared_ptr<void>) override {}
   size_t Backlog(ConnectionId) override { return 0; }
   transport::Quality Measure(ConnectionId) override { return {}; }
@@ -205,6 +212,7 @@ class Machine final : node::Environment {
   std::vector<std::function<void(Instant)>> news_;
   Bytes from_mate_;
   node::HostLoad load_;
+  std::optional<host::ShardThreads> shard_threads_;
   node::Node node_;
   bool stopping_ = false;
   std::binary_semaphore go_{0};

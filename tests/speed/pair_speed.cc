@@ -23,6 +23,7 @@ struct Settings {
   int turn_us = 500;
   uint64_t seed = 1;
   bool spread = false;
+  unsigned shards = 1;
 };
 
 class Bench {
@@ -103,7 +104,7 @@ class Bench {
   Wire from_peers_;
   Peers peers_{settings_.associations, address_, outbound_, from_peers_};
   Application application_{settings_.associations, inbound_};
-  Machine::Surroundings surroundings_{settings_.spread};
+  Machine::Surroundings surroundings_{settings_.spread, settings_.shards};
   Machine primary_{Side::kA, "primary", surroundings_};
   Machine standby_{Side::kB, "standby", surroundings_};
   uint64_t packets_in_ = 0;
@@ -123,6 +124,8 @@ int main(int argc, char** argv) {
   app.add_option("--turn-us", settings.turn_us, "For how long input gathers between turns");
   app.add_option("--seed", settings.seed);
   app.add_flag("--spread", settings.spread, "Use three cores, so that the nodes have caches of their own");
+  app.add_option("--shards", settings.shards, "With --spread, each after the first needs another core")
+      ->check(CLI::Range(1, 16));
   CLI11_PARSE(app, argc, argv);
   if (settings.spread) hitless::speed::MoveToCore(0);
   hitless::speed::Bench(settings).Run();

@@ -16,17 +16,19 @@
 #include "host/config/settings.h"
 #include "host/kernel/config.h"
 #include "pair/timers.h"
+#include "sctp/shards/shard_host.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr int kMaxIoThreads = 16;
+constexpr unsigned kMostShardsByDefault = 1;
 constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
 
-unsigned DefaultIoThreads() {
+unsigned CountCores() {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), 4) : 4;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 4;
 }
 
 void ReadProcess(Section& file, Config& config) {
@@ -41,9 +43,12 @@ void ReadProcess(Section& file, Config& config) {
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
-  config.io_threads = DefaultIoThreads();
+  config.io_threads = std::min(CountCores(), 4U);
   config.io_threads_given = file.Read("io_threads", config.io_threads, 1, kMaxIoThreads);
   file.Read("packet_rings", config.packet_rings);
+  config.node.shards = std::clamp(CountCores() / 2, 1U, kMostShardsByDefault);
+  config.state_threads_given = file.Read("state_threads", config.node.shards, 1, sctp::ShardHost::kMostShards);
+  file.Read("always_parallel", config.node.always_forks);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
   file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});

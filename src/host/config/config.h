@@ -107,6 +107,7 @@ struct Config {
   std::filesystem::path run_dir = "/run/hitless";
   unsigned io_threads = 1;
   bool io_threads_given = false;
+  bool state_threads_given = false;
   // Saves 3 to 28% of the processor time. Off because those packets then pass by the host's firewall, routing rules and
   // IPsec. Turn it on for high rates directly over IP, on a host that relies on none of those. See
   // journal/packet-rings.md.

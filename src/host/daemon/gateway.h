@@ -8,6 +8,7 @@
 #include "host/kernel/kernel.h"
 #include "host/loop/core_watch.h"
 #include "host/loop/headroom.h"
+#include "host/loop/shard_threads.h"
 #include "host/packets/peer_network.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
@@ -86,6 +87,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
     disk_trials_.Push(room);
   }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { shard_threads_.Run(tasks, task); }
   void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
 
   void OnOpened(Party party, ConnectionId id, std::string identity) override;
@@ -107,6 +109,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
+  ShardThreads shard_threads_{config_.node.shards - 1};
   CoreWatch cores_;
   HugePages huge_pages_;
   size_t wasted_memory_ = 0;

@@ -47,6 +47,8 @@ class Association {
   bool owes_sack_again() const { return takes_data() && receiver_.owes_repeat(); }
   void RepeatSack() { receiver_.RequestSack(); }
   void GiveUpLoan() { receiver_.GiveUpLoan(); }
+  // It has a place in the queue for memory, or may yet condemn the WAL.
+  bool is_tied_to_others() const { return receiver_.borrows() || probation_; }
 
   // Acts on the timers, and sends all that is due.
   Outcome Flush();

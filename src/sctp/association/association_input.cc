@@ -12,7 +12,6 @@ Outcome Association::OnPacket(const Incoming& incoming) {
                   .replies = {context_, tcb_},
                   .rest = incoming.chunks,
                   .from_known_address = tcb_.addresses.IndexOf(incoming.route.remote).has_value()};
-  if (reading.from_known_address) context_.evidence = Evidence::kPeer;
   if (reading.from_known_address && !incoming.chunks.empty()) peer_has_spoken_ = true;
   for (; !reading.rest.empty() && !reading.stopped; reading.rest = reading.rest.without_front()) {
     if (Outcome outcome = OnChunk(reading.rest.front(), reading)) return outcome;

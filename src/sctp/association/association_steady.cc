@@ -25,11 +25,11 @@ void Association::CheckSteady() {
   paths_.CheckSteady();
   upkeep_at_ = UpkeepDeadline();
   steady_since_ = context_.now;
-  changes_seen_ = context_.changes;
+  changes_seen_ = context_.common.changes;
 }
 
 bool Association::IsSteady() const {
-  return paths_.steady() && changes_seen_ == context_.changes &&
+  return paths_.steady() && changes_seen_ == context_.common.changes &&
          context_.now < std::min(upkeep_at_, steady_since_ + kLongestSteady);
 }
 
@@ -48,7 +48,6 @@ bool Association::IsPredicted(const Incoming& incoming) const {
 }
 
 Outcome Association::OnPredictedPacket(const Incoming& incoming) {
-  context_.evidence = Evidence::kPeer;
   peer_has_spoken_ = true;
   wire::Chunks data = incoming.chunks;
   if (const wire::Chunk first = data.front(); first.type() == wire::ChunkType::kSack) {

@@ -23,7 +23,7 @@ class Closer {
 
   void ExpireTimer();
   void Flush(Bundler& bundler);
-  Instant deadline() const { return context_.lateness.Extend(retransmit_at_); }
+  Instant deadline() const { return context_.common.lateness.Extend(retransmit_at_); }
 
  private:
   void Enter(State state);

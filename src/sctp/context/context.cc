@@ -17,6 +17,8 @@ void Context::Complain(std::string_view event, std::string_view what, const Rout
 }
 
 Outcome Context::Accuse(const Tcb& witness, std::string_view testimony) {
+  bool& condemned = exclusive().condemned;
+  std::optional<std::string>& accuser = exclusive().accuser;
   if (condemned) return std::nullopt;
   const std::string peer = witness.peer.ToString();
   condemned = accuser.value_or(peer) != peer || store.accounts().peers_with_associations() == 1;

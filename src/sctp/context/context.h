@@ -1,13 +1,10 @@
 #pragma once
 
 #include "base/event_log.h"
+#include "sctp/context/common.h"
 #include "sctp/context/ending.h"
-#include "sctp/context/lateness.h"
-#include "sctp/context/path_mtus.h"
-#include "sctp/context/receive_memory.h"
-#include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/referrals.h"
 #include "sctp/context/shut_windows.h"
-#include "sctp/context/throttle.h"
 #include "sctp/context/unread_limits.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
@@ -26,6 +23,9 @@ struct Incoming {
   wire::Chunks chunks;  // those not yet dealt with
   Arrival arrival = Arrival::kDirect;
 
+  bool is_lone_heartbeat() const {
+    return chunks.has_just_one() && chunks.front().type() == wire::ChunkType::kHeartbeat;
+  }
   bool replayed() const { return arrival == Arrival::kReplayed; }
   // We may have had this very packet already.
   bool may_be_a_copy() const { return replayed() || arrival == Arrival::kOverheard; }
@@ -34,48 +34,55 @@ struct Incoming {
   Identity identity() const { return {route.transport, header.destination_port, header.source_port, header.tag}; }
 };
 
-// What all parts of the engine share. They read the store, and change it only by recording facts.
+// What the associations of one shard share. They read the store, and change it only by recording facts.
 struct Context {
-  const Config& config;
-  const Store& store;
+  Context(Common& shared, auto& output, Counters& own_counters)
+      : common(shared),
+        recorder(output),
+        sink(output),
+        random(output),
+        log(output),
+        counters(own_counters),
+        common_(shared) {}
+
+  const Common& common;
+  const Config& config = common.config;
+  const Store& store = common.store;
+  const Instant& now = common.now;
+  const Epoch epoch = common.epoch;
+  const Startup& startup = common.startup;
+  const Instant started = common.started;
   Recorder& recorder;
   PacketSink& sink;
   Random& random;
   EventLog& log;
   Counters& counters;
-  Epoch epoch;
-  Startup startup;
-  Instant started;
-  Instant now;
-  Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
-  Instant mate_left_at = started;
-  bool holds_mates_address = false;           // this machine has adopted it, or shadows it
-  Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine
-  AssociationId first_id_since_move{};
-  Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
-  uint32_t changes = 0;               // to the configuration and to the mate's service, which concern every association
-  Bytes packet;                       // the one being built
-  size_t narrow_windows = 0;          // receive windows last advertised as less than half open
-  Throttle throttle;
-  Lateness lateness;
-  Duration extra_sack_delay{};
+  StorePart* part = nullptr;  // while the shard is forked
+  Referrals referrals;
+  Bytes packet;               // the one being built
+  size_t narrow_windows = 0;  // receive windows last advertised as less than half open
+  Duration work{};            // in all; see work.h
+  Throttle::Part throttle;
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
-  std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
-  bool condemned = false;
-  bool has_standby = false;
-  bool followers_are_current = false;  // They can read the facts that version 1 lacks.
-  PathMtus path_mtus{};
-  bool may_be_revived = false;                   // see Engine::SetMayBeRevived
-  bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
-  AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
-  RecentShutdowns shutdowns{started};
-  ShutWindows shut_windows{};
-  ReceiveMemory memory{config, store, startup.limits_may_have_fallen};
+  ShutWindows shut_windows;
   UnreadLimits unread_limits;
-  Duration work{};                      // in all; see work.h
-  Evidence evidence = Evidence::kNone;  // of the packet that is being read
 
-  bool MatesAddressIsUsable() const { return mate_serves_since != kNever || holds_mates_address; }
+  bool is_forked() const { return part != nullptr; }
+  // The only way to change what is common.
+  Common& exclusive() const {
+    HITLESS_ASSERT(!is_forked());
+    return common_;
+  }
+  // Does `task` now, or else on the loop after the join, unless the association has ended by then.
+  void DoOnLoop(AssociationId id, auto task) { is_forked() ? referrals.Add(id, std::move(task)) : task(); }
+  PeerUsage& UsageOf(const Tcb& tcb) const { return part ? part->UsageOf(tcb) : *tcb.account.account; }
+  size_t OfferOfThrottle(const Throttle::Sack& sack) {
+    const size_t offer = common.throttle.Offer(sack, throttle);
+    if (!is_forked()) common_.throttle.Join(throttle);
+    return offer;
+  }
+
+  bool MatesAddressIsUsable() const { return common.mate_serves_since != kNever || common.holds_mates_address; }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
   CookieStamp stamp() const { return {epoch, now - started}; }
@@ -120,6 +127,9 @@ struct Context {
   // The peer of an association on probation has shown that the WAL was not the latest. It may be lying, so that ends
   // only its association. The whole state is condemned once a second peer agrees, or if there is no other.
   [[nodiscard]] Outcome Accuse(const Tcb& witness, std::string_view testimony);
+
+ private:
+  Common& common_;
 };
 
 // Such as "association 7 (192.0.2.1 port 2905)", with the peer's name before the address if it has one.

@@ -28,6 +28,10 @@ class PathMtus {
     const Search* const search = searches_.Find({route.local, route.remote});
     return search != nullptr && search->has_found && search->limit == 0;
   }
+  Instant SearchedAt(const Route& route) const {
+    const Search* const search = searches_.Find({route.local, route.remote});
+    return search ? search->began_at : kLongAgo;
+  }
   bool has_limits() const { return has_limits_; }
 
   Search& SearchOf(const Route& route) {

@@ -19,7 +19,7 @@ constexpr Duration kSackDelayStep = 5ms;
 constexpr double kGrowth = 0.04;
 constexpr Duration kLongestLag = 60ms;
 constexpr int kCalmPeriodsToEnd = 5;
-constexpr size_t kMostRemembered = 256 * 1024;  // of associations, with those that have closed
+constexpr size_t kMostRemembered = 256 * 1024;  // of associations or peers, with those that have closed
 
 }  // namespace
 
@@ -40,9 +40,9 @@ void Throttle::OnWait(Instant now, Duration wait) {
   last_least_wait_ = period_.least_wait;
   period_ = {.began_at = now};
   ++number_;
-  if (state_ != State::kIdle && associations_.size() < kMostRemembered) return;
+  if (state_ != State::kIdle && peers_.size() < kMostRemembered) return;
   peers_.clear();
-  associations_.clear();
+  ++spell_;
 }
 
 void Throttle::Tighten(Instant now) {
@@ -75,19 +75,31 @@ void Throttle::Loosen() {
   if (is_ample && calm_periods_ >= kCalmPeriodsToEnd) state_ = State::kIdle;
 }
 
-size_t Throttle::Offer(const Sack& sack) {
+void Throttle::Join(Part& part) {
+  for (const auto& [peer, bytes, at_narrowest] : part.uncounted_) {
+    period_.bytes += bytes;
+    period_.bytes_at_narrowest += at_narrowest ? bytes : 0;
+    period_.busiest_peer = std::max(period_.busiest_peer, Add(peers_[peer], bytes));
+  }
+  part.uncounted_.clear();
+}
+
+size_t Throttle::Offer(const Sack& sack, Part& part) const {
   if (is_idle()) return SIZE_MAX;
+  if (std::exchange(part.spell_, spell_) != spell_ || part.associations_.size() >= kMostRemembered)
+    part.associations_.clear();
   const size_t bytes = sack.bytes;
-  Flow& flow = associations_[sack.association];
-  const float by_peer = Add(peers_[&sack.peer], bytes), by_association = Add(flow.served, bytes);
-  period_.bytes += bytes;
-  period_.busiest_peer = std::max(period_.busiest_peer, by_peer);
+  Flow& flow = part.associations_[sack.association];
+  const auto known = peers_.find(&sack.peer);
+  Served peer = known == peers_.end() ? Served{} : known->second;
+  const float by_peer = Add(peer, bytes), by_association = Add(flow.served, bytes);
+  part.uncounted_.push_back({&sack.peer, bytes, /*at_narrowest=*/false});
   if (!limits()) return SIZE_MAX;
-  const double part = by_peer > 0 ? std::min(by_association / by_peer, 1.0f) : 1;
-  const double share = kEvenShare / std::max<size_t>(sack.peer.associations, 1) + (1 - kEvenShare) * part;
+  const double used = by_peer > 0 ? std::min(by_association / by_peer, 1.0f) : 1;
+  const double share = kEvenShare / std::max<size_t>(sack.peer.associations, 1) + (1 - kEvenShare) * used;
   const auto window = static_cast<size_t>(allowance_ * share);
   // A window that has no room for a second chunk is as narrow as any can be.
-  if (window <= std::max(kNarrowestWindow, bytes) && bytes < 2 * kKiB) period_.bytes_at_narrowest += bytes;
+  part.uncounted_.back().at_narrowest = window <= std::max(kNarrowestWindow, bytes) && bytes < 2 * kKiB;
   // Behind a long queue the peer's answer may only be waiting for us, and more room would lengthen that queue.
   if (last_least_wait_ > 2 * kTargetWait) flow.unanswered_sacks = 0;
   return std::max({window, kNarrowestWindow, RoomToDrawSack(flow, sack)});

@@ -26,13 +26,17 @@ class Throttle {
     std::optional<Tsn> unanswered_after;  // the last of our DATA that the peer has acknowledged, if there is more
   };
 
+  class Part;
+
   static constexpr Duration kTargetWait = 20ms;
   static constexpr size_t kNarrowestWindow = 256;
 
   // In every turn.
   void OnWait(Instant now, Duration wait);
   // The most that it may offer. There is no need to ask while the throttle is idle.
-  size_t Offer(const Sack& sack);
+  size_t Offer(const Sack& sack, Part& part) const;
+  // Counts the SACKs of those calls.
+  void Join(Part& part);
 
   bool is_idle() const { return state_ == State::kIdle; }
   bool limits() const { return state_ == State::kLimiting; }
@@ -82,7 +86,22 @@ class Throttle {
   Instant tightened_at_ = kLongAgo;
   int calm_periods_ = 0;  // in a row
   absl::flat_hash_map<const PeerAccount*, Served> peers_;
+  uint32_t spell_ = 0;  // counts how often it has forgotten all that was served
+};
+
+// What one shard knows of its associations.
+class Throttle::Part {
+  friend Throttle;
+
+  struct Serving {
+    const PeerAccount* peer;
+    size_t bytes;
+    bool at_narrowest;
+  };
+
   absl::flat_hash_map<AssociationId, Flow> associations_;
+  std::vector<Serving> uncounted_;
+  uint32_t spell_ = 0;
 };
 
 }  // namespace hitless::sctp

@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "sctp/association/association_table.h"
 #include "sctp/handshake/cookie.h"
 #include "sctp/handshake/recent_tags.h"
+#include "sctp/shards/association_table.h"
 
 namespace hitless::sctp {
 

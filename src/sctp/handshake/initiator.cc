@@ -75,7 +75,7 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
   schedule_.emplace(attempt.retransmit_at, tcb.id);
 
   if (tcb.state == State::kCookieEchoed) {
-    attempt.may_echo |= context_.now < context_.unrivalled_until;
+    attempt.may_echo |= context_.now < context_.common.unrivalled_until;
     if (!attempt.may_echo && attempt.transmissions > 1) RepeatAborts(tcb, route);
     if (!attempt.may_echo) return AskIfVacant(tcb, route);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "sctp/association/association_table.h"
 #include "sctp/handshake/negotiation.h"
+#include "sctp/shards/association_table.h"
 
 namespace hitless::sctp {
 

@@ -26,7 +26,8 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
 // A machine's connection tracking drops the peer's DATA until it has seen a heartbeat and its answer on that path.
 bool Heartbeats::HasMovedUnannounced(const Path& path) const {
   return !paths_.IsOwn(path) && paths_.IsUsable(path) && HasWorked(tcb_, path) &&
-         path.heartbeat_sent_at < context_.mates_address_moved_at && tcb_.id < context_.first_id_since_move;
+         path.heartbeat_sent_at < context_.common.mates_address_moved_at &&
+         tcb_.id < context_.common.first_id_since_move;
 }
 
 bool Heartbeats::HasQuestionsForMate() const {
@@ -76,7 +77,7 @@ bool Heartbeats::IsDue(Path& path) {
 
 void Heartbeats::ExpireTimers() {
   for (Path& path : paths_.all()) {
-    if (context_.lateness.Extend(path.heartbeat_lost_at) > context_.now) continue;
+    if (context_.common.lateness.Extend(path.heartbeat_lost_at) > context_.now) continue;
     path.heartbeat_lost_at = kNever;
     path.lost_a_heartbeat = true;
     if (path.doubted()) path.suspicion = Path::Suspicion::kNone;
@@ -104,7 +105,7 @@ void Heartbeats::Send(Bundler& bundler, Path& path) {
 Instant Heartbeats::deadline() const {
   Instant deadline = trials_from_ > context_.now ? trials_from_ : kNever;
   for (const Path& path : paths_.all())
-    deadline = std::min({deadline, path.heartbeat_at, context_.lateness.Extend(path.heartbeat_lost_at)});
+    deadline = std::min({deadline, path.heartbeat_at, context_.common.lateness.Extend(path.heartbeat_lost_at)});
   return deadline;
 }
 
@@ -152,7 +153,7 @@ bool Heartbeats::SacksMayGoAstray() const {
   constexpr Duration kLongestBetweenHeartbeats = 2min;  // HB.interval and RTO.Max with its jitter (RFC 9260, 8.3, 16)
   const bool opened_on_mate = SideOf(context_.config, tcb_.local_addresses.front()) == Other(context_.config.side);
   const Instant lately = context_.now - kLongestBetweenHeartbeats;
-  if (opened_on_mate && !context_.MatesAddressIsUsable() && context_.mate_left_at > lately) return true;
+  if (opened_on_mate && !context_.MatesAddressIsUsable() && context_.common.mate_left_at > lately) return true;
   return absl::c_any_of(paths_.all(), [&](const Path& path) {
     const Instant worked_at = std::max(path.answered_at, HasWorked(tcb_, path) ? context_.started : kLongAgo);
     return path.errors > 1 && path.lost_a_heartbeat && worked_at > lately && path.local != paths_.Best().local;

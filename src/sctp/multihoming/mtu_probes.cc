@@ -25,7 +25,7 @@ uint16_t MtuProbes::MtuOf(size_t step) const { return std::min(kMtuSteps[step], 
 
 void MtuProbes::KeepFresh(const Route& route) {
   FitFragments(SIZE_MAX);  // A successor knows no limits, and may have to cut a message before it has searched.
-  if (tcb_.id >= context_.first_own_id || context_.now >= context_.started + kAfterTakeover) {
+  if (tcb_.id >= context_.common.first_own_id || context_.now >= context_.started + kAfterTakeover) {
     SearchIfOlderThan(kSearchAgainAfter, route);
   }
 }
@@ -38,7 +38,7 @@ bool MtuProbes::OnRepeatedTimeout(const Route& route) {
   const SendQueue& queue = tcb_.outbound;
   if (queue.bytes() <= kMinPathMtu) return true;
   OnTimeout(route);
-  const uint16_t limit = context_.path_mtus.LimitOf(route);
+  const uint16_t limit = context_.common.path_mtus.LimitOf(route);
   const size_t size = queue.PayloadSizeAt(queue.position().acknowledged.next());
   if (limit == 0 || size <= tcb_.FragmentSizeFor(limit)) return true;
   context_.log.Write(Severity::kWarning, "message_cannot_pass",
@@ -51,8 +51,11 @@ bool MtuProbes::OnRepeatedTimeout(const Route& route) {
 void MtuProbes::SearchIfOlderThan(Duration age, const Route& route) {
   if (!context_.config.probes_path_mtu || tcb_.state != State::kEstablished || tcb_.group.path_mtu <= kMinPathMtu)
     return;
-  PathMtus::Search& search = context_.path_mtus.SearchOf(route);
-  if (search.began_at + age > context_.now) return;
+  if (context_.common.path_mtus.SearchedAt(route) + age > context_.now) return;
+  if (context_.is_forked())
+    return context_.referrals.Add(tcb_.id,
+                                  [probes = *this, age, route]() mutable { probes.SearchIfOlderThan(age, route); });
+  PathMtus::Search& search = context_.exclusive().path_mtus.SearchOf(route);
   search = {.began_at = context_.now, .limit = search.limit, .has_found = search.has_found};
   SendRound(route, search);
 }
@@ -77,12 +80,12 @@ void MtuProbes::Send(const Route& route, size_t step) {
 
 bool MtuProbes::OnAnswer(const Route& route, const HeartbeatInfo& info) {
   const size_t step = info.padding / kPaddingPerStep - 1;
-  PathMtus::Search& search = context_.path_mtus.SearchOf(route);
+  PathMtus::Search& search = context_.exclusive().path_mtus.SearchOf(route);
   if (step > kLastStep || info.sent_at < search.began_at) return false;
   search.largest_answered = std::max(search.largest_answered, MtuOf(step));
   if (step == 0) {
     // Another association may have a larger `path_mtu`, of which this says nothing.
-    if (search.limit < MtuOf(0)) context_.path_mtus.SetLimit(search, 0);
+    if (search.limit < MtuOf(0)) context_.exclusive().path_mtus.SetLimit(search, 0);
     search.rounds = 0;
   } else if (step == kLastStep && search.rounds == kRoundsOfSearch) {
     return Conclude(route, search);
@@ -95,7 +98,7 @@ bool MtuProbes::OnAnswer(const Route& route, const HeartbeatInfo& info) {
 bool MtuProbes::Conclude(const Route& route, PathMtus::Search& search) {
   const bool has_fallen = search.limit == 0 || search.largest_answered < search.limit;
   search.rounds = 0;
-  context_.path_mtus.SetLimit(search, search.largest_answered);
+  context_.exclusive().path_mtus.SetLimit(search, search.largest_answered);
   if (!has_fallen) return false;
   ++context_.counters.narrow_paths;
   context_.log.Write(Severity::kWarning, "path_is_narrow",
@@ -105,11 +108,11 @@ bool MtuProbes::Conclude(const Route& route, PathMtus::Search& search) {
 }
 
 void MtuProbes::FitFragments(size_t send_size) {
-  if (!context_.path_mtus.has_limits() || !context_.followers_are_current) return;
+  if (!context_.common.path_mtus.has_limits() || !context_.common.followers_are_current) return;
   if (send_size <= tcb_.FragmentSizeFor(kMinPathMtu)) return;
   uint16_t narrowest = tcb_.path_mtu();
   for (const PathEnds& path : PathsOf(context_.config, tcb_)) {
-    const uint16_t limit = context_.path_mtus.LimitOf(RouteOf(tcb_, path));
+    const uint16_t limit = context_.common.path_mtus.LimitOf(RouteOf(tcb_, path));
     if (limit != 0) narrowest = std::min(narrowest, limit);
   }
   if (narrowest < tcb_.path_mtu() && tcb_.outbound.HasNoneLargerThan(tcb_.FragmentSizeFor(narrowest))) {

@@ -177,7 +177,7 @@ void Paths::OnHeartbeatLost(Path& path) {
 // the association will reject the heartbeat on the best path too.
 bool Paths::OnRejected(Path& path) {
   const bool has_worked = HasWorked(tcb_, path);
-  const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.mates_address_moved_at;
+  const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.common.mates_address_moved_at;
   // A wall may have opened between two probes, and the answer to the second have overtaken the rejection of the first.
   constexpr Duration kLongestOvertaking = 20ms;
   const bool has_just_answered = context_.now < path.answered_at + kLongestOvertaking;

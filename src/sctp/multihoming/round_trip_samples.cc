@@ -31,7 +31,7 @@ bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
 Instant OpenedAt(const Context& context, const Tcb& tcb) {
   const Instant opened_at(tcb.opened_at - context.config.clock_origin);
   if (opened_at >= context.now + kLately) return kLongAgo;
-  return tcb.id < context.first_own_id ? std::min(opened_at, context.started) : opened_at;
+  return tcb.id < context.common.first_own_id ? std::min(opened_at, context.started) : opened_at;
 }
 
 // Returns false unless the microseconds make sense in just one byte order.

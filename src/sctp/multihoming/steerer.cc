@@ -54,8 +54,9 @@ const Path* Steerer::Wanted() const {
 
 Instant Steerer::NextInvitationAt() const {
   const Side mate = Other(context_.config.side);
-  return Invitations::AreNeeded(tcb_, mate) && paths_.BestFrom(mate) ? invitations_.due_at(context_.mate_serves_since)
-                                                                     : kNever;
+  return Invitations::AreNeeded(tcb_, mate) && paths_.BestFrom(mate)
+             ? invitations_.due_at(context_.common.mate_serves_since)
+             : kNever;
 }
 
 Instant Steerer::NextRequestAt() const {
@@ -90,7 +91,7 @@ void Steerer::Flush(Bundler& bundler) {
 
 void Steerer::BeginRequest() {
   if (NextInvitationAt() <= context_.now) {
-    invitation_ = invitations_.Make(context_.mate_serves_since);
+    invitation_ = invitations_.Make(context_.common.mate_serves_since);
     ++context_.counters.invitations;
   }
   Steering requesting = tcb_.steering;

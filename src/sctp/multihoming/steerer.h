@@ -27,7 +27,7 @@ class Steerer {
 
   void Flush(Bundler& bundler);
   Instant deadline() const {
-    return tcb_.steering.requested ? context_.lateness.Extend(retransmit_at_) : NextRequestAt();
+    return tcb_.steering.requested ? context_.common.lateness.Extend(retransmit_at_) : NextRequestAt();
   }
 
  private:

@@ -42,8 +42,9 @@ wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size
   if (!packet_) {
     route_ = route;
     // Fragments stay small for good, but a path that is mended takes full packets of them.
-    const bool is_mended = control_.lowered_mtu != 0 && context_.path_mtus.IsKnownToBeSound(route);
-    packet_.emplace(control_, context_.packet, is_mended ? control_.group.path_mtu : context_.path_mtus.LimitOf(route));
+    const bool is_mended = control_.lowered_mtu != 0 && context_.common.path_mtus.IsKnownToBeSound(route);
+    packet_.emplace(control_, context_.packet,
+                    is_mended ? control_.group.path_mtu : context_.common.path_mtus.LimitOf(route));
   }
   return packet_->WriterFor(type);
 }
@@ -61,7 +62,7 @@ void Bundler::EndPacket() {
   if (!packet_) return;
   const ByteView sealed = packet_->Seal();
   // A chunk keeps its size once it has a TSN, whatever becomes of its path (RFC 9260, 7.3).
-  const uint16_t limit = context_.path_mtus.LimitOf(route_);
+  const uint16_t limit = context_.common.path_mtus.LimitOf(route_);
   const bool fits = limit == 0 || sealed.size() <= PacketSizeFor(limit);
   context_.Send(route_, sealed, may_wait_, control_.group.dscp, with_, perishable_, fits ? 0 : limit);
   packet_.reset();

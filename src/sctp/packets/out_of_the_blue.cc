@@ -5,7 +5,7 @@ namespace hitless::sctp {
 using wire::ChunkType;
 
 bool HasMissedOurAbort(const Context& context, const Incoming& incoming) {
-  if (context.now < context.unrivalled_until) return false;
+  if (context.now < context.common.unrivalled_until) return false;
   const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
   return tombstone && tombstone->abandoned;
 }
@@ -25,7 +25,7 @@ void AnswerOutOfTheBlue(Context& context, const Incoming& incoming) {
   // A late copy of some packet must not turn a graceful close into an abort, for a peer that is still waiting for our
   // SHUTDOWN COMPLETE. And a replayed packet was sent while its association may well have existed.
   const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
-  if (incoming.replayed() || (tombstone && context.shutdowns.Contains(*tombstone, context.now))) return;
+  if (incoming.replayed() || (tombstone && context.common.shutdowns.Contains(*tombstone, context.now))) return;
   // A NAT may give one of a peer's paths another port. Our ABORT would reach the peer, and bear the right tag.
   const TcbTable& table = context.store.table();
   if (table.HasOwnHalfOf(incoming.identity()) && !table.FindByKey(incoming.identity().key())) {

@@ -34,7 +34,7 @@ size_t ReceiveWindow::Room() const {
 
 // A message that has begun must be let in whole, and the only peer has nobody to keep waiting.
 size_t ReceiveWindow::SharedRoom() const {
-  const size_t room = context_.memory.Room(tcb_);
+  const size_t room = context_.common.memory.Room(tcb_);
   if (!tcb_.held.empty() || context_.store.accounts().peers_with_associations() < 2) return room;
   return std::min(room, context_.unread_limits.Room(context_.now, *tcb_.account.account));
 }
@@ -44,17 +44,20 @@ size_t ReceiveWindow::Ceiling() const { return 2 * (tcb_.group.receive_window + 
 
 ReceiveWindow::Level ReceiveWindow::level() const {
   if (holding() >= Ceiling()) return Level::kSpent;
-  if (holding() >= kGuaranteedRoom) return context_.memory.LevelFor(tcb_);
-  return context_.memory.IsBeyondGuarantee(tcb_, kGuaranteedRoom) ? Level::kSpent : Level::kOrdinary;
+  if (holding() >= kGuaranteedRoom) return context_.common.memory.LevelFor(tcb_);
+  return context_.common.memory.IsBeyondGuarantee(tcb_, kGuaranteedRoom) ? Level::kSpent : Level::kOrdinary;
 }
 
 // While the application has messages of this association to read, more of them would free nothing.
 void ReceiveWindow::AskForLoan() {
-  if (!loan_ && tcb_.unread.bytes == 0) loan_ = std::make_unique<ReceiveMemory::Loan>(context_.memory, tcb_);
+  if (loan_ || tcb_.unread.bytes > 0) return;
+  context_.DoOnLoop(tcb_.id, [this] {
+    if (!loan_) loan_ = std::make_unique<ReceiveMemory::Loan>(context_.exclusive().memory, tcb_);
+  });
 }
 
 bool ReceiveWindow::NeedsLoan() const {
-  return !tcb_.held.empty() && (context_.memory.Room(tcb_) < kGuaranteedRoom || level() != Level::kOrdinary);
+  return !tcb_.held.empty() && (context_.common.memory.Room(tcb_) < kGuaranteedRoom || level() != Level::kOrdinary);
 }
 
 void ReceiveWindow::OnTaken() {
@@ -78,7 +81,7 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
   context_.narrow_windows += narrow_;
   const size_t least = RoomToLeaveDeadAddress(bytes);
   const size_t limit =
-      context_.throttle.is_idle() ? SIZE_MAX : std::max(context_.throttle.Offer(SackOf(tcb_, bytes)), least);
+      context_.common.throttle.is_idle() ? SIZE_MAX : std::max(context_.OfferOfThrottle(SackOf(tcb_, bytes)), least);
   throttled_ = limit < kGuaranteedRoom;
   const size_t offer = std::min<size_t>(advertised_, limit);
   NoteOffer(offer < std::max<size_t>(tcb_.group.path_mtu, kTypicalPacket));
@@ -110,7 +113,7 @@ size_t ReceiveWindow::RoomToLeaveDeadAddress(size_t bytes) {
 bool ReceiveWindow::DeservesUpdate() const {
   const size_t doubled = std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket);
   if (has_loan() && !tcb_.inbound.received.ranges().empty()) return false;  // The chunk that it needs is not new.
-  if (offers_under_a_packet_ && throttled_ && !context_.throttle.limits()) return true;  // see ShutWindows
+  if (offers_under_a_packet_ && throttled_ && !context_.common.throttle.limits()) return true;  // see ShutWindows
   return narrow_ && !IsShut() && Room() >= std::min<size_t>(tcb_.group.receive_window / 2, doubled);
 }
 
@@ -144,7 +147,7 @@ bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
 bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const bool is_newest = !HasSeenBeyond(tsn) && std::exchange(newest_seen_, Wrap(tsn)) != Wrap(tsn);
   if (TakeRoomFor(tsn, size, may_have_missed_a_copy)) return true;
-  if (is_newest && tsn > tcb_.inbound.received.highest().next() && context_.followers_are_current) {
+  if (is_newest && tsn > tcb_.inbound.received.highest().next() && context_.common.followers_are_current) {
     context_.recorder.Record(ChunkRefused{tcb_.id, newest_seen_});
   }
   return false;

@@ -28,6 +28,7 @@ class ReceiveWindow {
   bool SpendCredit(size_t size);
   // After the chunk that was admitted has been held or delivered.
   void OnTaken();
+  bool borrows() const { return loan_ != nullptr; }  // or waits to
   bool has_loan() const { return loan_ && loan_->granted(); }
   // Goes to the end of the queue.
   void GiveUpLoan() {

@@ -31,7 +31,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   if (duplicate) {
     if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
     ++context_.counters.duplicate_chunks;
-    ++tcb_.account->counters.duplicate_chunks;
+    ++context_.UsageOf(tcb_).counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
     return std::nullopt;
   }
@@ -74,7 +74,7 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
                   Objection{wire::CauseCode::kOutOfResource}};
   }
   ++context_.counters.refused_chunks;
-  ++tcb_.account->counters.refused_chunks;
+  ++context_.UsageOf(tcb_).counters.refused_chunks;
   if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload)});
   }
@@ -116,7 +116,7 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
 
 bool Receiver::DelaysSack() {
   const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
-  return may_wait && delay_.Holds(context_.now, bytes_since_sack_, context_.extra_sack_delay);
+  return may_wait && delay_.Holds(context_.now, bytes_since_sack_, context_.common.extra_sack_delay);
 }
 
 // The probation needs to see at once what the peer makes of each SACK.

@@ -179,7 +179,7 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   } else {
     sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;
-    ++tcb_.account->counters.retransmitted_chunks;
+    ++context_.UsageOf(tcb_).counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
@@ -195,9 +195,9 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
 
 void Sender::ExpireTimers() {
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
-    if (context_.lateness.Extend(paths_.destinations()[index].retransmit_at) <= context_.now) OnTimeout(index);
+    if (context_.common.lateness.Extend(paths_.destinations()[index].retransmit_at) <= context_.now) OnTimeout(index);
   }
-  if (context_.lateness.Extend(early_.deadline()) > context_.now) return;
+  if (context_.common.lateness.Extend(early_.deadline()) > context_.now) return;
   if (early_.Expire(earliest(), context_.now) && !timed_out_ && outstanding_.MarkEarliestLost()) {
     ++context_.counters.fast_retransmits;
     fast_retransmit_due_ = probe_prompted_ = true;
@@ -226,9 +226,9 @@ void Sender::OnTimeout(size_t index) {
 }
 
 Instant Sender::deadline() const {
-  Instant deadline = context_.lateness.Extend(early_.deadline());
+  Instant deadline = context_.common.lateness.Extend(early_.deadline());
   for (const Destination& each : paths_.destinations())
-    deadline = std::min(deadline, context_.lateness.Extend(each.retransmit_at));
+    deadline = std::min(deadline, context_.common.lateness.Extend(each.retransmit_at));
   return deadline;
 }
 

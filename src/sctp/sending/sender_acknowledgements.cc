@@ -41,7 +41,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
   if (cumulative < position.acknowledged) return std::nullopt;
   if (tcb_.probation.outbound) {
-    if (Outcome outcome = HearTestimony(cumulative, sack); outcome || context_.condemned) return outcome;
+    if (Outcome outcome = HearTestimony(cumulative, sack); outcome || context_.common.condemned) return outcome;
   }
   if (cumulative >= outstanding_.horizon()) {
     // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.

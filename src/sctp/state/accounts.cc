@@ -1,6 +1,16 @@
 #include "sctp/state/accounts.h"
 
+#include "sctp/types/counters.h"
+
 namespace hitless::sctp {
+
+void PeerUsage::operator+=(const PeerUsage& more) {
+  held_bytes += more.held_bytes;
+  unread.bytes += more.unread.bytes;
+  unread.messages += more.unread.messages;
+  AddCounters(counters, more.counters);
+  unpaid_work += more.unpaid_work;
+}
 
 PeerAccount* PeerAccounts::Find(std::string_view name) const {
   const auto found = by_name_.find(name);

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/time.h"
 #include "sctp/types/affiliation.h"
 
 namespace hitless::sctp {
@@ -84,15 +85,21 @@ struct Unread {
 };
 
 // What all of one peer's associations hold, and have done.
-struct PeerAccount {
+struct PeerUsage {
+  size_t held_bytes = 0;
+  Unread unread;
+  PeerCounters counters;
+  Duration unpaid_work{};  // of packets that were dealt to a shard, beyond what they seemed to need
+
+  void operator+=(const PeerUsage& more);
+};
+
+struct PeerAccount : PeerUsage {
   size_t inbound_bytes() const { return held_bytes + unread.bytes; }
   // What a successor would know too. Operators are shown only this, so that no counter falls at a takeover.
   PeerCounters Replicated() const;
 
-  size_t associations = 0;  // with those that we are still dialling
-  size_t held_bytes = 0;
-  Unread unread;
-  PeerCounters counters;
+  size_t associations = 0;               // with those that we are still dialling
   std::optional<PeerCounters> restated;  // by the last fact or snapshot that had them
   Affiliation peer;
 };

@@ -94,7 +94,8 @@ void Snapshot::HurryNewestSends(AssociationId id, size_t bytes) {
 }
 
 void Snapshot::EnsureImage(AssociationId id) {
-  if (id <= walked_ || id >= first_unborn_ || !restated_early_.insert(id).second) return;
+  if (!LacksImage(id)) return;
+  restated_early_.insert(id);
   RestateImage(*store_.table().Find(id));
 }
 

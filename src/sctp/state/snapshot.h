@@ -14,6 +14,8 @@ class Snapshot {
 
   // Called before `live` is logged and applied.
   void Before(const Fact& live);
+  // Otherwise that call may be left out, for any fact of this association but its end.
+  bool Awaits(const Tcb& tcb) const { return LacksImage(tcb.id) || (!tcb.held.empty() && owed_.contains(tcb.id)); }
   // Called before the facts go out. A spool can hold only whole messages, so a follower that is given the last missing
   // fragment of a message gets the others with it.
   void CompleteMessages();
@@ -35,6 +37,9 @@ class Snapshot {
     absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
   };
 
+  bool LacksImage(AssociationId id) const {
+    return id > walked_ && id < first_unborn_ && !restated_early_.contains(id);
+  }
   void EnsureImage(AssociationId id);
   void RestateImage(const Tcb& tcb);
   void HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent);

@@ -18,6 +18,14 @@ bool Store::Apply(const Fact& fact) {
   return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
 }
 
+bool Store::Apply(const Fact& fact, StorePart& part) {
+  const auto apply = [&](const auto& alternative) {
+    if constexpr (requires { this->On(alternative, &part); }) return this->On(alternative, &part);
+    return false;
+  };
+  return std::visit(apply, fact);
+}
+
 void Store::PutOnProbation() {
   for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
     // What an earlier resumption left unproven stays so, whatever has been said since.
@@ -77,8 +85,8 @@ bool Store::On(const Opened& fact) {
 
 bool Store::On(const ImageRestated& fact) { return table_.Find(fact.image.control.id) || Put(fact.image); }
 
-bool Store::On(const StateChanged& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
+bool Store::On(const StateChanged& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   if (!tcb || fact.state <= tcb->state || fact.state > State::kShutdownAckSent) return false;
   tcb->state = fact.state;
   return true;
@@ -107,31 +115,38 @@ bool Store::On(const Closed& fact) {
   const bool peer_knows =
       graceful || fact.reason == CloseReason::kPeerAborted || fact.reason == CloseReason::kPeerRestarted;
   tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, graceful, tcb->is_up() && !peer_knows});
-  held_bytes_ -= tcb->held.bytes();
+  totals_.held_bytes -= tcb->held.bytes();
   tcb->account->held_bytes -= tcb->held.bytes();
   accounts_.Bequeath(fact.id, tcb->account, tcb->unread);
   accounts_.Leave(tcb->account);
-  outbound_bytes_ -= tcb->outbound.bytes();
-  outbound_bytes_of_[tcb->application] -= tcb->outbound.bytes();
+  totals_.outbound_bytes -= tcb->outbound.bytes();
+  totals_.applications[totals_.PlaceOf(tcb->application)].outbound_bytes -= tcb->outbound.bytes();
   queues_lacking_ -= tcb->outbound.lacks_sends();
   earlier_asconfs_.erase(fact.id);
   table_.Erase(fact.id);
   return true;
 }
 
-bool Store::On(const AddressesChanged& fact) {
+bool Store::On(const AddressesChanged& fact, StorePart* part) {
   Tcb* const tcb = table_.Find(fact.id);
-  if (!tcb || !fact.addresses.IsValid() || !table_.IsFree(fact.id, tcb->identity, fact.addresses)) return false;
+  if (!tcb || !fact.addresses.IsValid()) return false;
+  const auto endpoint = [](const PeerAddress& address) { return std::pair(address.ip, address.confirmed); };
+  const bool keeps_endpoints = std::ranges::equal(tcb->addresses.list, fact.addresses.list, {}, endpoint, endpoint);
+  if (part ? !keeps_endpoints : !table_.IsFree(fact.id, tcb->identity, fact.addresses)) return false;
   for (const PeerAddress& address : fact.addresses.list) {
     const auto before = tcb->addresses.IndexOf(address.ip);
     if (!tcb->is_up() || !before || tcb->addresses.list[*before].unreachable == address.unreachable) continue;
-    user_.OnPathChanged(tcb->application, fact.id, address.ip, !address.unreachable);
+    Tell(*tcb, StorePart::PathChanged{address.ip, !address.unreachable}, part);
   }
-  table_.SetAddresses(*tcb, fact.addresses);
+  if (keeps_endpoints) {
+    tcb->addresses = fact.addresses;
+  } else {
+    table_.SetAddresses(*tcb, fact.addresses);
+  }
   return true;
 }
 
-bool Store::On(const SteeringChanged& fact) {
+bool Store::On(const SteeringChanged& fact, StorePart*) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || !fact.steering.IsValid()) return false;
   tcb->steering = fact.steering;
@@ -163,13 +178,13 @@ bool Store::On(const PeersCounted& fact) {
   return true;
 }
 
-bool Store::On(const ChunkRefused& fact) {
+bool Store::On(const ChunkRefused& fact, StorePart*) {
   Tcb* const tcb = table_.Find(fact.id);
   if (tcb) tcb->newest_refused = fact.tsn;
   return tcb != nullptr;
 }
 
-bool Store::On(const PathMtuLowered& fact) {
+bool Store::On(const PathMtuLowered& fact, StorePart*) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.path_mtu < kMinPathMtu || fact.path_mtu >= tcb->path_mtu()) return false;
   if (!tcb->outbound.LowerFragmentSize(tcb->FragmentSizeFor(fact.path_mtu))) return false;
@@ -234,8 +249,8 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
 }
 
 size_t Store::OutboundBytesOf(std::string_view application) const {
-  const auto found = outbound_bytes_of_.find(absl::string_view(application.data(), application.size()));
-  return found == outbound_bytes_of_.end() ? 0 : found->second;
+  const auto found = std::ranges::find(totals_.applications, application, &Totals::Application::name);
+  return found == totals_.applications.end() ? 0 : found->outbound_bytes;
 }
 
 AssociationInfo Store::InfoOf(AssociationId id) const {
@@ -293,7 +308,7 @@ bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
     return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.leftovers_, store.tombstones_,
                     store.directives_, store.orders_, store.earlier_asconfs_, store.associations_up_,
-                    store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
+                    store.totals_.unread_bytes, store.totals_.held_bytes, store.totals_.outbound_bytes);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
   for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {

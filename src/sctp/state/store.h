@@ -4,6 +4,7 @@
 
 #include "sctp/state/facts.h"
 #include "sctp/state/orphans.h"
+#include "sctp/state/store_part.h"
 #include "sctp/state/tcb_table.h"
 
 namespace hitless::sctp {
@@ -19,6 +20,12 @@ class Store {
   [[nodiscard]] bool Apply(const Fact& fact);
   // The same, for a caller that knows which kind it has.
   [[nodiscard]] bool Apply(const auto& fact) { return On(fact); }
+  // The same, but it changes only the fact's own TCB, and keeps the rest in `part`. So several threads may call it at
+  // once, each for its own shard. A fact that opens or closes an association, or changes its endpoints, does not fit.
+  [[nodiscard]] bool Apply(const Fact& fact, StorePart& part);
+  // Completes those facts, before any other is applied. Their messages count as unread from the start, so the user
+  // must charge each.
+  void Join(StorePart& part);
 
   // For a store that was recovered from a WAL, before it has a follower.
   void PutOnProbation();
@@ -34,7 +41,7 @@ class Store {
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes);
   // For a copy that is being taken apart, in which only the total still matters.
-  void DisownUnread(size_t bytes) { unread_bytes_ -= bytes; }
+  void DisownUnread(size_t bytes) { totals_.unread_bytes -= bytes; }
 
   struct Sending {
     std::string_view application;
@@ -55,9 +62,9 @@ class Store {
   // Some send queue is still to be restated, so no engine may run on this store.
   bool lacks_sends() const { return queues_lacking_ > 0; }
   size_t associations() const { return associations_up_; }
-  size_t inbound_bytes() const { return unread_bytes_ + held_bytes_; }
-  size_t held_bytes() const { return held_bytes_; }
-  size_t outbound_bytes() const { return outbound_bytes_; }
+  size_t inbound_bytes() const { return totals_.unread_bytes + totals_.held_bytes; }
+  size_t held_bytes() const { return totals_.held_bytes; }
+  size_t outbound_bytes() const { return totals_.outbound_bytes; }
   size_t OutboundBytesOf(std::string_view application) const;
 
   const TcbTable& table() const { return table_; }
@@ -86,14 +93,14 @@ class Store {
   // store.cc: associations come and go.
   bool On(const Founded& fact);
   bool On(const Opened& fact);
-  bool On(const StateChanged& fact);
+  bool On(const StateChanged& fact, StorePart* part = nullptr);
   bool On(const Closed& fact);
-  bool On(const AddressesChanged& fact);
-  bool On(const SteeringChanged& fact);
+  bool On(const AddressesChanged& fact, StorePart* part = nullptr);
+  bool On(const SteeringChanged& fact, StorePart* part = nullptr);
   bool On(const AsconfAnswered& fact);
   bool On(const Reaffiliated& fact);
-  bool On(const ChunkRefused& fact);
-  bool On(const PathMtuLowered& fact);
+  bool On(const ChunkRefused& fact, StorePart* part = nullptr);
+  bool On(const PathMtuLowered& fact, StorePart* part = nullptr);
   bool On(const PeersCounted& fact);
   bool On(const DirectivesChanged& fact);
   bool On(const TombstonesRestated& fact);
@@ -103,19 +110,31 @@ class Store {
   const Tcb* Put(const Image& image);
 
   // store_messages.cc: messages pass through them.
-  bool On(const MessageReceived& fact);
-  bool On(const ChunkHeld& fact);
+  bool On(const MessageReceived& fact, StorePart* part = nullptr);
+  bool On(const ChunkHeld& fact, StorePart* part = nullptr);
   bool On(const ChunkRestated& fact);
-  bool On(const MessageAssembled& fact);
-  bool On(const ChunkDiscarded& fact);
-  bool On(const SendQueued& fact);
+  bool On(const MessageAssembled& fact, StorePart* part = nullptr);
+  bool On(const ChunkDiscarded& fact, StorePart* part = nullptr);
+  bool On(const SendQueued& fact, StorePart* part = nullptr);
   bool On(const SendRestated& fact);
-  bool On(const HorizonMoved& fact);
-  bool On(const SendsAcknowledged& fact);
-  Tcb* TouchIfUp(AssociationId id);
-  void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk);
-  void Deliver(Tcb& tcb, Message message, Extent tsns);
-  bool ChangeSendQueue(Tcb* tcb, auto&& change);
+  bool On(const HorizonMoved& fact, StorePart* part = nullptr);
+  bool On(const SendsAcknowledged& fact, StorePart* part = nullptr);
+  Totals& TotalsIn(StorePart* part) { return part ? part->totals_ : totals_; }
+  static PeerUsage& UsageOf(const Tcb& tcb, StorePart* part) {
+    return part ? part->UsageOf(tcb) : *tcb.account.account;
+  }
+  Tcb* TouchIfUp(AssociationId id, StorePart* part = nullptr);
+  void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part = nullptr);
+  void OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part = nullptr);
+  void Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part);
+  bool ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part = nullptr);
+  void Tell(const Tcb& tcb, auto event, StorePart* part) {
+    if (!part) return Tell(tcb.application, tcb.id, std::move(event));
+    part->events_.push_back({part->totals_.PlaceOf(tcb.application), tcb.id, std::move(event)});
+  }
+  void Tell(const std::string& application, AssociationId id, StorePart::Received&& event);
+  void Tell(const std::string& application, AssociationId id, StorePart::Confirmed event);
+  void Tell(const std::string& application, AssociationId id, StorePart::PathChanged event);
 
   User& user_;
   Secret secret_{};
@@ -130,10 +149,8 @@ class Store {
   StandingOrders orders_;
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
-  size_t unread_bytes_ = 0;
-  size_t held_bytes_ = 0;
-  size_t outbound_bytes_ = 0;
-  absl::flat_hash_map<std::string, size_t> outbound_bytes_of_;  // by application
+  Totals totals_;
+  size_t charged_ahead_ = 0;  // of the messages that Join has yet to hand over
   size_t queues_lacking_ = 0;
 };
 

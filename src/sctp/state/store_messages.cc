@@ -14,41 +14,93 @@ bool Receive(Tcb& tcb, Tsn tsn) {
   return true;
 }
 
-}  // namespace
-
-Tcb* Store::TouchIfUp(AssociationId id) {
-  Tcb* const tcb = table_.Touch(id);
-  return tcb && tcb->is_up() ? tcb : nullptr;
+void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
+  for (Unread* unread : {&tcb.unread, &peer.unread}) {
+    unread->bytes += bytes;
+    ++unread->messages;
+  }
 }
 
-void Store::Deliver(Tcb& tcb, Message message, Extent tsns) {
+}  // namespace
+
+void Store::Join(StorePart& part) {
+  for (const auto& [account, usage] : part.peers_) *account += usage;
+  part.peers_.erase(part.peers_.begin(), part.peers_.end());  // This keeps its memory.
+  for (const size_t place : part.touched_) table_.TouchAt(place);
+  part.touched_.clear();
+
+  Totals& added = part.totals_;
+  charged_ahead_ = std::exchange(added.unread_bytes, 0);
+  totals_.unread_bytes += charged_ahead_;
+  totals_.held_bytes += std::exchange(added.held_bytes, 0);
+  totals_.outbound_bytes += std::exchange(added.outbound_bytes, 0);
+  for (auto& [name, outbound_bytes] : added.applications)
+    totals_.applications[totals_.PlaceOf(name)].outbound_bytes += std::exchange(outbound_bytes, 0);
+
+  for (StorePart::Event& event : part.events_) {
+    const std::string& application = added.applications[event.application].name;
+    std::visit([&](auto& what) { Tell(application, event.id, std::move(what)); }, event.what);
+  }
+  part.events_.clear();
+  HITLESS_ASSERT(charged_ahead_ == 0);
+}
+
+void Store::Tell(const std::string& application, AssociationId id, StorePart::Received&& event) {
+  user_.OnMessage(application, id, std::move(event.message), event.tsns);
+}
+
+void Store::Tell(const std::string& application, AssociationId id, StorePart::Confirmed event) {
+  user_.OnConfirmed(application, id, event.through);
+}
+
+void Store::Tell(const std::string& application, AssociationId id, StorePart::PathChanged event) {
+  user_.OnPathChanged(application, id, event.peer, event.up);
+}
+
+Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
+  Tcb* const tcb = table_.Find(id);
+  if (!tcb || !tcb->is_up()) return nullptr;
+  part ? part->touched_.push_back(TcbTable::PlaceOf(*tcb)) : table_.TouchAt(TcbTable::PlaceOf(*tcb));
+  return tcb;
+}
+
+void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
   if (!message.unordered) {
     Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
     next_ssn = next_ssn.next();
   }
-  ++tcb.account->counters.messages_received;
-  tcb.account->counters.bytes_received += message.payload.size();
-  user_.OnMessage(tcb.application, tcb.id, std::move(message), tsns);
+  PeerUsage& peer = UsageOf(tcb, part);
+  ++peer.counters.messages_received;
+  peer.counters.bytes_received += message.payload.size();
+  if (part) {  // The next SACK may be made before the user hears of the message, and must not offer its room.
+    part->totals_.unread_bytes += Charge(message.payload.size());
+    AddUnread(tcb, peer, Charge(message.payload.size()));
+  }
+  Tell(tcb, StorePart::Received{std::move(message), tsns}, part);
 }
 
-void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk) {
+void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk, StorePart* part) {
   const size_t before = tcb.held.bytes();
   tcb.held.Hold(tsn, chunk);
-  held_bytes_ += tcb.held.bytes() - before;
-  tcb.account->held_bytes += tcb.held.bytes() - before;
+  OnHeldChanged(tcb, before, part);
 }
 
-bool Store::On(const MessageReceived& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
+void Store::OnHeldChanged(const Tcb& tcb, size_t before, StorePart* part) {
+  TotalsIn(part).held_bytes += tcb.held.bytes() - before;
+  UsageOf(tcb, part).held_bytes += tcb.held.bytes() - before;
+}
+
+bool Store::On(const MessageReceived& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   if (!tcb || !Fits(*tcb, fact.message.stream, fact.message.payload) || !Receive(*tcb, fact.tsn)) return false;
-  Deliver(*tcb, fact.message, {fact.tsn, fact.tsn});
+  Deliver(*tcb, fact.message, {fact.tsn, fact.tsn}, part);
   return true;
 }
 
-bool Store::On(const ChunkHeld& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
+bool Store::On(const ChunkHeld& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   if (!tcb || !Fits(*tcb, fact.chunk.stream, fact.chunk.payload) || !Receive(*tcb, fact.tsn)) return false;
-  Hold(*tcb, fact.tsn, fact.chunk);
+  Hold(*tcb, fact.tsn, fact.chunk, part);
   return true;
 }
 
@@ -60,63 +112,68 @@ bool Store::On(const ChunkRestated& fact) {
   return true;
 }
 
-bool Store::On(const MessageAssembled& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
+bool Store::On(const MessageAssembled& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   if (!tcb) return false;
   const std::optional<size_t> size = tcb->held.MessageSize(fact.extent);
   if (!size || *size > kMaxMessageSize) return false;
   const size_t before = tcb->held.bytes();
   Message message = tcb->held.Take(fact.extent);
-  held_bytes_ -= before - tcb->held.bytes();
-  tcb->account->held_bytes -= before - tcb->held.bytes();
-  Deliver(*tcb, std::move(message), fact.extent);
+  OnHeldChanged(*tcb, before, part);
+  Deliver(*tcb, std::move(message), fact.extent, part);
   return true;
 }
 
-bool Store::On(const ChunkDiscarded& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
+bool Store::On(const ChunkDiscarded& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   return tcb && Receive(*tcb, fact.tsn);
 }
 
-bool Store::ChangeSendQueue(Tcb* tcb, auto&& change) {
+bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
   if (!tcb || !tcb->is_up()) return false;
   const size_t before = tcb->outbound.bytes();
   const bool lacked = queues_lacking_ > 0 && tcb->outbound.lacks_sends();
   const bool fits = change(tcb->outbound);
   if (lacked && !tcb->outbound.lacks_sends()) --queues_lacking_;
-  outbound_bytes_ += tcb->outbound.bytes() - before;
-  outbound_bytes_of_[tcb->application] += tcb->outbound.bytes() - before;
+  if (const size_t added = tcb->outbound.bytes() - before; added != 0) {
+    Totals& totals = TotalsIn(part);
+    totals.outbound_bytes += added;
+    totals.applications[totals.PlaceOf(tcb->application)].outbound_bytes += added;
+  }
   return fits;
 }
 
-bool Store::On(const SendQueued& fact) {
-  Tcb* const tcb = table_.Touch(fact.id);
+bool Store::On(const SendQueued& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   const auto push = [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); };
-  if (!ChangeSendQueue(tcb, push)) return false;
-  ++tcb->account->counters.messages_sent;
-  tcb->account->counters.bytes_sent += fact.send.message.payload.size();
+  if (!ChangeSendQueue(tcb, push, part)) return false;
+  PeerCounters& counters = UsageOf(*tcb, part).counters;
+  ++counters.messages_sent;
+  counters.bytes_sent += fact.send.message.payload.size();
   return true;
 }
 
 bool Store::On(const SendRestated& fact) {
-  return ChangeSendQueue(table_.Touch(fact.id), [&](SendQueue& queue) { return queue.Restore(fact.queued); });
+  return ChangeSendQueue(TouchIfUp(fact.id), [&](SendQueue& queue) { return queue.Restore(fact.queued); });
 }
 
-bool Store::On(const HorizonMoved& fact) {
+bool Store::On(const HorizonMoved& fact, StorePart* part) {
   Tcb* const tcb = table_.Find(fact.id);
-  if (!ChangeSendQueue(tcb, [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); })) return false;
+  if (!ChangeSendQueue(
+          tcb, [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); }, part))
+    return false;
   tcb->probation.outbound = false;
   return true;
 }
 
-bool Store::On(const SendsAcknowledged& fact) {
-  Tcb* const tcb = table_.Touch(fact.id);
+bool Store::On(const SendsAcknowledged& fact, StorePart* part) {
+  Tcb* const tcb = TouchIfUp(fact.id, part);
   const bool confirms = tcb && fact.last_confirmed != tcb->outbound.position().last_confirmed;
-  if (!ChangeSendQueue(tcb,
-                       [&](SendQueue& queue) { return queue.Acknowledge(fact.cumulative, fact.last_confirmed); })) {
+  if (!ChangeSendQueue(
+          tcb, [&](SendQueue& queue) { return queue.Acknowledge(fact.cumulative, fact.last_confirmed); }, part)) {
     return false;
   }
-  if (confirms) user_.OnConfirmed(tcb->application, fact.id, fact.last_confirmed);
+  if (confirms) Tell(*tcb, StorePart::Confirmed{fact.last_confirmed}, part);
   return true;
 }
 
@@ -133,7 +190,7 @@ bool Store::MoveSends(Store& from, AssociationId id, Extent range) {
   const auto restore = [&](SendQueue& queue) {
     return std::ranges::all_of(newest_first, [&](const QueuedSend& older) { return queue.Restore(older); });
   };
-  return from.ChangeSendQueue(from.table_.Find(id), take) && ChangeSendQueue(table_.Touch(id), restore);
+  return from.ChangeSendQueue(from.table_.Find(id), take) && ChangeSendQueue(TouchIfUp(id), restore);
 }
 
 bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
@@ -145,24 +202,22 @@ bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
   }
   const size_t before = earlier->held.bytes();
   earlier->held.GiveAway(range);
-  from.held_bytes_ -= before - earlier->held.bytes();
-  earlier->account->held_bytes -= before - earlier->held.bytes();
+  from.OnHeldChanged(*earlier, before);
   return true;
 }
 
 void Store::ChargeUnread(AssociationId id, size_t bytes) {
-  unread_bytes_ += bytes;
-  Tcb* const tcb = table_.Find(id);
-  if (!tcb) return;
-  for (Unread* unread : {&tcb->unread, &tcb->account->unread}) {
-    unread->bytes += bytes;
-    ++unread->messages;
+  if (charged_ahead_ > 0) {
+    charged_ahead_ -= bytes;
+    return;
   }
+  totals_.unread_bytes += bytes;
+  if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, *tcb->account.account, bytes);
 }
 
 void Store::RefundUnread(AssociationId id, size_t bytes) {
-  HITLESS_ASSERT(bytes <= unread_bytes_);
-  unread_bytes_ -= bytes;
+  HITLESS_ASSERT(bytes <= totals_.unread_bytes);
+  totals_.unread_bytes -= bytes;
   Tcb* const tcb = table_.Find(id);
   tcb ? PeerAccounts::Refund(tcb->unread, *tcb->account.account, bytes) : accounts_.RefundBequest(id, bytes);
 }

@@ -69,11 +69,15 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for the fields that are read to apply a message's fact, to accept a send, and for a packet.
+  // These ask the cache for the fields that are read to apply a fact, to accept a send, and to deal or take a packet.
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForSend() const {
     PrefetchLine(&group.send_buffer);
     PrefetchForFact();
+  }
+  void PrefetchForDealing() const {
+    PrefetchMembers(&identity, &application);
+    PrefetchLine(&account);
   }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 

@@ -51,7 +51,7 @@ class TcbTable {
   // These ask the cache for what FindByKey, Find and Touch will read. The TCB must be in this table.
   void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
   void ExpectId(AssociationId id) const { by_id_.Prefetch(id); }
-  void ExpectTouch(const Tcb& tcb) const { PrefetchLine(&touches_[static_cast<const Slot&>(tcb).place]); }
+  void ExpectTouch(const Tcb& tcb) const { PrefetchLine(&touches_[PlaceOf(tcb)]); }
   // Asks the cache for all that the facts of messages will need, of up to kLookAhead associations.
   void Expect(std::span<const AssociationId> ids) const;
 
@@ -62,13 +62,10 @@ class TcbTable {
   void SetAddresses(Tcb& tcb, const PeerAddresses& addresses);
   void Erase(AssociationId id);
 
-  // Finds it and notes that it is carrying traffic, so that a successor knows whom to attend to first.
-  Tcb* Touch(AssociationId id) {
-    Slot* const slot = by_id_.Find(id);
-    if (!slot) return nullptr;
-    touches_[slot->place].count = ++touch_count_;
-    return slot;
-  }
+  // Notes that the association is carrying traffic, so that a successor knows whom to attend to first.
+  void Touch(AssociationId id) { TouchAt(PlaceOf(*Find(id))); }
+  void TouchAt(size_t place) { touches_[place].count = ++touch_count_; }
+  static size_t PlaceOf(const Tcb& tcb) { return static_cast<const Slot&>(tcb).place; }
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
   size_t CountTouchedAfter(uint64_t touch_count) const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/association_table.h"
+#include "sctp/shards/association_table.h"
 
 namespace hitless::sctp {
 
@@ -20,13 +20,13 @@ class InvitationSweep {
   // Returns when to be called again.
   Instant Step() {
     if (next_step_ > context_.now) return next_step_;
-    const size_t most = context_.lateness.is_behind() ? kPerStepIfBehind : kPerStep;
+    const size_t most = context_.common.lateness.is_behind() ? kPerStepIfBehind : kPerStep;
     for (size_t visits = 0; visits < most; ++visits) {
       const Tcb* const tcb = context_.store.table().After(walked_);
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
       const Association* const living = association_table_.Find(tcb->id);
-      const bool mate_serves = context_.mate_serves_since != kNever;
+      const bool mate_serves = context_.common.mate_serves_since != kNever;
       if (!mate_serves && living && living->owes_sack_again()) {
         association_table_.Attend(*tcb).RepeatSack();
       } else if ((mate_serves && Invitations::AreNeeded(*tcb, Other(context_.config.side))) ||

@@ -88,6 +88,7 @@ void PeerSweep::Begin() {
 
 Instant PeerSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
+  association_table_.Settle();
   if (walked_ == AssociationId{}) RecallBlocks();
   for (size_t visits = 0; visits < kPeerVisitsPerStep;) {
     const Tcb* const tcb = context_.store.table().After(walked_);
@@ -105,7 +106,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
   Affiliation peer = Affiliation::Of(context_.config, tcb.peer.origin);
   const bool changed = peer != tcb.peer;
   if (changed) context_.recorder.Record(Reaffiliated{tcb.id, std::move(peer)});
-  context_.memory.Review(tcb, changed);
+  context_.exclusive().memory.Review(tcb, changed);
   absl::InlinedVector<IpAddress, kMaxPeerAddresses + 1> addresses = {tcb.peer.origin};
   for (const PeerAddress& address : tcb.addresses.list) addresses.push_back(address.ip);
   const Selector::Candidate candidate{tcb.peer.name, addresses, tcb.identity.peer_port, tcb.identity.local_port};
@@ -121,7 +122,7 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
 }
 
 void PeerSweep::Finish() {
-  context_.memory.OnAllReviewed();
+  context_.exclusive().memory.OnAllReviewed();
   const Directives& directives = context_.store.directives();
   if (!directives.resets.empty()) context_.recorder.Record(DirectivesChanged::To({.blocks = directives.blocks}));
 }

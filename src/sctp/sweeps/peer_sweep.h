@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/association_table.h"
+#include "sctp/shards/association_table.h"
 
 namespace hitless::sctp {
 

@@ -43,7 +43,7 @@ Instant TakeoverSweep::Step() {
     VisitBusy(yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep);
   } else {
     // Their announcements must not hold up the associations that have traffic.
-    VisitQuiet(yields || context_.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep);
+    VisitQuiet(yields || context_.common.lateness.is_behind() ? kBesideBacklogPerStep : kQuietPerStep);
   }
   return next_step_;
 }

@@ -1,8 +1,21 @@
 #pragma once
 
+#include <array>
+#include <bit>
+#include <cstddef>
 #include <cstdint>
 
 namespace hitless::sctp {
+
+// For a structure of nothing but counters.
+template <typename T>
+void AddCounters(T& sum, const T& more) {
+  using Values = std::array<uint64_t, sizeof(T) / sizeof(uint64_t)>;
+  auto values = std::bit_cast<Values>(sum);
+  const auto added = std::bit_cast<Values>(more);
+  for (size_t index = 0; index < values.size(); ++index) values[index] += added[index];
+  sum = std::bit_cast<T>(values);
+}
 
 struct Counters {
   uint64_t packets_received = 0;

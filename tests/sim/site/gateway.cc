@@ -1,5 +1,7 @@
 #include "site/gateway.h"
 
+#include <numeric>
+
 #include "peer/packet.h"
 #include "sctp/context/throttle.h"
 #include "sctp/standby.h"
@@ -27,7 +29,8 @@ Gateway::Gateway(Machine& machine)
         });
       }) {
   run_.Trace(name_, "starts");
-  node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
+  node_ =
+      std::make_unique<node::Node>(DrawShards(machine.config), static_cast<node::Environment&>(*this), machine.now());
   node_->SetVoucherKeys({sctp::Secret{1}});
   death_notice_ = node_->DeathNotice();
   node_->RecallBoot(machine.booted_at);
@@ -492,6 +495,24 @@ void Gateway::NoteRevealed(const pair::Revealed& note) {
 
 void Gateway::SyncWalRemovals(uint64_t ticket) {
   Do(Effect::kWal, [=, this] { machine_.disk.SyncRemovals(ticket); });
+}
+
+// The plan has the most that any process gets.
+node::Config Gateway::DrawShards(node::Config config) {
+  if (config.shards == 1) return config;
+  config.shards = run_.dice.Between(1, config.shards);
+  config.always_forks = run_.dice.Percent(80);
+  return config;
+}
+
+void Gateway::RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) {
+  run_.Count("shards: forked");
+  std::vector<size_t> left(tasks);
+  std::iota(left.begin(), left.end(), 0);
+  for (; !left.empty(); left.pop_back()) {
+    std::swap(left[run_.dice.Below(left.size())], left.back());
+    task(left.back());
+  }
 }
 
 void Gateway::OrderSpool(spool::Order order) {

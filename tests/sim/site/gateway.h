@@ -60,6 +60,7 @@ class Gateway final : public Program, private node::Environment {
   void BeginStep() override { PlantDefect(machine_.around.defect, *this); }
   bool Wants(Source source) const override;
   void OnResumed() override;
+  node::Config DrawShards(node::Config config);
   void Recover();
   void ReportLoad();
   Instant ChargeProcessor();
@@ -99,6 +100,7 @@ class Gateway final : public Program, private node::Environment {
   void NoteRevealed(const pair::Revealed& note) override;
   void SyncWalRemovals(uint64_t ticket) override;
   void OrderSpool(spool::Order order) override;
+  void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override;
   void Dispose(std::shared_ptr<void>) override {}
 
   Machine& machine_;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "node/context.h"
+#include "node/log.h"
+#include "replication/output_gate.h"
+#include "sctp/shards/shard_host.h"
+
+namespace hitless::node {
+
+// Has the host run the primary's shards, and joins their facts to the log and their packets to the gate. So a turn is
+// one batch however many shards have made it, and all of its output waits for all of it.
+class Shards final : public sctp::ShardHost {
+ public:
+  Shards(Context& context, Log& log, replication::OutputGate& gate);
+
+  // Whether the load is so heavy that the shards gain more than their threads cost.
+  bool ShouldFork() const;
+
+  size_t shards() const override { return sinks_.size(); }
+  void Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) override;
+  sctp::PacketSink& SinkOf(size_t shard) override { return sinks_[shard]; }
+  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const override { return log_.IsAwaitedBySnapshot(tcb); }
+  void Join(size_t shard, const SharedBytes& facts) override;
+
+ private:
+  class alignas(kCacheLine) Sink final : public sctp::PacketSink {
+   public:
+    Sink(replication::OutputGate& gate, const pair::Watch& watch) : gate_(gate), watch_(watch) {}
+
+    void Send(const sctp::Datagram& datagram) override { AppendRecord(outputs_, replication::ToPeer{datagram}); }
+    void SendAfterBarrier(const sctp::Datagram&) override { HITLESS_ASSERT(false && "no association denies itself"); }
+    GateMark MarkTurn() override;
+    void SendWith(GateMark turn, const sctp::Datagram& datagram) override;
+    void Join();
+
+   private:
+    replication::OutputGate& gate_;  // only read, until the join
+    const pair::Watch& watch_;
+    ByteBuffer outputs_;
+    ByteBuffer for_earlier_turns_;
+    std::vector<GateMark> earlier_turns_;  // one for each of those
+    bool has_marked_ = false;
+  };
+
+  Context& context_;
+  Log& log_;
+  std::deque<Sink> sinks_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "sctp/context/lateness.h"
+#include "sctp/context/path_mtus.h"
+#include "sctp/context/receive_memory.h"
+#include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/throttle.h"
+#include "sctp/state/store.h"
+#include "sctp/types/startup.h"
+
+namespace hitless::sctp {
+
+// What all of an engine's shards share. Only the loop changes it, and never while they are forked.
+struct Common {
+  const Config& config;
+  const Store& store;
+  Epoch epoch;
+  Startup startup;
+  Instant started;
+  Instant now;
+  uint32_t changes = 0;  // to the configuration and to the mate's service, which concern every association
+  Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
+  Instant mate_left_at = started;
+  bool holds_mates_address = false;           // this machine has adopted it, or shadows it
+  Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine
+  AssociationId first_id_since_move{};
+  Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
+  Throttle throttle{};
+  Lateness lateness{};
+  Duration extra_sack_delay{};
+  std::optional<std::string> accuser{};  // the first peer to say that the WAL was not the latest
+  bool condemned = false;
+  bool has_standby = false;
+  bool followers_are_current = false;  // They can read the facts that version 1 lacks.
+  PathMtus path_mtus{};
+  bool may_be_revived = false;                   // see Engine::SetMayBeRevived
+  bool has_irrevocable_end = false;              // see Engine::PollIrrevocableEnd
+  AssociationId first_own_id = store.next_id();  // The associations before it are inherited.
+  RecentShutdowns shutdowns{started};
+  ReceiveMemory memory{config, store, startup.limits_may_have_fallen};
+};
+
+}  // namespace hitless::sctp

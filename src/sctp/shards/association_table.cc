@@ -1,0 +1,180 @@
+#include "sctp/shards/association_table.h"
+
+#include <fmt/core.h>
+
+namespace hitless::sctp {
+namespace {
+
+constexpr size_t kLoansPerTurn = 2048;
+
+// To try a new association's other paths costs a quarter as much as its handshake. In an avalanche the peers would take
+// that delay for the round trip, so the trials wait for their turn.
+constexpr Duration kBetweenTrials = 250us;
+constexpr int kTrialsAtOnce = 4096;
+
+AbortCause CauseOf(const Ending& ending) {
+  if (!ending.peers_cause) return {};
+  const ByteView all = ending.peers_cause->information;
+  const ByteView kept = all.first(std::min(all.size(), AbortCause::kMostInformation));
+  return {static_cast<uint16_t>(ending.peers_cause->code), {kept.begin(), kept.end()}};
+}
+
+// For the log. The information is the peer's own bytes, and stays out of it.
+std::string Explain(const Ending& ending) {
+  if (!ending.peers_cause) return std::string(ending.why);
+  return fmt::format("{}, with cause {}", ending.why, static_cast<uint16_t>(ending.peers_cause->code));
+}
+
+}  // namespace
+
+AssociationTable::AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed)
+    : common_(common), host_(outlets.host), on_closed_(std::move(on_closed)) {
+  Shard::Owner& owner = *this;
+  for (size_t index = 0; index < outlets.shards(); ++index)
+    shards_.push_back(std::make_unique<Shard>(common, outlets, index, owner));
+}
+
+// Anybody can forge the address of a packet that has no association's tag, so all such count as one peer.
+void AssociationTable::OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault) {
+  const Tcb* const tcb = common_.store.table().FindByKey(incoming.identity().key());
+  if (tcb) return CloseAfterFault(*tcb, fault);
+  NoteFault(/*peer=*/"", "a handshake with " + incoming.route.remote.ToString(), fault);
+}
+
+void AssociationTable::CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) {
+  NoteFault(tcb.peer.ToString(), NameOf(tcb), fault);
+  ShardFor(tcb.id).Erase(tcb.id);
+  constexpr std::string_view kWhy = "the gateway has a bug";
+  Close(tcb, {CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kUserInitiatedAbort},
+              /*state_in_doubt=*/tcb.is_up()});
+}
+
+// A fault that strikes a second peer may be this process's own, and would go on to end them all. A takeover ends none.
+void AssociationTable::NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault) {
+  const bool spreads = std::exchange(last_faulty_peer_, peer).value_or(peer) != peer;
+  if (spreads && common_.has_standby) AssertionFailed(fault.what(), __FILE__, __LINE__);
+  context().log.Write(Severity::kAlarm, "engine_fault",
+                      fmt::format("A bug of the gateway's ends {}. Please report it: {}", victim, fault.what()));
+}
+
+const Tcb& AssociationTable::Establish(Image image, CookieStamp cookie_stamp) {
+  const AssociationId id = image.control.id;
+  image.control.state = State::kEstablished;
+  image.control.cookie_stamp = cookie_stamp;
+  image.control.peer_cookie = {};
+  image.control.opened_at = common_.config.clock_origin + common_.now.time_since_epoch();
+  context().work += work::kOpeningOrClosing;
+  context().recorder.Record(Opened{std::move(image)});
+  const Tcb& tcb = *common_.store.table().Find(id);
+  last_trial_at_ = std::max(last_trial_at_, common_.now - kTrialsAtOnce * kBetweenTrials) + kBetweenTrials;
+  ShardFor(id).Begin(tcb).PostponeTrials(last_trial_at_);
+  ++context().counters.associations_opened;
+  context().log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
+  return tcb;
+}
+
+void AssociationTable::Send(AssociationId id, sctp::Send send) {
+  if (deals_) return DealTo(id).Deal(id, std::move(send));
+  const Tcb* const tcb = common_.store.table().Find(id);
+  HITLESS_ASSERT(tcb != nullptr);
+  ShardFor(id).Send(*tcb, std::move(send));
+}
+
+void AssociationTable::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
+  for (const Tcb* tcb : tcbs) deals_ ? tcb->PrefetchForDealing() : tcb->PrefetchForPacket();
+  if (deals_) return;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    LookAhead<const Tcb> own;
+    for (const Tcb* tcb : tcbs) own.Add(ShardOf(tcb->id, shards_.size()) == index ? tcb : nullptr);
+    shards_[index]->ExpectPackets(own);
+  }
+}
+
+void AssociationTable::ExpectSends(std::span<const AssociationId> ids) const {
+  const TcbTable& table = common_.store.table();
+  for (const AssociationId id : ids) table.ExpectId(id);
+  for (const AssociationId id : ids) {
+    if (const Tcb* const tcb = table.Find(id)) tcb->PrefetchForSend();
+  }
+  if (deals_) return;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    absl::InlinedVector<AssociationId, kLookAhead> own;
+    std::ranges::copy_if(ids, std::back_inserter(own), [&](auto id) { return ShardOf(id, shards_.size()) == index; });
+    shards_[index]->ExpectSends(own);
+  }
+}
+
+void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
+  const AssertionsThrow never(false);
+  const AssociationId id = tcb.id;
+  HITLESS_ASSERT(!tcb.is_up() || !MayHaveDealt(id));
+  if ((ending.objection || ending.lets_peer_close) && tcb.state != State::kCookieWait) {
+    const Association* const association = Find(id);
+    const Route route = RouteOf(tcb, association ? association->paths().Best() : Paths(context(), tcb).Best());
+    Bundler bundler(context(), tcb);
+    if (ending.objection) {
+      bundler.AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
+    } else {
+      bundler.AddChunk(route, wire::ChunkType::kShutdownAck);
+    }
+  }
+  Report(tcb, ending);
+  context().work += work::kOpeningOrClosing;
+  if (ending.reason == CloseReason::kShutdown) common_.shutdowns.Add(tcb.identity.key(), common_.now);
+  ShardFor(id).Erase(id);
+  const bool has_unsent = tcb.outbound.position().horizon < tcb.outbound.position().next;
+  const bool may_be_undone = common_.may_be_revived && !ending.peer_has_ended_it();
+  common_.has_irrevocable_end |= has_unsent && !may_be_undone && !ending.peer_has_ended_it();
+  RecordClose(tcb, context().recorder, ending.reason, ending.state_in_doubt, CauseOf(ending), ending.unconfirmed,
+              may_be_undone);
+  on_closed_(id);
+}
+
+void AssociationTable::Report(const Tcb& tcb, const Ending& ending) const {
+  Counters& counters = context().counters;
+  if (!tcb.is_up()) {
+    context().log.Write(Severity::kWarning, "dial_failed",
+                        fmt::format("Could not open {}: {}.", NameOf(tcb), Explain(ending)));
+  } else if (ending.reason == CloseReason::kShutdown) {
+    ++counters.associations_shut_down;
+    context().log.Write(Severity::kInfo, "association_down", fmt::format("Shut down {}.", NameOf(tcb)));
+  } else {
+    ++counters.associations_failed;
+    if (ending.reason == CloseReason::kPeerRestarted) ++counters.peer_restarts;
+    if (ending.reason == CloseReason::kProtocolViolation) ++counters.protocol_violations;
+    context().log.Write(Severity::kWarning, "association_failed",
+                        fmt::format("Lost {}: {}.", NameOf(tcb), Explain(ending)));
+  }
+}
+
+Instant AssociationTable::LendMemory() {
+  constexpr Duration kBetweenReviews = 100ms;
+  ReceiveMemory& memory = common_.memory;
+  memory.SettleOverdrafts();
+  if (const auto [laggard, defaulted] = memory.FindLaggard(common_.now); defaulted) {
+    Close(*laggard, {CloseReason::kProtocolViolation, "a message stays unfinished while others wait for its memory",
+                     Objection{wire::CauseCode::kOutOfResource}});
+    return common_.now;
+  } else if (laggard) {
+    Attend(*laggard).GiveUpLoan();
+  }
+  for (size_t made = 0; made < kLoansPerTurn; ++made) {
+    const Tcb* const borrower = memory.Lend(common_.now);
+    if (!borrower) break;
+    Attend(*borrower);
+  }
+  return memory.has_queue() ? common_.now + kBetweenReviews : kNever;
+}
+
+Instant AssociationTable::Flush(Duration linger) {
+  if (deals_) {
+    RunForked(linger);
+  } else {
+    for (const auto& shard : shards_) shard->Flush(linger);
+  }
+  Instant deadline = LendMemory();
+  for (const auto& shard : shards_) deadline = std::min(deadline, shard->EndTurn(linger));
+  return deadline;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <bitset>
+#include <functional>
+
+#include "sctp/shards/shard.h"
+
+namespace hitless::sctp {
+
+// The living associations, divided among shards by their ids. All of this is for the loop; Shard has the model.
+class AssociationTable final : private Shard::Owner {
+ public:
+  AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed);
+
+  // For all that belongs to no living association. It is the first shard's.
+  Context& context() const { return shards_.front()->context(); }
+  std::span<const std::unique_ptr<Shard>> shards() const { return shards_; }
+
+  // Records that the association is established, and brings it to life.
+  // No cookie that could open it is younger than `cookie_stamp`.
+  const Tcb& Establish(Image image, CookieStamp cookie_stamp);
+  // Returns the association, resuming it if need be, and flushes it at the end of this turn.
+  Association& Attend(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic) {
+    return ShardFor(tcb.id).Attend(tcb, wakening);
+  }
+  // These do the same, but a steady association may stay so. The second is for what follows a chunk of the handshake.
+  void OnPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnPacket(tcb, incoming); }
+  void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnRestOfPacket(tcb, incoming); }
+  void Send(AssociationId id, sctp::Send send);
+  void OnCookieAcknowledged(const Tcb& tcb) { ShardFor(tcb.id).OnCookieAcknowledged(tcb); }
+  const Association* Find(AssociationId id) const { return ShardFor(id).Find(id); }
+  // Ends an association, up or not, to which nothing has been dealt. The TCB is gone afterwards.
+  void Close(const Tcb& tcb, const Ending& ending) override;
+  // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
+  void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);
+
+  // These look ahead over up to kLookAhead associations that are about to be needed, if they exist.
+  void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
+  void ExpectSends(std::span<const AssociationId> ids) const;
+
+  // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
+  Instant Flush(Duration linger);
+
+  // association_table_dealing.cc
+  void SetDealing(bool deals);
+  bool deals() const { return deals_; }
+  // Returns false, having done nothing, for a packet that may concern more than its own association.
+  bool Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming);
+  bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
+  bool has_dealt() const { return dealt_.count > 0; }
+  // Has the shards take all that has been dealt. Any association may end.
+  void Settle();
+
+ private:
+  struct Dealt {
+    size_t count = 0;  // of packets and sends
+    size_t packet_bytes = 0;
+    std::bitset<32768> ids;  // by their low bits
+  };
+
+  Shard& ShardFor(AssociationId id) const { return *shards_[ShardOf(id, shards_.size())]; }
+  void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) override;
+  void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
+  void Report(const Tcb& tcb, const Ending& ending) const;
+  // Returns when to be called again.
+  Instant LendMemory();
+  Shard& DealTo(AssociationId id);
+  void RunForked(std::optional<Duration> linger);
+
+  Common& common_;
+  ShardHost* const host_;
+  std::function<void(AssociationId)> on_closed_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
+  std::optional<std::string> last_faulty_peer_;
+  bool deals_ = false;
+  Dealt dealt_;
+};
+
+}  // namespace hitless::sctp

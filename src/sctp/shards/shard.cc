@@ -1,0 +1,250 @@
+#include "sctp/shards/shard.h"
+
+#include "sctp/containers/prefetch.h"
+#include "sctp/multihoming/learning.h"
+#include "sctp/multihoming/round_trip_samples.h"
+
+namespace hitless::sctp {
+namespace {
+
+// These keep a turn to about two milliseconds.
+constexpr size_t kPacketsPerTurn = 1024;
+constexpr size_t kAssociationsPerTurn = 2048;
+constexpr size_t kSendsReturnedPerTurn = 8192;
+
+}  // namespace
+
+Shard::Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner)
+    : output_(outlets, index),
+      all_counters_(outlets.counters),
+      context_(common, output_, index == 0 ? all_counters_ : own_counters_),
+      owner_(owner),
+      wheel_(common.now),
+      entries_(outlets.shards()) {}
+
+// The survivor runs the same code and gets the same packets, so a crash that a peer can cause would take both machines.
+// An Association changes the store only by whole facts, and all else that it changes goes with it.
+bool Shard::Survives(const Tcb& tcb, auto&& work) {
+  try {
+    const AssertionsThrow scope(context_.config.contains_faults);
+    const Outcome outcome = work();
+    if (!outcome) return true;
+    context_.DoOnLoop(tcb.id, [this, &tcb, ending = *outcome] { owner_.Close(tcb, ending); });
+  } catch (const BrokenInvariant& fault) {
+    context_.DoOnLoop(tcb.id, [this, &tcb, fault] { owner_.CloseAfterFault(tcb, fault); });
+  }
+  return false;
+}
+
+Shard::Entry& Shard::Add(const Tcb& tcb) { return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb)); }
+
+Association& Shard::Begin(const Tcb& tcb) {
+  Entry& entry = Add(tcb);
+  Enqueue(entry, tcb.id);
+  return entry.association;
+}
+
+Shard::Entry& Shard::Wake(const Tcb& tcb, Association::Wakening wakening) {
+  Entry* entry = entries_.Find(tcb.id);
+  if (!entry) {
+    entry = &Add(tcb);
+    ++context_.counters.associations_resumed;
+    entry->association.Resume(wakening);
+  }
+  Enqueue(*entry, tcb.id);
+  return *entry;
+}
+
+Association& Shard::Attend(const Tcb& tcb, Association::Wakening wakening) {
+  const AssertionsThrow never(false);  // A handshake may wake an association that its fault would not end.
+  Association& association = Wake(tcb, wakening).association;
+  association.EndSteady();
+  return association;
+}
+
+void Shard::OnPacket(const Tcb& tcb, const Incoming& incoming) {
+  if (TakePredicted(tcb, incoming)) return;
+  // Not for one behind a cookie, which may bear the time of an INIT's timeout.
+  if (incoming.is_lone_heartbeat()) {
+    const Association* const association = Find(tcb.id);
+    GiveRoundTripSamples(context_, tcb, incoming, association ? association->data_at_dialled() : kLongAgo,
+                         CookieAckTurnOf(tcb));
+  }
+  OnRestOfPacket(tcb, incoming);
+}
+
+void Shard::OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) {
+  const bool repeat = IsFirstProbe(context_, tcb, incoming);
+  LearnFrom(context_, tcb, incoming);
+  for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
+    Association& association = Wake(tcb).association;
+    if (!Survives(tcb, [&] { return association.OnPacket(incoming); })) return;
+  }
+}
+
+bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
+  Entry* const entry = entries_.Find(tcb.id);
+  if (!entry || !entry->association.IsPredicted(incoming)) return false;
+  if (!Survives(tcb, [&] { return entry->association.OnPredictedPacket(incoming); })) return true;
+  if (!entry->queued && entry->association.CanSkipFlush()) {
+    Schedule(*entry, /*lingering=*/false);
+  } else {
+    Enqueue(*entry, tcb.id);
+  }
+  return true;
+}
+
+void Shard::Send(const Tcb& tcb, sctp::Send send) {
+  ++context_.counters.messages_sent;
+  MtuProbes(context_, tcb).FitFragments(send.message.payload.size());
+  context_.recorder.Record(SendQueued{tcb.id, std::move(send)});
+  Wake(tcb);
+}
+
+const Association* Shard::Find(AssociationId id) const {
+  const Entry* const entry = entries_.Find(id);
+  return entry ? &entry->association : nullptr;
+}
+
+void Shard::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
+  const TcbTable& table = context_.store.table();
+  for (const Tcb* tcb : tcbs) {
+    entries_.Prefetch(tcb->id);
+    table.ExpectId(tcb->id);
+    if (!context_.is_forked()) table.ExpectTouch(*tcb);
+    tcb->outbound.PrefetchEnds();
+  }
+  LookAhead<const Entry> entries;
+  for (const Tcb* tcb : tcbs) {
+    if (const Entry* const entry = entries_.Find(tcb->id); entries.Add(entry)) entry->Prefetch();
+    tcb->outbound.PrefetchOldestPayloads();
+  }
+  for (const Entry* entry : entries) entry->association.sender().outstanding().Prefetch();
+}
+
+void Shard::ExpectSends(std::span<const AssociationId> ids) const {
+  const TcbTable& table = context_.store.table();
+  for (const AssociationId id : ids) {
+    table.ExpectId(id);
+    entries_.Prefetch(id);
+  }
+  LookAhead<const Tcb> tcbs;
+  for (const AssociationId id : ids) {
+    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForSend();
+    PrefetchLine(entries_.Find(id));
+  }
+  for (const Tcb* tcb : tcbs) {
+    if (!context_.is_forked()) table.ExpectTouch(*tcb);
+    tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
+  }
+}
+
+void Shard::ExpectQueued() const {
+  const TcbTable& table = context_.store.table();
+  const size_t count = std::min(queue_.size(), kLookAhead);
+  for (size_t i = 0; i < count; ++i) {
+    table.ExpectId(queue_[i].id);
+    entries_.Prefetch(queue_[i].id);
+  }
+  LookAhead<const Entry> entries;
+  for (size_t i = 0; i < count; ++i) {
+    if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
+    if (const Tcb* const tcb = table.Find(queue_[i].id)) tcb->PrefetchForPacket();
+  }
+  for (const Entry* entry : entries) entry->association.sender().PrefetchQueues();
+  for (const Entry* entry : entries) entry->association.sender().PrefetchUnsent();
+}
+
+void Shard::Enqueue(Entry& entry, AssociationId id) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack({id, context_.now});
+}
+
+void Shard::EnqueueDue() {
+  for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
+    const auto owner = wheel_.PopDue(context_.now);
+    if (!owner) break;
+    Enqueue(*entries_.Find({*owner}), {*owner});
+  }
+}
+
+void Shard::EnqueueDelayedSacks() {
+  for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
+    const AssociationId id = delayed_sacks_.PopFront().id;
+    Entry* const entry = entries_.Find(id);
+    if (entry && entry->sack_listed_for <= context_.now) Enqueue(*entry, id);
+  }
+}
+
+// Rounded up like the wheel's timers, so that those of one tick share a turn.
+Instant Shard::NextDelayedSack() const {
+  return delayed_sacks_.empty() ? kNever : wheel_.RoundUp(delayed_sacks_.front().due_at);
+}
+
+void Shard::Flush(Duration linger) {
+  EnqueueDue();
+  EnqueueDelayedSacks();
+  const uint64_t& packets = context_.counters.packets_sent;
+  const uint64_t packet_limit = packets + kPacketsPerTurn;
+  const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
+  sends_returned_ = 0;
+  for (size_t done = 0; done < queued && packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn; ++done) {
+    if (queue_.front().since + linger > context_.now) break;
+    if (done % kLookAhead == 0) ExpectQueued();
+    Entry* const entry = entries_.Find(queue_.PopFront().id);
+    if (!entry) continue;
+    const Tcb& tcb = entry->association.tcb();
+    const auto flush = [this, entry, linger, packet_limit] {
+      if (context_.counters.packets_sent < packet_limit) return FlushOne(*entry, linger > 0ms);
+      again_.push_back(entry->association.tcb().id);
+    };
+    context_.is_forked() && NeedsLoop(tcb) ? context_.referrals.Add(tcb.id, flush) : flush();
+  }
+}
+
+void Shard::FlushOne(Entry& entry, bool lingering) {
+  entry.queued = false;
+  const Tcb& tcb = entry.association.tcb();
+  const size_t sends = tcb.outbound.sends().size();
+  const uint64_t messages = context_.counters.messages_received;
+  if (Survives(tcb, [&] { return entry.association.Flush(); })) {
+    Schedule(entry, lingering);
+    told_user_ |= context_.counters.messages_received != messages;
+  } else {
+    sends_returned_ += sends;
+    told_user_ = true;
+  }
+}
+
+Instant Shard::EndTurn(Duration linger) {
+  AddCounters(all_counters_, std::exchange(own_counters_, {}));
+  // Those with more to send may overtake the associations that are lingering, but none that is overdue.
+  output_wait_ = queue_.empty() ? 0s : std::max<Duration>(context_.now - queue_.front().since - linger, 0s);
+  for (const AssociationId id : again_) {
+    const Waiting waiting{id, context_.now - linger};
+    output_wait_ > 0s ? queue_.PushBack(waiting) : queue_.PushFront(waiting);
+  }
+  again_.clear();
+  // The user was flushed before us, so whatever we have just told it needs another turn.
+  if (std::exchange(told_user_, false)) return context_.now;
+  return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
+}
+
+// Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
+void Shard::Schedule(Entry& entry, bool lingering) {
+  const AssociationId id = entry.association.tcb().id;
+  const Instant sack_at = entry.association.sack_deadline();
+  if (std::exchange(entry.sack_listed_for, sack_at) != sack_at && sack_at != kNever)
+    delayed_sacks_.PushBack({id, sack_at});
+
+  const Instant deadline = entry.association.deadline();
+  if (deadline <= context_.now && lingering) {
+    entry.queued = true;
+    again_.push_back(id);
+  } else if (deadline <= context_.now) {
+    Enqueue(entry, id);
+  } else if (deadline < entry.timer.deadline()) {
+    wheel_.Set(entry.timer, deadline);
+  }
+}
+
+}  // namespace hitless::sctp

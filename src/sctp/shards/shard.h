@@ -1,0 +1,138 @@
+#pragma once
+
+#include "base/timer_wheel.h"
+#include "sctp/association/association.h"
+#include "sctp/shards/shard_output.h"
+
+namespace hitless::sctp {
+
+// Some of the living associations, and whose turn it is among them. An inherited TCB has no Association until something
+// needs one, which is why a takeover costs the same however much is held.
+//
+// Under a light load the loop calls a shard for each packet and send. Under a heavy one it only *deals* them, and then
+// *forks*: all shards Work at once, each on any thread. A forked shard changes nothing but itself and its own TCBs.
+// Whatever needs more it *refers* to the loop, together with all that follows for the same association.
+class alignas(kCacheLine) Shard {
+ public:
+  // How the loop ends an association.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void Close(const Tcb& tcb, const Ending& ending) = 0;
+    virtual void CloseAfterFault(const Tcb& tcb, const BrokenInvariant& fault) = 0;
+  };
+
+  // Of packets, to all shards together. Forked shards do not see what the others take of the receive memory, and its
+  // reserve must cover that.
+  static constexpr size_t kMostBytesDealt = 512 * kKiB;
+
+  Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner);
+
+  Context& context() { return context_; }
+  const Context& context() const { return context_; }
+
+  // As in AssociationTable.
+  Association& Begin(const Tcb& tcb);
+  Association& Attend(const Tcb& tcb, Association::Wakening wakening);
+  void OnPacket(const Tcb& tcb, const Incoming& incoming);
+  void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming);
+  void OnCookieAcknowledged(const Tcb& tcb) { CookieAckTurnOf(tcb) = context_.sink.MarkTurn(); }
+  void Send(const Tcb& tcb, sctp::Send send);
+  const Association* Find(AssociationId id) const;
+  void Erase(AssociationId id) { entries_.Erase(id); }
+  void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
+  void ExpectSends(std::span<const AssociationId> ids) const;
+  void Flush(Duration linger);
+  // When to be flushed again. It is for the loop, after each Flush.
+  Instant EndTurn(Duration linger);
+  Duration output_wait() const { return output_wait_; }
+
+  // shard_forked.cc. The peer has been charged `paid` for the packet's work, and will owe the rest.
+  void Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid);
+  void Deal(AssociationId id, sctp::Send send);
+  // In packets, sends and associations to flush; it counts only so far.
+  size_t CountWork(std::optional<Duration> linger, size_t most) const;
+  void Fork() { context_.part = &output_.Fork(); }
+  // Takes what has been dealt, and flushes if it is told how long to `linger`.
+  void Work(std::optional<Duration> linger);
+  void Join();
+  // For the loop, once every shard has been joined.
+  void DoReferred();
+
+ private:
+  struct Entry {
+    Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
+
+    void Prefetch() const {
+      PrefetchLine(this);
+      association.Prefetch();
+    }
+
+    bool queued = false;
+    Instant sack_listed_for = kNever;  // in `delayed_sacks_`
+    TimerWheel::Timer timer;
+    Association association;
+  };
+  struct Waiting {
+    AssociationId id;
+    Instant since;
+  };
+  struct DelayedSack {
+    AssociationId id;
+    Instant due_at;
+  };
+  struct DealtPacket {
+    const Tcb* tcb;
+    Route route;
+    Arrival arrival;
+    ByteView bytes;
+    Duration paid;
+  };
+  static constexpr size_t kKeptInQueues = 4096;
+
+  // Returns false if the association has ended through `work`, or is about to.
+  bool Survives(const Tcb& tcb, auto&& work);
+  Entry& Add(const Tcb& tcb);
+  Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
+  // Returns false, having done nothing, unless the association has predicted the packet.
+  bool TakePredicted(const Tcb& tcb, const Incoming& incoming);
+  GateMark& CookieAckTurnOf(const Tcb& tcb) { return cookie_ack_turns_[tcb.id.value % cookie_ack_turns_.size()]; }
+  void Enqueue(Entry& entry, AssociationId id);
+  void EnqueueDue();
+  void EnqueueDelayedSacks();
+  Instant NextDelayedSack() const;
+  void ExpectQueued() const;
+  void FlushOne(Entry& entry, bool lingering);
+  void Schedule(Entry& entry, bool lingering);
+
+  bool NeedsLoop(const Tcb& tcb) const;
+  void TakeDealtSends();
+  void TakeDealtPackets();
+  void Take(const DealtPacket& packet);
+
+  ShardOutput output_;
+  Counters& all_counters_;
+  Counters own_counters_;  // since the last turn. The first shard needs none, since it counts for the loop as well.
+  Context context_;
+  Owner& owner_;
+  TimerWheel wheel_;
+  IdMap<Entry> entries_;
+  Ring<Waiting, kKeptInQueues> queue_;
+  // They all wait equally long, so a queue keeps them in order. Most leave early with DATA, and are skipped here. On
+  // the wheel each of those would cost several cache misses.
+  Ring<DelayedSack, kKeptInQueues> delayed_sacks_;
+  std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
+  Duration output_wait_{};
+  size_t sends_returned_ = 0;  // by this Flush
+  bool told_user_ = false;     // of anything, in this Flush
+  // Of the latest COOKIE ACK of the associations whose ids fall on each. Another's is later, and so errs on the safe
+  // side.
+  std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);
+
+  std::vector<AssociationId> dealt_ids_;  // one for each of the sends
+  std::vector<sctp::Send> dealt_sends_;
+  std::vector<DealtPacket> dealt_packets_;
+  ByteBuffer dealt_bytes_;  // of those that would not have lasted
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,96 @@
+// A shard's work under heavy load. It makes no decision of its own: it only puts off the calls of shard.cc.
+
+#include "sctp/shards/shard.h"
+
+namespace hitless::sctp {
+
+void Shard::Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid) {
+  ByteView bytes = datagram.packet;
+  if (!datagram.lasts) {
+    dealt_bytes_.reserve(kMostBytesDealt);
+    HITLESS_ASSERT(dealt_bytes_.size() + bytes.size() <= kMostBytesDealt);
+    Append(dealt_bytes_, bytes);
+    bytes = ByteView(dealt_bytes_).last(bytes.size());
+  }
+  dealt_packets_.push_back({&tcb, datagram.route, arrival, bytes, paid});
+}
+
+void Shard::Deal(AssociationId id, sctp::Send send) {
+  dealt_ids_.push_back(id);
+  dealt_sends_.push_back(std::move(send));
+}
+
+size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
+  const bool has_many_due = linger && queue_.size() > most && queue_[most].since + *linger <= context_.now;
+  return has_many_due ? most : dealt_sends_.size() + dealt_packets_.size();
+}
+
+// The sends go first. They have been accepted, and a packet may end their association.
+void Shard::Work(std::optional<Duration> linger) {
+  TakeDealtSends();
+  TakeDealtPackets();
+  if (linger) Flush(*linger);
+}
+
+void Shard::Join() {
+  context_.part = nullptr;
+  output_.Join();
+  context_.exclusive().throttle.Join(context_.throttle);
+}
+
+void Shard::DoReferred() {
+  context_.referrals.Run([this](AssociationId id) { return context_.store.table().Find(id) != nullptr; });
+  dealt_ids_.clear();
+  dealt_sends_.clear();
+  dealt_packets_.clear();
+  dealt_bytes_.clear();
+}
+
+bool Shard::NeedsLoop(const Tcb& tcb) const {
+  const Entry* const entry = entries_.Find(tcb.id);
+  const bool is_tied = entry ? entry->association.is_tied_to_others() : tcb.doubts_inbound();
+  return is_tied || tcb.probation.outbound || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
+}
+
+void Shard::TakeDealtSends() {
+  const std::span<const AssociationId> ids = dealt_ids_;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (index % kLookAhead == 0) {
+      const size_t count = std::min(kLookAhead, ids.size() - index);
+      for (const sctp::Send& send : std::span(dealt_sends_).subspan(index, count)) send.message.payload.PrefetchBytes();
+      ExpectSends(ids.subspan(index, count));
+    }
+    const Tcb* const tcb = context_.store.table().Find(ids[index]);
+    HITLESS_ASSERT(tcb != nullptr);
+    const auto send = [this, tcb, index] { Send(*tcb, std::move(dealt_sends_[index])); };
+    NeedsLoop(*tcb) ? context_.referrals.Add(tcb->id, send) : send();
+  }
+}
+
+void Shard::TakeDealtPackets() {
+  for (std::span<const DealtPacket> rest = dealt_packets_; !rest.empty();) {
+    const auto some = rest.first(std::min(kLookAhead, rest.size()));
+    rest = rest.subspan(some.size());
+    LookAhead<const Tcb> tcbs;
+    for (const DealtPacket& packet : some) {
+      if (tcbs.Add(packet.tcb)) packet.tcb->PrefetchForPacket();
+      PrefetchMembers(packet.bytes.data(), packet.bytes.data() + packet.bytes.size());
+    }
+    ExpectPackets(tcbs);
+    for (const DealtPacket& packet : some) {
+      const auto take = [this, &packet] { Take(packet); };
+      NeedsLoop(*packet.tcb) ? context_.referrals.Add(packet.tcb->id, take) : take();
+    }
+  }
+}
+
+void Shard::Take(const DealtPacket& packet) {
+  const AssociationId id = packet.tcb->id;
+  const wire::Packet parsed = wire::Packet::Parse(packet.bytes).value();
+  const Duration covered = context_.work + packet.paid;
+  OnPacket(*packet.tcb, {packet.route, parsed.header, parsed.chunks, packet.arrival});
+  if (context_.work > covered && context_.store.table().Find(id))
+    context_.UsageOf(*packet.tcb).unpaid_work += context_.work - covered;
+}
+
+}  // namespace hitless::sctp

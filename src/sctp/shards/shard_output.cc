@@ -1,0 +1,31 @@
+#include "sctp/shards/shard_output.h"
+
+namespace hitless::sctp {
+
+StorePart& ShardOutput::Fork() {
+  if (!jitter_) jitter_ = std::make_unique<std::mt19937_64>(outlets_.random.Next());
+  sink_ = &outlets_.host->SinkOf(shard_);
+  return part_;
+}
+
+void ShardOutput::Join() {
+  sink_ = &outlets_.sink;
+  outlets_.host->Join(shard_, facts_.Take());
+  outlets_.store.Join(part_);
+  for (const Line& line : std::exchange(lines_, {})) outlets_.log.Write(line.severity, line.event, line.message);
+}
+
+// The store and the log are everybody's, so no fault in them can be contained.
+void ShardOutput::Record(const Fact& fact) {
+  const AssertionsThrow never(false);
+  if (!is_forked()) return outlets_.recorder.Record(fact);
+  AppendRecord(facts_, fact);
+  HITLESS_ASSERT(outlets_.store.Apply(fact, part_));
+}
+
+void ShardOutput::Write(Severity severity, std::string_view event, std::string_view message) {
+  if (!is_forked()) return outlets_.log.Write(severity, event, message);
+  lines_.push_back({severity, std::string(event), std::string(message)});
+}
+
+}  // namespace hitless::sctp

@@ -26,7 +26,6 @@ struct Datagram {
   uint8_t dscp = 0;
   uint8_t hop_limit = 0;           // zero for the host's own. The link does not carry this either.
   bool checksum_verified = false;  // by the thread that received it; nor this
-  bool lasts = false;              // Its bytes stay as they are until the end of the turn. Nor this.
   bool perishable = false;         // For SendWith: it needs DiscountWait. Nor this.
   uint16_t mtu = 0;                // If set, the packet is too large for its path, and must leave as IP fragments.
   bool lasts = false;              // The host keeps its bytes until the node's next turn has ended.

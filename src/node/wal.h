@@ -161,6 +161,7 @@ class Wal {
   size_t longest_segment_ = 0;
   replication::Position segment_after_;
   replication::LogIndex segment_began_at_;
+  AwakeTime segment_opened_at_;
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   std::optional<Replacement> replacement_;
 

@@ -14,8 +14,8 @@ namespace {
 
 // These last most of a second at the rated load, and through the backlog of a takeover at any.
 constexpr size_t kLeastFiles = 4;
-// With the default slack, these hold a whole segment of 100,000 associations.
-constexpr size_t kMostFiles = 64;
+// With the default slack, these hold a whole segment at the highest rates, and the start of the next.
+constexpr size_t kMostFiles = 96;
 // With the default slack, these hold a whole segment at the rated load, and the start of the next.
 constexpr size_t kReservedFiles = 24;
 constexpr size_t kRoomPerByteInStock = 8;

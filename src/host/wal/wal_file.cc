@@ -138,7 +138,6 @@ absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, Pla
 absl::StatusOr<WalFile> WalFile::Overwrite(const std::filesystem::path& path, PlaceInWal place) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.valid()) return SystemError("open " + path.string());
-  fcntl(file.get(), F_SETFL, O_DIRECT);
   return WalFile(std::move(file), path, place, false);
 }
 
@@ -150,6 +149,7 @@ WalFile::WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal pla
       grows_(grows),
       name_is_durable_(!grows) {
   static_assert(sizeof(Block) == kBlockSize);
+  fcntl(file_.get(), F_SETFL, O_DIRECT);
   AddBlock();
 }
 

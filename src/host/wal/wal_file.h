@@ -44,15 +44,15 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
                          const TakePiece& take);
 
-// A file that is being written. After any failure it must be given up: the kernel may have thrown away what it could
-// not write, and would let the next sync succeed.
+// A file that is being written, past the page cache if that can be. After any failure it must be given up: the kernel
+// may have thrown away what it could not write, and would let the next sync succeed.
 class WalFile {
  public:
   static constexpr size_t kSize = 4 * kMiB;
 
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
-  // One of kSize, whose name is durable and has not been used. It is written past the page cache, if that can be.
+  // One of kSize, whose name is durable and has not been used.
   static absl::StatusOr<WalFile> Overwrite(const std::filesystem::path& path, PlaceInWal place);
 
   // At most room().

@@ -12,7 +12,8 @@ constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
 
 // In bytes a second, both ways together. The rated load is 20 MB/s on the link, and as much for the application.
 constexpr double kLendAt = 40e6;
-constexpr double kReclaimAt = kLendAt * 3 / 4;
+constexpr double kMoreThanPings = 50e3;
+constexpr double kReclaimBelow = 0.75;        // of either
 constexpr size_t kWorthLending = 192 * kKiB;  // a backlog being delivered, or a snapshot
 constexpr size_t kMostWrittenInTurn = 2 * kMiB;
 
@@ -28,7 +29,17 @@ Connections::Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Ob
       acceptor_(
           log, [this](Acceptor::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); },
           [this](auto credentials) { loop_.Post([this, credentials] { OnCredentials(credentials); }); }) {
-  if (io_threads > 1) thread_.emplace(std::move(spare_work));
+  if (io_threads > 1) link_.thread = applications_.thread = &threads_.emplace_back(std::move(spare_work));
+  if (io_threads > 3) applications_.thread = &threads_.emplace_back(nullptr, "clients");
+}
+
+bool Connections::WriterHangs(Instant now) {
+  return std::ranges::count_if(threads_, [&](StreamThread& thread) { return thread.Hangs(now); }) > 0;
+}
+
+void Connections::Count(Connection& connection, size_t bytes) {
+  connection.throughput.Add(bytes);
+  GroupOf(connection.party).throughput.Add(bytes);
 }
 
 ConnectionId Connections::OpenLink(pair::Network network) {
@@ -57,7 +68,7 @@ Stream* Connections::PrepareSend(ConnectionId id, size_t size) {
     loop_.Post([this, id] { Drop(id); });
     return nullptr;
   }
-  connection->throughput.Add(size);
+  Count(*connection, size);
   ListForFlush(id, *connection);
   return connection->stream.get();
 }
@@ -94,22 +105,33 @@ Instant Connections::Flush(Party party) {
     connections_.erase(found);
     return true;
   });
-  if (std::exchange(thread_has_news_, false)) thread_->Wake();
+  if (Group& group = GroupOf(party); std::exchange(group.has_news, false)) group.thread->Wake();
   return deadline;
+}
+
+// An overloaded loop reads few requests, and can least afford to decrypt them.
+bool Connections::IsWorthLending(Connection& connection) {
+  Group& group = GroupOf(connection.party);
+  if (!group.thread || !uses_thread_) return false;
+  const Stream& stream = *connection.stream;
+  const Instant now = Now();
+  const double bar = stream.lent() ? kReclaimBelow : 1;
+  const bool group_is_busy = group.throughput.BytesPerSecond(now) >= bar * kLendAt || loop_is_busy_;
+  return (connection.throughput.BytesPerSecond(now) >= bar * kMoreThanPings && group_is_busy) ||
+         stream.backlog() >= (stream.lent() ? 1 : kWorthLending);
 }
 
 // A lent connection stays listed, so that it is taken back once it is quiet.
 Instant Connections::Tend(ConnectionId id, Connection& connection) {
   Stream& stream = *connection.stream;
-  const double rate = connection.throughput.BytesPerSecond(Now());
-  if (thread_ && uses_thread_ && !stream.lent() && (rate >= kLendAt || stream.backlog() >= kWorthLending))
-    Lend(id, connection);
+  const bool is_worth_lending = IsWorthLending(connection);
+  if (is_worth_lending && !stream.lent()) Lend(id, connection);
   if (!stream.lent()) {
     if (!connection.watch) WatchCarrier(id, connection);
     return Write(connection);
   }
-  if (!uses_thread_ || (rate < kReclaimAt && stream.backlog() == 0)) stream.Reclaim();
-  thread_has_news_ = stream.PollNews() || connection.closed || thread_has_news_;
+  if (!is_worth_lending) stream.Reclaim();
+  GroupOf(connection.party).has_news |= stream.PollNews() || connection.closed;
   connection.listed = true;
   return kNever;
 }
@@ -141,7 +163,7 @@ void Connections::Lend(ConnectionId id, Connection& connection) {
     connection.bell_watch.emplace(loop_, connection.stream->bell(), UrgencyOf(connection.party),
                                   [this, id] { OnReady(id); });
   }
-  thread_->Take(connection.stream, /*urgent=*/connection.party == Party::kMate);
+  GroupOf(connection.party).thread->Take(connection.stream, /*urgent=*/connection.party == Party::kMate);
 }
 
 void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
@@ -157,11 +179,12 @@ void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
 }
 
 Duration Connections::Behind(Party party, Instant now) const {
+  const StreamThread* const thread = (party == Party::kMate ? link_ : applications_).thread;
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
     if (connection.party != party) continue;
     longest = std::max(longest, connection.queue_delay.wait(now));
-    if (connection.stream && connection.stream->lent()) longest = std::max(longest, thread_->Lateness(now));
+    if (connection.stream && connection.stream->lent()) longest = std::max(longest, thread->Lateness(now));
   }
   return longest;
 }
@@ -216,7 +239,7 @@ void Connections::OnReady(ConnectionId id) {
     if (held_back) connection->read_at = Now();
     const ByteView bytes = stream.Read(*scratch_, held_back ? request_ration_ : SIZE_MAX);
     taken += bytes.size();
-    connection->throughput.Add(bytes.size());
+    Count(*connection, bytes.size());
     ListForFlush(id, *connection);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (stream.ended()) return Drop(id);
@@ -241,7 +264,8 @@ bool Connections::MayReadOn(Party party) const {
 
 void Connections::Drop(ConnectionId id) {
   const auto dropped = connections_.extract(id);
-  if (dropped && dropped.mapped().stream && dropped.mapped().stream->lent()) thread_has_news_ = true;
+  if (dropped && dropped.mapped().stream && dropped.mapped().stream->lent())
+    GroupOf(dropped.mapped().party).has_news = true;
   if (dropped && !dropped.mapped().closed) observer_.OnClosed(dropped.mapped().party, id);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "host/loop/queue_delay.h"
@@ -12,8 +13,8 @@ namespace hitless::host {
 
 // The link's connections and the applications', as the loop's thread sees them.
 //
-// The loop serves a quiet connection itself, since waking a thread would cost more than the work. It lends a busy one
-// to the StreamThread.
+// The loop serves a quiet connection itself, since waking a thread would cost more than the work. While a party's
+// connections are busy between them, it lends them to that party's StreamThread.
 class Connections {
  public:
   // Called only from the loop's Dispatch.
@@ -27,7 +28,7 @@ class Connections {
     virtual bool WantsRequests() const { return true; }
   };
 
-  // With one I/O thread the loop serves every connection itself.
+  // With one I/O thread the loop serves every connection itself. With under four, the parties share a thread.
   Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Observer& observer,
               StreamThread::SpareWork spare_work = {});
 
@@ -44,7 +45,7 @@ class Connections {
   // Writes what the turn has sent to `party`, or has it written. Returns when to call it again, if nothing else
   // happens.
   Instant Flush(Party party);
-  bool WriterHangs(Instant now) { return thread_ && thread_->Hangs(now); }
+  bool WriterHangs(Instant now);
 
   // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
@@ -53,6 +54,7 @@ class Connections {
     applications_yield_ = pace.requests != node::Pace::Requests::kAll;
     request_ration_ = pace.request_ration;
     uses_thread_ = pace.uses_threads;
+    loop_is_busy_ = pace.heavy;
   }
 
  private:
@@ -77,6 +79,16 @@ class Connections {
     bool listed = false;      // in `unflushed_`
   };
 
+  // What the connections of one party have in common.
+  struct Group {
+    Throughput throughput;
+    StreamThread* thread = nullptr;
+    bool has_news = false;  // for that
+  };
+
+  Group& GroupOf(Party party) { return party == Party::kMate ? link_ : applications_; }
+  void Count(Connection& connection, size_t bytes);
+  bool IsWorthLending(Connection& connection);
   // Returns the stream that is to be sent `size` bytes, if it is open and has room.
   Stream* PrepareSend(ConnectionId id, size_t size);
   Instant Tend(ConnectionId id, Connection& connection);
@@ -102,11 +114,13 @@ class Connections {
   bool applications_yield_ = false;
   size_t request_ration_ = SIZE_MAX;
   bool uses_thread_ = true;
+  bool loop_is_busy_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
-  std::optional<StreamThread> thread_;
-  bool thread_has_news_ = false;
+  std::list<StreamThread> threads_;
+  Group link_;
+  Group applications_;
   Acceptor acceptor_;
 };
 

@@ -18,11 +18,11 @@ constexpr size_t kHelping = 256 * kKiB;
 
 }  // namespace
 
-StreamThread::StreamThread(SpareWork spare_work)
+StreamThread::StreamThread(SpareWork spare_work, const char* name)
     : spare_work_(std::move(spare_work)), wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   HITLESS_ASSERT(wake_.valid());
   thread_ = std::thread([this] { Run(); });
-  pthread_setname_np(thread_.native_handle(), "streams");
+  pthread_setname_np(thread_.native_handle(), name);
 }
 
 StreamThread::~StreamThread() {

@@ -18,7 +18,7 @@ class StreamThread {
   // Does a little work that is not the streams', if there is any, and says whether there was.
   using SpareWork = std::function<bool()>;
 
-  explicit StreamThread(SpareWork spare_work = {});
+  explicit StreamThread(SpareWork spare_work = {}, const char* name = "streams");
   ~StreamThread();
 
   // It must have been lent. An urgent one is served before the others in each round.

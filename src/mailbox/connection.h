@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/record_stream.h"
 #include "mailbox/attachment.h"
+#include "mailbox/frame_reader.h"
 #include "mailbox/request_delay.h"
 #include "mailbox/request_window.h"
 
@@ -15,7 +15,7 @@ struct Connection {
   uint8_t revision = 0;  // the library's: see frame::kRevision
   Instant greeted_at = kLongAgo;
   uint64_t application_bits = 0;  // once it is greeted: see Server::HeardSince
-  RecordStream frames{frame::kMaxHelloSize};
+  FrameReader reader;             // unless the host has its own
 
   InstanceId instance;  // or the worker
   Instant last_heard = kLongAgo;

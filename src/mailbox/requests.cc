@@ -37,15 +37,15 @@ Requests::Requests(const Service& service, const sctp::Config& config, const Sen
       counters_(counters),
       last_(mailbox.position().LastRequestOf(share)) {}
 
-Requests::Outcome Requests::Execute(const frame::Send& send) {
+Requests::Outcome Requests::Execute(const frame::Send& send, std::span<Payload> payloads) {
   if (IsSpent(send.number)) return {};
   if (Outcome refusal = CheckNext(send.number)) return refusal;
   if (Outcome refusal = Check(send.outgoing)) return refusal;
-  Queue(send.outgoing);
+  Queue(send.outgoing, std::move(payloads.front()));
   return {};
 }
 
-Requests::Outcome Requests::Execute(const frame::Commit& commit) {
+Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Payload> payloads) {
   if (IsSpent(commit.first + commit.sends.size())) return {};
   if (Outcome refusal = CheckNext(commit.first)) return refusal;
   if (Outcome refusal = share_.is_workers() ? CheckShare(commit) : CheckSelection(commit)) return refusal;
@@ -63,7 +63,7 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
     if (index % sctp::kLookAhead == 0 && commit.sends.size() > kStillWarm) {
       Expect(std::span(commit.sends).subspan(index));
     }
-    Queue(commit.sends[index]);
+    Queue(commit.sends[index], std::move(payloads[index]));
   }
   if (share_.is_workers()) {
     const std::vector<DeliveryNumber>& consumed = commit.selection->released;
@@ -78,10 +78,10 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
   return {};
 }
 
-Requests::Outcome Requests::Execute(const frame::RelayCommit& commit) {
+Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, std::span<Payload> payloads) {
   const RequestNumber before = last_;
   relays_ = true;
-  Outcome refusal = Execute(static_cast<const frame::Commit&>(commit));
+  Outcome refusal = Execute(static_cast<const frame::Commit&>(commit), payloads);
   relays_ = false;
   const Table* const table = service_.store.FindTable(application_);
   if (last_ == before || (table && commit.changes.empty())) return refusal;
@@ -196,12 +196,12 @@ void Requests::Expect(std::span<const frame::Outgoing> sends) const {
   service_.engine.Expect(ids);
 }
 
-void Requests::Queue(const frame::Outgoing& outgoing) {
+void Requests::Queue(const frame::Outgoing& outgoing, Payload&& payload) {
   last_ = last_.next();
   ++counters_.sends;
   sctp::Send send{relays_ && !share_.Has(outgoing.association) ? sctp::RelayedNumber(share_.seat, last_) : last_,
                   outgoing.context,
-                  {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
+                  {std::move(payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
   if (Takes(service_.associations.SendingOf(outgoing.association), application_, outgoing)) {
     service_.engine.Send(outgoing.association, std::move(send));
   } else {
@@ -232,6 +232,7 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
   };
   const auto fits = [&](const AssociationCheckpoint& each) {
     mailbox_.checkpoints().Expect(each.association);
+    PrefetchLine(each.bytes.data());
     return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;
   };
   const bool ascends = std::ranges::adjacent_find(consumed, std::greater_equal()) == consumed.end();

@@ -17,9 +17,11 @@ class Requests {
   Requests(const Service& service, const sctp::Config& config, const SendMemory& send_memory, const Mailbox& mailbox,
            std::string application, Share share, Counters& counters);
 
-  Outcome Execute(const frame::Send& send);
-  Outcome Execute(const frame::Commit& commit);
-  Outcome Execute(const frame::RelayCommit& commit);  // whose changes are sound
+  // It takes the payloads, one for each of the request's sends.
+  Outcome Execute(const auto& request, std::span<Payload>) { return Execute(request); }
+  Outcome Execute(const frame::Send& send, std::span<Payload> payloads);
+  Outcome Execute(const frame::Commit& commit, std::span<Payload> payloads);
+  Outcome Execute(const frame::RelayCommit& commit, std::span<Payload> payloads);  // whose changes are sound
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
   Outcome Execute(const frame::Order& request);
@@ -37,7 +39,7 @@ class Requests {
   bool IsSendMemoryFull(bool for_association) const;
   Outcome CheckConsumed(DeliveryNumber through) const;
   void Expect(std::span<const frame::Outgoing> sends) const;
-  void Queue(const frame::Outgoing& outgoing);
+  void Queue(const frame::Outgoing& outgoing, Payload&& payload);
   Outcome CheckSelection(const frame::Commit& commit) const;
   Outcome CheckShare(const frame::Commit& commit) const;
   Selection SelectOnly(std::span<const DeliveryNumber> consumed, DeliveryNumber through) const;

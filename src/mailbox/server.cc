@@ -80,19 +80,28 @@ void Server::OnClosed(ConnectionId id) {
 }
 
 void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
+  std::vector<ReadFrame> frames = Read(id, bytes);
+  OnFrames(now, id, bytes.size(), frames);
+}
+
+std::vector<ReadFrame> Server::Read(ConnectionId id, ByteView bytes) {
+  std::vector<ReadFrame> frames;
+  if (const auto found = connections_.find(id); found != connections_.end()) found->second->reader.Read(bytes, frames);
+  return frames;
+}
+
+void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<ReadFrame> frames) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
   Connection& connection = *found->second;
   if (now > connection.last_heard) connection.heard_before = std::exchange(connection.last_heard, now);
 
   std::optional<Refusal> refusal;
-  connection.window.OnRead(bytes.size());
-  connection.frames.Feed(bytes);
-  while (const std::optional<RawRecord> record = connection.frames.Next()) {
-    if ((refusal = Handle(connection, *record))) break;
+  connection.window.OnRead(bytes);
+  for (ReadFrame& read : frames) {
+    if ((refusal = Handle(connection, read))) break;
   }
   if (connection.attachment) connection.attachment->requests().Settle();
-  if (connection.frames.broken()) refusal = Refusal{Fault::kMalformed, "a frame is empty or too large"};
   if (!refusal) return;
 
   ++counters_.refusals;
@@ -103,12 +112,10 @@ void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
   OnClosed(id);
 }
 
-std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& record) {
-  const auto decoded = DecodeRecord<frame::FromLibrary>(record);
-  if (!decoded && (record.type == frame::Attach::kType || record.type == frame::Ping::kType)) {
-    return Refusal{Fault::kVersion, "the application's library is too old for this gateway; upgrade it"};
-  }
-  if (!decoded) return Refusal{Fault::kMalformed, fmt::format("a frame of type {} is unknown or short", record.type)};
+std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
+  const auto* const decoded = std::get_if<frame::FromLibrary>(&read.content);
+  if (!decoded) return std::get<Refusal>(read.content);
+  read.Prefetch();
   if (connection.greeted == std::holds_alternative<frame::Hello>(*decoded)) {
     return Refusal{Fault::kMalformed, "Hello must be the first frame, and only the first"};
   }
@@ -134,7 +141,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  },
                  [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
                  [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
-                 [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit); },
+                 [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
                  [&](const frame::Yield&) {
                    if (attachment) Depose(connection);
                    return Outcome();
@@ -152,7 +159,9 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (service_ && ended.term == term_) OnLineageEnded(connection, ended);
                    return Outcome();
                  },
-                 [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
+                 [&](const auto& request) {
+                   return attachment ? attachment->requests().Execute(request, read.payloads) : Outcome();
+                 }},
       *decoded);
 }
 
@@ -182,7 +191,6 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   connection.greeted_at = connection.last_heard;
   const uint32_t hash = Crc32c(AsBytes(hello.application));
   connection.application_bits = uint64_t{1} << hash % 32 | uint64_t{1} << (32 + hash / 32 % 32);
-  connection.frames.set_max_record_size(frame::kMaxSize);
   Announce(connection);
   return std::nullopt;
 }

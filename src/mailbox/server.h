@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
+#include "mailbox/frame_reader.h"
 #include "mailbox/protocol.h"
 #include "mailbox/redeliveries.h"
 #include "mailbox/send_memory.h"
@@ -49,6 +50,9 @@ class Server {
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
   void OnOpened(ConnectionId id, std::string application);
   void OnBytes(Instant now, ConnectionId id, ByteView bytes);
+  // The two halves of that. A host may do the first itself.
+  std::vector<ReadFrame> Read(ConnectionId id, ByteView bytes);
+  void OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<ReadFrame> frames);
   void OnClosed(ConnectionId id);
 
   // Each ends all attachments and announces the new role. The service's stores must live until the next of these calls
@@ -93,14 +97,15 @@ class Server {
   };
   using Regrouping = std::variant<Asking, Postponed>;
 
-  std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
+  std::optional<frame::Refusal> Handle(Connection& connection, ReadFrame& read);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   std::optional<frame::Refusal> Answer(const Connection& connection, const frame::Inspect& inspect);
   std::optional<frame::Refusal> TellOfUnreadableSpool(const Connection& connection);
   std::optional<frame::Refusal> OnSetAside(const Connection& connection, const frame::SetAside& request);
-  std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit);
+  std::optional<frame::Refusal> OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
+                                              std::span<Payload> payloads);
   bool MayRelay() const;
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;

@@ -26,7 +26,8 @@ std::optional<uint64_t> Server::TableRoomOf(const std::string& application) cons
 
 // The library keeps to what the last Role said, but that may no longer hold. It would repeat a refused commit for ever.
 // A deposition drops the commit instead, and the library then knows better.
-std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, const frame::RelayCommit& commit) {
+std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, const frame::RelayCommit& commit,
+                                                    std::span<Payload> payloads) {
   if (!connection.attachment) return std::nullopt;
   const ChangesMeasured changes(commit.changes);
   if (!changes.are_sound || changes.count > kMaxChangesInCommit)
@@ -34,7 +35,7 @@ std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, cons
   const size_t charge = TableChargeOf(service_->store, connection.application) + changes.charge;
   const bool fits = changes.charge == 0 || charge <= 2 * config_.TableMemoryOf(connection.application);
   const bool is_repeat = commit.first <= connection.attachment->last_request();
-  if (is_repeat || (fits && MayRelay())) return connection.attachment->requests().Execute(commit);
+  if (is_repeat || (fits && MayRelay())) return connection.attachment->requests().Execute(commit, payloads);
   is_relaying_barred_ = !MayRelay();
   Depose(connection);
   Announce(connection);

@@ -135,9 +135,14 @@ void Node::OnApplicationOpened(ConnectionId id, std::string application) {
 }
 
 void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
+  std::vector<mailbox::ReadFrame> frames = server_.Read(id, bytes);
+  OnApplicationFrames(now, id, bytes.size(), frames);
+}
+
+void Node::OnApplicationFrames(Instant now, ConnectionId id, size_t bytes, std::span<mailbox::ReadFrame> frames) {
   context_.watch.Advance(now);
-  server_.OnBytes(now, id, bytes);
-  if (primary()) primary()->OnRequestsRead(bytes.size());
+  server_.OnFrames(now, id, bytes, frames);
+  if (primary()) primary()->OnRequestsRead(bytes);
 }
 
 void Node::OnApplicationClosed(ConnectionId id) { server_.OnClosed(id); }

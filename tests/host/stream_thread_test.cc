@@ -66,6 +66,32 @@ TEST_F(StreamThreadTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStream
   EXPECT_TRUE(received == sent);
 }
 
+TEST_F(StreamThreadTest, EachFrameComesWithItsLastByteHoweverOftenTheStreamChangesHands) {
+  const std::shared_ptr<Stream> stream = Overfull();
+  stream->DecodeFrames();
+  const auto scratch = std::make_unique<Stream::Scratch>();
+  const auto payload_of = [](size_t number) { return Bytes(1 + number * number * 37 % 70'000, number % 251); };
+  Bytes sent;
+  std::vector<size_t> ends;
+  while (sent.size() < 6 * kMiB) {
+    AppendRecord(sent, mailbox::frame::Send{{ends.size()}, {.payload = payload_of(ends.size())}});
+    ends.push_back(sent.size());
+  }
+  std::vector<mailbox::ReadFrame> frames;
+  for (size_t round = 0, written = 0, read = 0; !stream->ended() && round < 10'000'000; ++round) {
+    written +=
+        std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
+    if (written == sent.size()) shutdown(readers_[0].get(), SHUT_WR);
+    read += stream->ReadFrames(*scratch, round % 3 == 0 ? 2000 : SIZE_MAX, frames);
+    ASSERT_EQ(frames.size(), std::ranges::upper_bound(ends, read) - ends.begin());
+    if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);
+    if (stream->PollNews()) thread_.Wake();
+  }
+  ASSERT_EQ(frames.size(), ends.size());
+  for (size_t number = 0; number < frames.size(); ++number)
+    ASSERT_TRUE(frames[number].payloads.at(0) == Payload(payload_of(number)));
+}
+
 TEST_F(StreamThreadTest, LetsGoOfAFullStreamThatIsAbandonedOrBroken) {
   const std::shared_ptr<Stream> abandoned = Overfull(), broken = Overfull();
   Lend(abandoned);

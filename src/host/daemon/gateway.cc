@@ -283,7 +283,9 @@ void Gateway::OnSpoolReport(const spool::Report& report) {
 
 void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
   if (IsCourier(identity)) return couriers_.OnOpened(id);
-  party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(id, std::move(identity));
+  if (party == Party::kMate) return node_.OnLinkOpened(Now(), id);
+  connections_.DecodeFrames(id);
+  node_.OnApplicationOpened(id, std::move(identity));
 }
 
 void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
@@ -291,7 +293,11 @@ void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
     if (!couriers_.OnBytes(id, bytes, std::bind_front(&node::Node::OnSpoolCall, &node_))) connections_.Close(id);
     return;
   }
-  party == Party::kMate ? node_.OnLinkBytes(Now(), id, bytes) : node_.OnApplicationBytes(Now(), id, bytes);
+  if (party == Party::kMate) node_.OnLinkBytes(Now(), id, bytes);
+}
+
+void Gateway::OnFrames(ConnectionId id, size_t bytes, std::span<mailbox::ReadFrame> frames) {
+  node_.OnApplicationFrames(Now(), id, bytes, frames);
 }
 
 void Gateway::OnClosed(Party party, ConnectionId id) {

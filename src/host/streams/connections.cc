@@ -237,16 +237,27 @@ void Connections::OnReady(ConnectionId id) {
     const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
     if (held_back && Now() < connection->read_at + node::Pace::kNowAndThen) return;
     if (held_back) connection->read_at = Now();
-    const ByteView bytes = stream.Read(*scratch_, held_back ? request_ration_ : SIZE_MAX);
-    taken += bytes.size();
-    Count(*connection, bytes.size());
+    const size_t size = ReadOnce(id, *connection, held_back ? request_ration_ : SIZE_MAX);
+    taken += size;
+    Count(*connection, size);
     ListForFlush(id, *connection);
-    if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (stream.ended()) return Drop(id);
     if (!stream.drained() && MayReadOn(connection->party)) continue;
     if (stream.holds_unread()) Recall(id, *connection);
     return connection->queue_delay.Note(Now(), taken, stream.Unread());
   }
+}
+
+size_t Connections::ReadOnce(ConnectionId id, Connection& connection, size_t most) {
+  if (connection.stream->decodes_frames()) {
+    const size_t size = connection.stream->ReadFrames(*scratch_, most, frames_);
+    if (size > 0) observer_.OnFrames(id, size, frames_);
+    frames_.clear();
+    return size;
+  }
+  const ByteView bytes = connection.stream->Read(*scratch_, most);
+  if (!bytes.empty()) observer_.OnBytes(connection.party, id, bytes);
+  return bytes.size();
 }
 
 void Connections::Recall(ConnectionId id, Connection& connection) {

@@ -23,6 +23,8 @@ class Connections {
     virtual ~Observer() = default;
     virtual void OnOpened(Party party, ConnectionId id, std::string identity) = 0;
     virtual void OnBytes(Party party, ConnectionId id, ByteView bytes) = 0;
+    // In place of OnBytes, after DecodeFrames.
+    virtual void OnFrames(ConnectionId, size_t /*bytes*/, std::span<mailbox::ReadFrame>) {}
     virtual void OnClosed(Party party, ConnectionId id) = 0;
     // While it does not, each application is read only a little, now and then.
     virtual bool WantsRequests() const { return true; }
@@ -33,6 +35,9 @@ class Connections {
               StreamThread::SpareWork spare_work = {});
 
   Acceptor& acceptor() { return acceptor_; }
+
+  // For an application's connection, from within OnOpened.
+  void DecodeFrames(ConnectionId id) { connections_.at(id).stream->DecodeFrames(); }
 
   // As in node::Environment.
   ConnectionId OpenLink(pair::Network network);
@@ -100,6 +105,7 @@ class Connections {
   std::optional<std::string> WhyRefuse(const Acceptor::Arrival& application) const;
   void OnCredentials(std::shared_ptr<const Credentials> credentials);
   void OnReady(ConnectionId id);
+  size_t ReadOnce(ConnectionId id, Connection& connection, size_t most);
   void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
   void Drop(ConnectionId id);
@@ -118,6 +124,7 @@ class Connections {
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
+  std::vector<mailbox::ReadFrame> frames_;
   std::list<StreamThread> threads_;
   Group link_;
   Group applications_;

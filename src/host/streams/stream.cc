@@ -22,7 +22,35 @@ size_t GatherSlice(const SharedBytes& bytes, std::span<iovec> parts) {
   return count;
 }
 
+void MoveAll(std::vector<mailbox::ReadFrame>& from, auto& to) {
+  std::ranges::move(from, std::back_inserter(to));
+  from.clear();
+}
+
 }  // namespace
+
+size_t Stream::ReadFrames(Scratch& scratch, size_t most, std::vector<mailbox::ReadFrame>& frames) {
+  if (!has_remainder()) fetched_ += FetchFrames(scratch);
+  const size_t size = std::min(most, remainder());
+  handed_out_ += size;
+  for (; !fetched_frames_.empty() && fetched_frames_.front().end <= handed_out_; fetched_frames_.pop_front())
+    frames.push_back(std::move(fetched_frames_.front()));
+  return size;
+}
+
+size_t Stream::FetchFrames(Scratch& scratch) {
+  if (!lent() && !rings_) {
+    const ByteView bytes = ReadAnew(scratch);
+    frame_reader_->Read(bytes, just_decoded_);
+    MoveAll(just_decoded_, fetched_frames_);
+    return bytes.size();
+  }
+  const std::lock_guard lock(incoming_mutex_);
+  MoveAll(incoming_frames_, fetched_frames_);
+  const size_t size = std::min<size_t>(incoming_size_, Scratch::kMaxRead);
+  NoteTaken(size);
+  return size;
+}
 
 ByteView Stream::Read(Scratch& scratch, size_t most) {
   if (has_remainder()) {
@@ -54,18 +82,21 @@ Carrier::Received Stream::Decrypt(Scratch& scratch) {
 // One large copy fetches another core's bytes several times faster than a parser's small reads would.
 ByteView Stream::TakeIncoming(Scratch& scratch) {
   const std::lock_guard lock(incoming_mutex_);
-  has_news_ = has_news_ || incoming_size_ >= kMostReadAhead;
   const size_t size = incoming_.PopInto(scratch.received_);
-  incoming_size_ = incoming_.size();
-  drained_ = incoming_.empty();
-  ended_ = drained_ && ended_ahead_;
-  if (eventfd_t count = 0; drained_ && rings_.exchange(false)) eventfd_read(bell_.get(), &count);
+  NoteTaken(size);
   return ByteView(scratch.received_).first(size);
 }
 
+void Stream::NoteTaken(size_t size) {
+  has_news_ = has_news_ || incoming_size_ >= kMostReadAhead;
+  drained_ = (incoming_size_ -= size) == 0;
+  ended_ = drained_ && ended_ahead_;
+  if (eventfd_t count = 0; drained_ && rings_.exchange(false)) eventfd_read(bell_.get(), &count);
+}
+
 size_t Stream::Unread() const {
-  if (lent()) return remainder_.size() + incoming_size_ + left_in_carrier_;
-  return remainder_.size() + (drained_ ? 0 : incoming_size_ + carrier_->Unread());
+  if (lent()) return remainder() + incoming_size_ + left_in_carrier_;
+  return remainder() + (drained_ ? 0 : incoming_size_ + carrier_->Unread());
 }
 
 transport::Quality Stream::quality() const {
@@ -129,18 +160,22 @@ bool Stream::ReadAhead(Scratch& scratch, size_t most) {
   do {
     received = Decrypt(scratch);
     total += Scratch::kMaxRead;
-    if (received.bytes.empty()) continue;
-    const std::lock_guard lock(incoming_mutex_);
-    incoming_.Push(received.bytes);
-    incoming_size_ = incoming_.size();
+    if (!received.bytes.empty()) PutIncoming(received.bytes);
   } while (!received.drained && !received.ended && total < most);
   left_in_carrier_ = received.drained ? 0 : carrier_->Unread();
 
   const std::lock_guard lock(incoming_mutex_);
   quality_ = carrier_->quality();
   ended_ahead_ = received.ended;
-  if (!incoming_.empty() || ended_ahead_) Ring();
+  if (incoming_size_ > 0 || ended_ahead_) Ring();
   return !received.drained;
+}
+
+void Stream::PutIncoming(ByteView bytes) {
+  if (frame_reader_) frame_reader_->Read(bytes, just_decoded_);
+  const std::lock_guard lock(incoming_mutex_);
+  frame_reader_ ? MoveAll(just_decoded_, incoming_frames_) : incoming_.Push(bytes);
+  incoming_size_ += bytes.size();
 }
 
 bool Stream::TryGiveBack(bool full) {

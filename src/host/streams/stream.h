@@ -7,6 +7,7 @@
 #include "host/streams/carrier.h"
 #include "host/streams/tls_session.h"
 #include "host/system/mutex.h"
+#include "mailbox/frame_reader.h"
 
 namespace hitless::host {
 
@@ -14,7 +15,8 @@ namespace hitless::host {
 // until it is written.
 //
 // The cipher and the carrier belong to one thread at a time: the owner, or one that has borrowed the stream. While it
-// is lent, the two share only a queue of plain bytes in each direction.
+// is lent, the two share only a queue of plain bytes in each direction. What an application sends is decoded
+// together with its decryption, and is queued as frames.
 class Stream {
  public:
   Stream(std::unique_ptr<Carrier> carrier, std::unique_ptr<TlsSession> tls)
@@ -38,7 +40,12 @@ class Stream {
   // Reads once. The result lies in `scratch`, and may be empty. What is beyond `most`
   // is the *remainder*, which the next calls return first. No descriptor shows it.
   ByteView Read(Scratch& scratch, size_t most = SIZE_MAX);
-  bool has_remainder() const { return !remainder_.empty(); }
+  // Before the first read, this makes ReadFrames take the place of Read.
+  void DecodeFrames() { frame_reader_.emplace(); }
+  bool decodes_frames() const { return frame_reader_.has_value(); }
+  // Returns how many bytes Read would, and appends the frames that those complete.
+  size_t ReadFrames(Scratch& scratch, size_t most, std::vector<mailbox::ReadFrame>& frames);
+  bool has_remainder() const { return remainder() > 0; }
   bool drained() const { return drained_ && !has_remainder(); }  // as of the last Read
   size_t Unread() const;
   // Read has more to give, though no descriptor may be readable.
@@ -81,6 +88,10 @@ class Stream {
 
   static constexpr size_t kMostReadAhead = 512 * kKiB;
 
+  size_t remainder() const { return remainder_.size() + (fetched_ - handed_out_); }
+  size_t FetchFrames(Scratch& scratch);
+  void PutIncoming(ByteView bytes);
+  void NoteTaken(size_t size);
   ByteView ReadAnew(Scratch& scratch);
   Carrier::Received Decrypt(Scratch& scratch);
   ByteView TakeIncoming(Scratch& scratch);
@@ -100,6 +111,8 @@ class Stream {
   SharedBytes taken_;     // from `outgoing_`
   size_t encrypted_ = 0;  // bytes that wait in the session, as the last write left it
   bool failed_ = false;
+  std::optional<mailbox::FrameReader> frame_reader_;
+  std::vector<mailbox::ReadFrame> just_decoded_;
 
   // Shared. Each queue has a lock of its own, which is held for one copy.
   alignas(kCacheLine) Mutex outgoing_mutex_;
@@ -107,7 +120,8 @@ class Stream {
   std::atomic<size_t> backlog_ = 0;
   alignas(kCacheLine) mutable Mutex incoming_mutex_;
   ByteQueue incoming_;
-  std::atomic<size_t> incoming_size_ = 0;
+  std::vector<mailbox::ReadFrame> incoming_frames_;
+  std::atomic<size_t> incoming_size_ = 0;  // of either, in bytes as they came
   std::atomic<size_t> left_in_carrier_ = 0;
   std::atomic<bool> ended_ahead_ = false;  // behind `incoming_`
   std::atomic<bool> rings_ = false;
@@ -120,6 +134,9 @@ class Stream {
   bool ended_ = false;
   bool has_news_ = false;
   ByteQueue remainder_;
+  std::deque<mailbox::ReadFrame> fetched_frames_;
+  uint64_t fetched_ = 0;  // These two count the bytes of frames, ever.
+  uint64_t handed_out_ = 0;
 };
 
 }  // namespace hitless::host

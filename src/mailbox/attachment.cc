@@ -203,7 +203,8 @@ void Attachment::PassOthersBacklog() {
 // Nothing is offered to an owner that has stopped reading, or its successor would be told that it may have seen it all.
 bool Attachment::OfferMore() {
   const Position& position = mailbox_.position();
-  const DeliveryNumber through = std::min(position.last, {position.committed.value + frame::kMaxUncommitted});
+  const DeliveryNumber through = std::min({position.last, position.committed + frame::kMaxUncommitted,
+                                           std::max(delivered_, position.committed) + offers_ahead_});
   if (credit_ <= 0 || through <= (offers_.empty() ? passed_ : offers_.back().through)) return false;
   if (through > position.offered) service_.recorder.Record(Offered{application_, through});
   offers_.push_back({line_.outbox.Mark(), through});

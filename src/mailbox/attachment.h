@@ -33,6 +33,7 @@ class Attachment {
   void OnVerify(const frame::Verify& verify) { to_verify_ = verify; }
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
 
+  void OfferAtMost(uint64_t ahead) { offers_ahead_ = ahead; }  // of what it has been sent
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
   bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
@@ -92,6 +93,7 @@ class Attachment {
   DeliveryNumber passed_;  // whose offer has passed the gate
   DeliveryNumber deliverable_;
   std::deque<Offer> offers_;  // at the gate; each is of at least one uncommitted delivery
+  uint64_t offers_ahead_ = frame::kMaxUncommitted;
   int64_t credit_ = 0;
   RequestNumber accepted_;
   std::optional<frame::Verify> to_verify_;

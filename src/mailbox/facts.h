@@ -159,6 +159,16 @@ struct FedBack {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.received); }
 };
 
+// Some deliveries that have not been offered move forward, and those that they pass move back. Version 1 cannot read
+// it.
+struct Overtaken {
+  static constexpr uint8_t kType = 120;
+  std::string application;
+  DeliveryNumber after;            // They now follow this one.
+  std::vector<DeliveryNumber> by;  // their former numbers, ascending
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.after, self.by); }
+};
+
 // Only in snapshots.
 struct PositionRestated {
   static constexpr uint8_t kType = 70;
@@ -187,11 +197,11 @@ struct Restated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
 
-using Fact =
-    std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
-                 Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated, Restated<Answered>,
-                 Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, SpoolReleased, ReleasesSettled,
-                 ReleasePartStored, ReleasesForgotten, ReleasePieceRestated, TableChanged, TableRestated>;
+using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
+                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
+                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated, FedBack, SeatPassed, Overtaken,
+                          SpoolReleased, ReleasesSettled, ReleasePartStored, ReleasesForgotten, ReleasePieceRestated,
+                          TableChanged, TableRestated>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {
@@ -201,6 +211,8 @@ class Recorder {
   virtual size_t unreplicated_commits() const { return 0; }
   // Whether every follower can read the facts that version 1 lacks.
   virtual bool takes_new_facts() const { return true; }
+  virtual uint64_t index() const { return 0; }  // in the log, of the latest fact
+  virtual bool AreAllCopiesWholeThrough(uint64_t /*index*/) const { return true; }
 };
 
 }  // namespace hitless::mailbox

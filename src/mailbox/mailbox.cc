@@ -70,6 +70,42 @@ bool Mailbox::Offer(DeliveryNumber through) {
   return true;
 }
 
+std::shared_ptr<DeliveryNumber> Mailbox::MarkLast() const {
+  std::erase_if(bookmarks_, [](const auto& each) { return each.expired(); });
+  auto bookmark = std::make_shared<DeliveryNumber>(position_.last);
+  bookmarks_.push_back(bookmark);
+  return bookmark;
+}
+
+// A follower that lacks their new places gives them up, so that it still holds a suffix. They are restated.
+bool Mailbox::Reorder(const Overtaken& fact) {
+  const std::vector<DeliveryNumber>& by = fact.by;
+  if (by.empty() || fact.after < position_.offered || by.front() <= fact.after || by.back() > position_.last ||
+      std::ranges::adjacent_find(by, std::greater_equal()) != by.end())
+    return false;
+  for (const auto& bookmark : bookmarks_) {
+    if (const auto number = bookmark.lock(); number && *number > fact.after)
+      number->value += by.end() - std::ranges::upper_bound(by, *number);
+  }
+  const auto behind = [&](DeliveryNumber number) {
+    return deliveries_.begin() + static_cast<ptrdiff_t>(std::max(number, before_first()) - before_first());
+  };
+  std::vector<Delivery> moved;  // the last first
+  auto gap_end = behind(by.back());
+  for (auto number = by.rbegin(); number != by.rend() && *number > before_first(); ++number) {
+    const auto place = behind(*number) - 1;
+    moved.push_back(std::move(*place));
+    gap_end = std::move_backward(behind(number + 1 == by.rend() ? fact.after : number[1]), place, gap_end);
+  }
+  if (fact.after >= before_first()) {
+    std::move(moved.rbegin(), moved.rend(), behind(fact.after));
+  } else {
+    for (const Delivery& delivery : moved) Leave(delivery);
+    deliveries_.erase(deliveries_.begin(), gap_end);
+  }
+  return true;
+}
+
 bool Mailbox::CountRequests(RequestNumber through, uint32_t seat) {
   if (seat >= std::max<size_t>(position_.seats.size(), 1)) return false;
   RequestNumber& last = position_.seats.empty() ? position_.last_request : position_.seats[seat].last_request;

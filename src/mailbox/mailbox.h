@@ -43,6 +43,7 @@ class Mailbox {
   [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
   [[nodiscard]] bool Offer(DeliveryNumber through);
+  [[nodiscard]] bool Reorder(const Overtaken& fact);
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
   [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
@@ -68,6 +69,8 @@ class Mailbox {
   const DeliveriesAside& aside() const { return aside_; }
   const Checkpoints& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
+  // For a snapshot, which walks it downwards. It moves back with its delivery when that is overtaken.
+  std::shared_ptr<DeliveryNumber> MarkLast() const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
   // The highest number up to `through` that lies before every send of that association whose notice is here.
   RequestNumber BeforeFailedSendsOf(AssociationId id, RequestNumber through) const;
@@ -107,6 +110,7 @@ class Mailbox {
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;
   std::vector<sctp::AssociationInfo> moved_downs_;
+  mutable std::vector<std::weak_ptr<DeliveryNumber>> bookmarks_;
   size_t failed_send_bytes_ = 0;
   absl::btree_multiset<std::pair<AssociationId, RequestNumber>> failed_sends_;
 };

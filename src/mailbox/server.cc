@@ -427,6 +427,7 @@ void Server::ChangeTerm(Instant now) {
   disputers_.clear();
   regroupings_.clear();
   ages_.clear();
+  orders_.clear();
   aside_queues_.clear();
   redeliveries_.clear();
   saw_later_state_ = is_relaying_barred_ = false;
@@ -484,8 +485,9 @@ Instant Server::Flush(Instant now) {
   }
   if (!disputers_.empty() && DoAllDispute()) saw_later_state_ = true;
   const bool more_to_end = !saw_later_state_ && EndDisputersAssociations();
-  if (connections_.empty() && !more_to_end) return kNever;
-  Instant deadline = more_to_end ? now : asked_at_ + frame::kRoleInterval;
+  const Instant sweeps_at = service_ ? KeepOrdersFair(now) : kNever;
+  if (connections_.empty() && !more_to_end) return sweeps_at;
+  Instant deadline = more_to_end ? now : std::min(sweeps_at, asked_at_ + frame::kRoleInterval);
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
       if (!mailbox.position().seats.empty())
@@ -495,7 +497,9 @@ Instant Server::Flush(Instant now) {
   for (const auto& [id, connection] : connections_) {
     if (connection->inquiry) AnswerInquiry(*connection);
     if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
-    if (connection->attachment) deadline = std::min(deadline, connection->attachment->Flush(now));
+    if (!connection->attachment) continue;
+    connection->attachment->OfferAtMost(orders_[connection->application].offers_ahead());
+    deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
 }
@@ -519,6 +523,16 @@ void Server::AnswerInquiry(Connection& connection) {
     settled.relayed.push_back(DescribeQueue(connection.application, id));
   connection.inquiry.reset();
   outbox_.Send(connection.id, Encode(settled));
+}
+
+// A WAL may have forgotten offering what it holds, so that keeps its places.
+Instant Server::KeepOrdersFair(Instant now) {
+  Instant deadline = kNever;
+  for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+    const DeliveryNumber fixed_through = service_->from_wal ? last_inherited_[name] : DeliveryNumber{};
+    deadline = std::min(deadline, orders_[name].Step(now, *service_, name, fixed_through));
+  }
+  return deadline;
 }
 
 // Each commit frees what earlier ones have left. If none follows soon, an empty one does that.

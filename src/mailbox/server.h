@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
+#include "mailbox/fair_order.h"
 #include "mailbox/frame_reader.h"
 #include "mailbox/protocol.h"
 #include "mailbox/redeliveries.h"
@@ -143,6 +144,7 @@ class Server {
   void Announce(const Connection& connection);
   void AnnounceToAll();
   void FreeReplicatedCommits();
+  Instant KeepOrdersFair(Instant now);
   void ChangeTerm(Instant now);
   Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
 
@@ -166,6 +168,7 @@ class Server {
   WorkerTimeout worker_timeout_;
   std::map<std::string, Regrouping> regroupings_;  // the applications whose workers are to change
   std::map<std::string, MessageAge> ages_;
+  std::map<std::string, FairOrder> orders_;
   mutable std::map<std::string, AsideQueue> aside_queues_;  // each is made when it is first needed
   std::map<std::string, Redeliveries> redeliveries_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.

@@ -11,7 +11,7 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
     : store_(store), out_(out), reuser_(reuser) {
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
-    remainders_.push_back({{.application = application}, mailbox.position().last});
+    remainders_.push_back({{.application = application}, mailbox.MarkLast()});
     if (const Table* const table = store.FindTable(application)) remainders_.back().table_through = table->version();
   }
 }

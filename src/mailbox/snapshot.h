@@ -21,7 +21,8 @@ class Snapshot {
  private:
   struct Remainder {
     sctp::QueueName queue;
-    DeliveryNumber newest;  // that the follower lacks
+    std::shared_ptr<DeliveryNumber> bookmark;
+    DeliveryNumber& newest = *bookmark;  // that the follower lacks
     size_t hurried = 0;
     AssociationId checkpoints_after;
     uint64_t table_after = 0;

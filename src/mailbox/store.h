@@ -78,6 +78,7 @@ class Store : public sctp::User {
   bool Change(const CheckpointRestated& fact);
   bool Change(const Returned& fact);
   bool Change(const FedBack& fact);
+  bool Change(const Overtaken& fact) { return Find(fact.application) && Open(fact.application).Reorder(fact); }
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
   bool Change(const TableChanged& fact);

@@ -72,6 +72,11 @@ void Log::OnReleased(replication::LogIndex index) {
   while (HasUnreplicatedCommitThrough(index)) unreplicated_commits_.pop_front();
 }
 
+bool Log::AreAllCopiesWholeThrough(uint64_t index) const {
+  const auto is_whole = [&](const Follower* each) { return each->has_snapshot() && each->Holds().value >= index; };
+  return !lacks_wal_ && std::ranges::all_of(followers_, is_whole);
+}
+
 void Log::NoteFact() {
   if (!std::exchange(turn_has_facts_, true)) latest_ = latest_.next();
 }

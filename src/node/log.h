@@ -22,6 +22,9 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void RecordEncoded(const SharedBytes& facts);
   bool takes_new_facts() const override { return takes_new_facts_; }
   void AllowNewFacts(bool allowed) { takes_new_facts_ = allowed; }
+  uint64_t index() const override { return latest_.value; }
+  bool AreAllCopiesWholeThrough(uint64_t index) const override;
+  void SetLacksWal(bool lacks) { lacks_wal_ = lacks; }  // The mate's may then be the only one, and still be filling.
   // The NoOp: a turn that changes nothing, but has an index, and so a batch for every follower.
   void RecordNoOp();
   // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
@@ -67,6 +70,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   replication::LogIndex released_;
   bool turn_has_facts_ = false;
   bool takes_new_facts_ = false;
+  bool lacks_wal_ = false;
 };
 
 }  // namespace hitless::node

@@ -208,6 +208,7 @@ Instant Node::Turn(Instant now) {
   if (primary()) {
     const bool has_mate = context_.mate.alive() || primary()->has_mate();
     primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
+    primary()->log().SetLacksWal(has_mate && context_.config.pair.wal_always && !wal());
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
   }
   spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});

@@ -70,6 +70,39 @@ TEST(Snapshot, FollowerEndsUpEqualWhateverHappensMeanwhile) {
   }
 }
 
+void OvertakeSome(Replica& primary, Random& random) {
+  const Position position = primary.mailboxes.PositionOf("app");
+  Overtaken fact{"app", position.offered + random.Next() % (position.last - position.offered + 1)};
+  for (DeliveryNumber number = fact.after.next(); number <= position.last; number = number.next()) {
+    if (random.Next() % 30 == 0) fact.by.push_back(number);
+  }
+  if (!fact.by.empty()) primary.Record(fact);
+}
+
+// A standby goes on with a snapshot for its own WAL while the primary reorders.
+TEST(Snapshot, FollowerEndsUpEqualThoughDeliveriesOvertakeMeanwhile) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SeededRandom random(seed);
+    Replica primary;
+    primary.Record(sctp::Founded{.next_id = {100}});
+    for (int i = 0; i < 300; ++i) DoSomething(primary, random);
+
+    Replica follower;
+    Snapshot snapshot(primary.mailboxes, follower);
+    for (sctp::Snapshot associations(primary.associations, follower); associations.StepControl();) {
+    }
+    while (snapshot.StepPayloads()) {
+      primary.log.clear();
+      OvertakeSome(primary, random);
+      for (int i = 0; i < 3; ++i) DoSomething(primary, random, /*selective=*/seed > 50);
+      follower.Replay(primary.log);
+    }
+    ASSERT_FALSE(follower.mailboxes.lacks_deliveries());
+    ASSERT_TRUE(follower.mailboxes == primary.mailboxes) << "seed " << seed;
+    ASSERT_TRUE(follower.associations == primary.associations) << "seed " << seed;
+  }
+}
+
 TEST(Snapshot, ChangesNothingInAStoreThatHasItAll) {
   SeededRandom random(1);
   Replica primary;
@@ -90,6 +123,8 @@ TEST(Snapshot, FactThatDoesNotFitIsRejected) {
   EXPECT_FALSE(replica.mailboxes.Apply(Restated<Received>{"app", {6}}));
   EXPECT_FALSE(replica.mailboxes.Apply(Offered{"app", {6}}));
   EXPECT_FALSE(replica.mailboxes.Apply(Committed{"app", {1}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Overtaken{"app", {1}, {{6}}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Overtaken{"app", {1}, {{3}, {3}}}));
   EXPECT_FALSE(replica.mailboxes.Apply(Requested{"nobody", {1}}));
   EXPECT_FALSE(replica.mailboxes.Apply(PositionRestated{"other", {.committed = {1}}}));
   EXPECT_EQ(replica.mailboxes.Find("app")->size(), 0u);

@@ -26,13 +26,14 @@ AssociationId Replica::Open(const std::string& application, uint32_t send_buffer
   const sctp::Tsn first = sctp::FirstLap({1});
   const sctp::SsnByStream streams(kStreams);
   const auto port = static_cast<uint16_t>(id.value);
-  const sctp::Control control{.group = {.send_buffer = send_buffer},
-                              .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {port}},
-                              .addresses = {.list = {{*IpAddress::Parse(peer), 9899, true}}},
-                              .local_addresses = {*IpAddress::Parse("192.0.2.1")},
-                              .state = sctp::State::kEstablished,
-                              .id = id,
-                              .application = application};
+  sctp::Control control{.group = {.send_buffer = send_buffer},
+                        .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {port}},
+                        .addresses = {.list = {{*IpAddress::Parse(peer), 9899, true}}},
+                        .local_addresses = {*IpAddress::Parse("192.0.2.1")},
+                        .state = sctp::State::kEstablished,
+                        .id = id,
+                        .application = application};
+  control.peer.origin = control.addresses.list[0].ip;
   Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});
   return id;
 }

@@ -14,8 +14,7 @@ class BehindAFlood : public Site {
   }
   Lines ReadAll(Application& application) {
     Lines all;
-    for (int turn = 0; turn < 100; ++turn, Run())
-      std::ranges::copy(application.Drain(), std::back_inserter(all));
+    for (int turn = 0; turn < 100; ++turn, Run()) std::ranges::copy(application.Drain(), std::back_inserter(all));
     std::erase_if(all, [](const std::string& line) { return line.starts_with("up "); });
     return all;
   }

@@ -39,7 +39,7 @@ void Payload::TakeChecksum() const {
 
 // It tries each bit in turn. Wider damage to n bytes passes for one bit with a chance of 8n in 2^32.
 void Payload::RepairOrAbort() const {
-  const std::span<uint8_t> bytes(block_->bytes(), block_->size);
+  Bytes bytes(block_->bytes(), block_->bytes() + block_->size);  // Another thread may be reading ours.
   const uint32_t found = ChecksumOfBytes(bytes);
   if (std::has_single_bit(found ^ block_->checksum)) block_->checksum = found;
   bool is_whole = found == block_->checksum;
@@ -50,6 +50,7 @@ void Payload::RepairOrAbort() const {
   }
   const AssertionsThrow never(false);  // To end the association would not do: the message has been confirmed.
   HITLESS_ASSERT(is_whole && "a held message is as it arrived; test this machine's memory");
+  std::ranges::copy(bytes, block_->bytes());
   ++repair_count;
 }
 

@@ -18,6 +18,7 @@ constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries 
 constexpr size_t kLooksAtOnce = kLooksPerTurn / 8;
 constexpr size_t kOutputPerTurn = kMiB;
 constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
+constexpr size_t kLikelyAtOnce = 128;
 // Confirmations only free memory, so they wait this long for something else to wake the application.
 constexpr Duration kConfirmationDelay = 2ms;
 
@@ -218,40 +219,36 @@ bool Attachment::Deliver(DeliveryNumber limit) {
   deliverable_ = std::min(passed_, limit);
   size_t looks = 0;
   const auto goes_on = [&] { return CanDeliver() && looks < kLooksPerTurn; };
-  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn; sent += output_.size()) {
-    for (output_.clear(); goes_on() && output_.size() < kOutputAtOnce;) looks += EncodeSome();
-    if (!output_.empty()) line_.outbox.SendNow(line_.id, output_);
+  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn;) {
+    auto frames = std::make_unique<DeliveryFrames>(std::min<size_t>(deliverable_ - delivered_, kLikelyAtOnce));
+    while (goes_on() && frames->size() < kOutputAtOnce) looks += AddSome(*frames);
+    sent += frames->size();
+    if (frames->size() > 0) line_.outbox.SendDeferred(line_.id, std::move(frames));
   }
   return CanDeliver();
 }
 
-size_t Attachment::EncodeSome() {
+size_t Attachment::AddSome(DeliveryFrames& frames) {
   std::array<std::pair<DeliveryNumber, const Delivery*>, kFetchedAtOnce> ours;
   size_t count = 0;
   size_t looks = 0;
   const auto fetch = [&](DeliveryNumber number, const Delivery& delivery) {
     if (!share_.is_workers() || mailbox_.position().Gives(share_, delivery)) {
-      delivery.PrefetchBytes();
+      delivery.Prefetch();
       ours[count++] = {number, &delivery};
     }
     return ++looks < kLooksAtOnce && count < ours.size();
   };
   const DeliveryNumber reached = mailbox_.Walk(delivered_, deliverable_, fetch);
   for (const auto& [number, delivery] : std::span(ours).first(count)) {
-    if (credit_ <= 0 || output_.size() >= kOutputAtOnce) return looks;
-    Encode(delivered_ = number, *delivery);
+    const size_t before = frames.size();
+    if (credit_ <= 0 || before >= kOutputAtOnce) return looks;
+    frames.Add(delivered_ = number, *delivery);
+    credit_ -= static_cast<int64_t>(frames.size() - before);
+    ++counters_.deliveries;
   }
   delivered_ = reached;
   return looks;
-}
-
-void Attachment::Encode(DeliveryNumber number, const Delivery& delivery) {
-  const size_t start = output_.size();
-  delivery.Visit([&]<typename Content>(const Content& content) {
-    AppendRecord(output_, frame::Delivered<const Content&>{number, content});
-  });
-  credit_ -= static_cast<int64_t>(output_.size() - start);
-  ++counters_.deliveries;
 }
 
 }  // namespace hitless::mailbox

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "mailbox/delivery_frames.h"
 #include "mailbox/requests.h"
 #include "mailbox/table_feed.h"
 #include "mailbox/unconsumed.h"
@@ -60,8 +61,7 @@ class Attachment {
   Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
-  size_t EncodeSome();  // Returns how many deliveries it has looked at.
-  void Encode(DeliveryNumber number, const Delivery& delivery);
+  size_t AddSome(DeliveryFrames& frames);  // Returns how many deliveries it has looked at.
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
   Service service_;

@@ -100,10 +100,7 @@ class Delivery {
 
   size_t charge() const { return sctp::Charge(size_); }  // what it takes of receive memory
   void Prefetch() const {
-    if (received()) received()->message.payload.Prefetch();
-  }
-  void PrefetchBytes() const {
-    if (received()) received()->message.payload.PrefetchBytes(size_);
+    if (received()) received()->message.payload.PrefetchCount();
   }
   void Visit(auto&& visitor) const { received() ? visitor(*received()) : std::visit(visitor, notice()); }
   uint32_t checksum() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/deferred_bytes.h"
 #include "mailbox/protocol.h"
 #include "mailbox/store.h"
 
@@ -22,6 +23,9 @@ class Outbox {
   virtual bool may_be_superseded() = 0;
   // Past the gate: roles and refusals, which promise nothing, and deliveries whose mark has passed.
   virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
+  virtual void SendDeferred(ConnectionId connection, std::unique_ptr<DeferredBytes> whole_frames) {  // likewise
+    SendNow(connection, whole_frames->Make());
+  }
   virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that have passed the gate, and wait to be sent
   virtual void Close(ConnectionId connection) = 0;
 };

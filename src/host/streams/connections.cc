@@ -57,6 +57,16 @@ void Connections::Send(ConnectionId id, const SharedBytes& bytes) {
   if (Stream* const stream = PrepareSend(id, bytes.size())) stream->Send(bytes);
 }
 
+void Connections::Send(ConnectionId id, std::unique_ptr<DeferredBytes> bytes) {
+  if (Stream* const stream = PrepareSend(id, bytes->size())) stream->Send(std::move(bytes));
+}
+
+void Connections::FinishDeferred() {
+  for (const auto& [id, connection] : connections_) {
+    if (connection.stream) connection.stream->FinishDeferred();
+  }
+}
+
 Stream* Connections::PrepareSend(ConnectionId id, size_t size) {
   Connection* connection = FindOpen(id);
   if (!connection) return nullptr;
@@ -124,6 +134,7 @@ bool Connections::IsWorthLending(Connection& connection) {
 // A lent connection stays listed, so that it is taken back once it is quiet.
 Instant Connections::Tend(ConnectionId id, Connection& connection) {
   Stream& stream = *connection.stream;
+  stream.ReleaseDeferred();
   const bool is_worth_lending = IsWorthLending(connection);
   if (is_worth_lending && !stream.lent()) Lend(id, connection);
   if (!stream.lent()) {

@@ -43,6 +43,8 @@ class Connections {
   ConnectionId OpenLink(pair::Network network);
   void Send(ConnectionId id, ByteView bytes);
   void Send(ConnectionId id, const SharedBytes& bytes);
+  void Send(ConnectionId id, std::unique_ptr<DeferredBytes> bytes);
+  void FinishDeferred();
   size_t Backlog(ConnectionId id);
   transport::Quality Measure(ConnectionId id);
   void Close(ConnectionId id);

@@ -22,7 +22,7 @@ size_t GatherSlice(const SharedBytes& bytes, std::span<iovec> parts) {
   return count;
 }
 
-void MoveAll(std::vector<mailbox::ReadFrame>& from, auto& to) {
+void MoveAll(auto& from, auto& to) {
   std::ranges::move(from, std::back_inserter(to));
   from.clear();
 }
@@ -99,6 +99,41 @@ size_t Stream::Unread() const {
   return remainder() + (drained_ ? 0 : incoming_size_ + carrier_->Unread());
 }
 
+void Stream::Send(std::unique_ptr<DeferredBytes> bytes) {
+  const std::lock_guard lock(outgoing_mutex_);
+  uint8_t* const place = Extend(outgoing_, bytes->size());
+  backlog_ += bytes->size();
+  has_news_ = true;
+  if (!lent()) return bytes->WriteTo(place);
+  to_make_.push_back({std::move(bytes), place});
+  ++deferred_;
+}
+
+// When it returns, all that was sent before the call has been made, by this thread or by the other.
+void Stream::MakeDeferred() {
+  const std::lock_guard making(making_mutex_);
+  std::unique_lock lock(outgoing_mutex_);
+  making_.swap(to_make_);
+  lock.unlock();
+  for (const Deferred& each : making_) each.bytes->WriteTo(each.place);
+  lock.lock();
+  MoveAll(making_, made_);
+}
+
+void Stream::ReleaseDeferred() {
+  if (deferred_ == 0) return;
+  std::vector<Deferred> released;  // after the lock
+  const std::lock_guard lock(outgoing_mutex_);
+  released.swap(made_);
+  deferred_ -= released.size();
+}
+
+void Stream::FinishDeferred() {
+  if (deferred_ > 0) MakeDeferred();
+  ReleaseDeferred();
+  HITLESS_ASSERT(deferred_ == 0);
+}
+
 transport::Quality Stream::quality() const {
   if (!lent()) return carrier_->quality();
   const std::lock_guard lock(incoming_mutex_);
@@ -134,8 +169,10 @@ void Stream::EncryptSlice() {
 
 bool Stream::WriteSlice() {
   if (taken_.empty() && backlog_ > encrypted_) {
-    const std::lock_guard lock(outgoing_mutex_);
+    std::unique_lock lock(outgoing_mutex_);
     taken_ = outgoing_.Take();
+    lock.unlock();
+    MakeDeferred();
   }
   const size_t waiting_before = taken_.size() + encrypted_;
   if (tls_) EncryptSlice();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/deferred_bytes.h"
 #include "base/shared_bytes.h"
 #include "host/streams/carrier.h"
 #include "host/streams/tls_session.h"
@@ -54,6 +55,10 @@ class Stream {
   bool ended() const { return ended_ && !has_remainder(); }
   void Send(ByteView bytes) { Queue(bytes); }
   void Send(const SharedBytes& bytes) { Queue(bytes); }
+  void Send(std::unique_ptr<DeferredBytes> bytes);
+  // Destroys those that the borrower has made, or else makes and destroys them all.
+  void ReleaseDeferred();
+  void FinishDeferred();
   size_t backlog() const { return backlog_; }
   transport::Quality quality() const;
 
@@ -66,7 +71,10 @@ class Stream {
   // Whether the borrower must be woken, for something that the owner has done since the last call.
   bool PollNews() { return std::exchange(has_news_, false); }
   // The owner is done with it. What has been sent is written only until the socket is full.
-  void Abandon() { custody_ = Custody::kAbandoned; }
+  void Abandon() {
+    FinishDeferred();
+    custody_ = Custody::kAbandoned;
+  }
 
   // For whoever has the carrier.
 
@@ -86,6 +94,11 @@ class Stream {
  private:
   enum class Custody : uint8_t { kOwner, kBorrower, kReclaimed, kAbandoned };
 
+  struct Deferred {
+    std::unique_ptr<DeferredBytes> bytes;
+    uint8_t* place;  // that is kept for them in `outgoing_`
+  };
+
   static constexpr size_t kMostReadAhead = 512 * kKiB;
 
   size_t remainder() const { return remainder_.size() + (fetched_ - handed_out_); }
@@ -101,6 +114,7 @@ class Stream {
     backlog_ += bytes.size();
     has_news_ = true;
   }
+  void MakeDeferred();
   void EncryptSlice();
   bool WriteSlice();
   void Ring();
@@ -117,7 +131,11 @@ class Stream {
   // Shared. Each queue has a lock of its own, which is held for one copy.
   alignas(kCacheLine) Mutex outgoing_mutex_;
   SharedBytes outgoing_;
+  std::vector<Deferred> to_make_;
+  std::vector<Deferred> made_;
   std::atomic<size_t> backlog_ = 0;
+  alignas(kCacheLine) Mutex making_mutex_;  // It is taken before the other.
+  std::vector<Deferred> making_;
   alignas(kCacheLine) mutable Mutex incoming_mutex_;
   ByteQueue incoming_;
   std::vector<mailbox::ReadFrame> incoming_frames_;
@@ -133,6 +151,7 @@ class Stream {
   alignas(kCacheLine) bool drained_ = true;
   bool ended_ = false;
   bool has_news_ = false;
+  size_t deferred_ = 0;  // and not destroyed yet
   ByteQueue remainder_;
   std::deque<mailbox::ReadFrame> fetched_frames_;
   uint64_t fetched_ = 0;  // These two count the bytes of frames, ever.

@@ -140,6 +140,7 @@ def play(trial, options, folder):
     kind, _, thousands = name.partition("=")
     workload = workload_of(kind, thousands, variants)
     workload.setdefault("peers", {})["transport"] = "ip" if "ip" in variants else "udp"
+    workload["peers"] |= {"count": options.peers} if options.peers else {}
     file, report = folder / f"{kind}.toml", folder / "report.json"
     file.write_text(toml_text(workload))
     command = ["timeout", workload["duration_s"] + TIMEOUT_S, options.drill, file, "--json", report]
@@ -171,6 +172,7 @@ def main():
     parser.add_argument("--keep", type=Path, help="keeps each trial's records there, for tools/timeline.py")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores", type=int, help="of each machine; six for `ten`, and otherwise four")
+    parser.add_argument("--peers", type=int, help="in place of 100, which take ten cores at high rates")
     ten = parser.add_argument_group("for `ten`")
     ten.add_argument("--real-peers", type=int, default=4, help="the others are lean")
     ten.add_argument("--watch", type=float, nargs=2, default=(2.7, 5.2), metavar="S", help="when to measure threads")

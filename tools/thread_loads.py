@@ -29,7 +29,7 @@ def _family(process: int) -> Iterator[int]:
 
 def _name(command: list[str], thread: str, is_main: bool) -> str:
     program = Path(command[0]).name.removeprefix("hitless-")
-    if program == "hitless" and "--config" in command:
+    if program == "hitless" and "run" in command and "--config" in command:
         return f"{Path(command[command.index('--config') + 1]).stem}:{'loop' if is_main else thread}"
     if program == "drill-application":
         return "app" if is_main else "library"

@@ -58,7 +58,7 @@ class PrimaryRules {
   bool MayOutgrowWal(const Progress& progress) const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
-  bool IsRenewalDue() const;
+  bool IsRenewalDue(const Progress& progress) const;
 
   const Record& record() const { return *context_.arbiter.record(); }
   bool has_standby() const { return gating_.has_standby(); }

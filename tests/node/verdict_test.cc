@@ -198,6 +198,16 @@ TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlaw) {
   RunUnderLoad(3s, true);
 }
 
+TEST_F(VerdictOnDisk, PairAtRestStaysProtectedAndWritesItsRecordOnlyForANewMark) {
+  FormWithBadDiskOnA();
+  const pair::Record before = pair.arbiter().record.value();
+  pair.RunFor(20s);
+  ExpectProtected(true);
+  EXPECT_EQ(pair.arbiter().record.value().sequence, before.sequence);
+  RunUnderLoad(100ms);
+  EXPECT_GT(pair.arbiter().record.value().wal.position, before.wal.position);
+}
+
 TEST_F(Verdict, NamesTheFlawsWhateverElseIsWrong) {
   pair.Form();
   pair.disk_full = pair.arbiter_away = true;

@@ -110,7 +110,8 @@ class Arbiter {
   Instant NextReadAt() const;
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
-  std::optional<ArbiterRequest> PollTrial();
+  std::optional<ArbiterRequest> PollTrial(bool is_read_due);
+  bool reads_by_trial() const { return read_ && trial_ && read_->id == trial_->id; }
   void EndTrial(bool passed);
   void NoteWrite();
   void OnLateReply(const ArbiterReply& reply);

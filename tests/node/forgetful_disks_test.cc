@@ -10,6 +10,7 @@ class ForgetfulDisks : public TwoDisks {
     pair.Bid(Side::kA, {1}, /*credit=*/0);
     ASSERT_TRUE(IsSackedWithin(2s));
     const std::array earlier = {pair.wal(Side::kA), pair.wal(Side::kB)};
+    pair.arbiter_away = true;  // Or its mark might show that the disks have forgotten.
     pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
     pair.RunFor(30ms);
     seen = position(Side::kA).offered;

@@ -34,6 +34,12 @@ TEST_F(ArbiterThatTakesNoWrites, ProtectsAgainOnceItDoes) {
   EXPECT_LT(TimeTakeover(), 50ms);
 }
 
+TEST_F(Pair, NodeAtRestAsksTheArbiterOnceAPollWithItsTrials) {
+  a_->requests = b_->requests = 0;
+  Run(20s);
+  EXPECT_LE(std::max(a_->requests, b_->requests), 20);
+}
+
 TEST_F(Pair, ArbiterThatTakesOnlyThePrimarysWritesLeavesThePairUnprotected) {
   b_->swaps_reach_arbiter = false;
   Run(10s);

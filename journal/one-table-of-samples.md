@@ -63,3 +63,4 @@ On a routed site each machine has both addresses in its kernel, so the two canno
 
 The files that measure and judge health, with the prober, had 3,013 lines at d15bcc54 and 3,422 before this. They have about 3,280 now, and the aim was about a third less.
 **Our wrong guess**, again, was that the bulk lay in having three schemes. It lies in the cases that tests demand of each: a cut found in 0.1 s, heavy loss in 1 s without tripping a rate limit, churn, and a mate of d15bcc54.
+The loan of the dialled address, the check of each network and the rule for shut windows have since added more, so the aim is further off.

@@ -11,7 +11,9 @@ Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
     : store_(store), out_(out), reuser_(reuser) {
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
-    remainders_.push_back({{.application = application}, mailbox.MarkLast()});
+    const sctp::QueueName queue{.application = application};
+    const std::shared_ptr<DeliveryNumber> bookmark = mailbox.MarkLast();
+    remainders_.push_back({queue, bookmark});
     if (const Table* const table = store.FindTable(application)) remainders_.back().table_through = table->version();
   }
 }

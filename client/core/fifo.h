@@ -28,6 +28,7 @@ class Fifo {
   T& front() { return items_[first_]; }
   const T& front() const { return items_[first_]; }
   T& back() { return items_.back(); }
+  const T* next_place() const { return items_.data() + items_.size(); }
   size_t size() const { return items_.size() - first_; }
   bool empty() const { return size() == 0; }
 

@@ -19,6 +19,12 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   return Status::kQueueFull;
 }
 
+void Ledger::Expect(AssociationId id) const { entries_.prefetch(id); }
+
+void Ledger::ExpectChange(AssociationId id, size_t bytes_sent) const {
+  if (const auto found = entries_.find(id); found != entries_.end()) found->second.unconfirmed.Prefetch(bytes_sent);
+}
+
 bool Ledger::IsUp(AssociationId id) const {
   const auto found = entries_.find(id);
   return found != entries_.end() && (found->second.state == State::kUp || found->second.state == State::kClosing);

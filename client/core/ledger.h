@@ -25,6 +25,10 @@ class Ledger {
   bool empty() const { return entries_.empty(); }
   size_t queued() const { return queued_; }
 
+  // With thousands of associations each entry is cold. These ask the cache for it, and then for what it points to.
+  void Expect(AssociationId id) const;
+  void ExpectChange(AssociationId id, size_t bytes_sent) const;
+
   void OnAttached(const frame::Attached& attached);
   void OnInherited(const frame::Inherited& inherited);
   void OnUp(const sctp::AssociationInfo& info);

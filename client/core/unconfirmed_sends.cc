@@ -12,6 +12,13 @@ void UnconfirmedSends::Add(RequestNumber number, const Outgoing& outgoing) {
   charge_ += sctp::Charge(size);
 }
 
+void UnconfirmedSends::Prefetch(size_t bytes) const {
+  PrefetchLine(headers_.empty() || bytes > 0 ? headers_.next_place() : &headers_.front());
+  const auto start = reinterpret_cast<uintptr_t>(payloads_.next_place());
+  for (uintptr_t at = 0; at < std::min(bytes, kKiB); at += kCacheLine)
+    PrefetchLine(reinterpret_cast<void*>(start + at));
+}
+
 void UnconfirmedSends::RemoveThrough(RequestNumber through) {
   size_t count = 0;
   size_t bytes = 0;

@@ -18,6 +18,9 @@ class UnconfirmedSends {
   // Leaves out the association.
   void ForEach(absl::FunctionRef<void(RequestNumber, const Outgoing&)> visit);
 
+  // Asks the cache for what the next change will touch, if that adds this many bytes.
+  void Prefetch(size_t bytes) const;
+
   size_t charge() const { return charge_; }  // in units of sctp::Charge
   bool empty() const { return charge_ == 0; }
 

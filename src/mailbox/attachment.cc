@@ -122,6 +122,7 @@ bool Attachment::HasRoomForRollCall() {
 bool Attachment::StepRollCall(ByteBuffer& out) {
   const size_t steps = resuming_ ? kResumingRollCallStep : kRollCallStep;
   for (size_t step = 0; step < steps && out.size() < kOutputPerTurn; ++step) {
+    if (share_.is_workers()) roll_call_after_ = {share_.FirstFrom(roll_call_after_->next()).value - 1};
     const std::optional<AssociationId> live = service_.associations.NextAfter(*roll_call_after_);
     const Down* closing = mailbox_.NextClosingAfter(*roll_call_after_);
     if (closing && (!live || closing->info.id < *live)) {

@@ -19,8 +19,9 @@ void Checkpoints::Set(const AssociationCheckpoint& checkpoint) {
   }
 }
 
-// In two passes, so that the cache fetches them all at once.
+// In three passes, so that the cache fetches them all at once.
 ByteBuffer Checkpoints::Replace(std::span<const AssociationCheckpoint> checkpoints) {
+  for (const AssociationCheckpoint& each : checkpoints) Expect(each.association);
   size_t likely_size = 0;
   for (const AssociationCheckpoint& each : checkpoints) {
     PrefetchLine(by_id_.Find(each.association));

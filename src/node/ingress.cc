@@ -13,6 +13,8 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
+// A report of the load costs as much as a small packet does, and its limits are far coarser than this.
+constexpr size_t kBytesBetweenReports = 4 * kKiB;
 // INIT ACKs wait in the gate, so more of them would only make a later burst of cookies.
 constexpr Duration kLongCommit = 50ms;
 
@@ -46,10 +48,15 @@ Duration Ingress::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const size_t held = store_.held_bytes();
   const sctp::Evidence evidence = engine_.OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.peers.OnPacket();
-  assembled_this_turn_ += held - std::min(held, store_.held_bytes());
+  const size_t assembled = held - std::min(held, store_.held_bytes());
+  assembled_this_turn_ += assembled;
   context_.counters.heartbeats_answered_by_mate += arrival == sctp::Arrival::kAnsweredByStandby;
   context_.load.OnPacketProcessed(datagram.packet.size());
-  report_load_();
+  unreported_bytes_ += datagram.packet.size() + assembled;
+  if (unreported_bytes_ >= kBytesBetweenReports) {
+    unreported_bytes_ = 0;
+    report_load_();
+  }
   return engine_.work() - work_before;
 }
 

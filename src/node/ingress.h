@@ -72,6 +72,7 @@ class Ingress {
   size_t relayed_count_ = 0;
   bool took_queued_ = false;        // in the last turn
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
+  size_t unreported_bytes_ = 0;
   AwakeTime received_at_ = kLongAgoAwake;
 };
 

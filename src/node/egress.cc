@@ -33,6 +33,13 @@ void Egress::Transmit(sctp::Datagram datagram) {
   }
 }
 
+void Egress::TransmitAll(const sctp::SharedPackets& packets) {
+  const bool is_adopted = context_.steering.Holds(Other(context_.config.pair.side)) && !MateServes();
+  if (IsOwn(packets->local) || is_adopted) return context_.environment.SendPackets(packets);
+  for (const sctp::Datagram& datagram : packets->datagrams) sctp::PrefetchPacket(datagram);
+  for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
+}
+
 bool Egress::MateServes() const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   const std::optional<Session> session = mate_ ? mate_->session() : std::nullopt;

@@ -11,6 +11,7 @@ class Egress {
       : context_(context), epoch_(epoch), mate_(mate) {}
 
   void Transmit(sctp::Datagram datagram);
+  void TransmitAll(const sctp::SharedPackets& packets);
   // For a packet that measures a round trip. The time that it has `waited` in the gate must not count.
   void TransmitSamples(sctp::Datagram datagram, Duration waited);
 

@@ -11,7 +11,7 @@
 #include "pair/heartbeat.h"
 #include "pair/record.h"
 #include "replication/wal_format.h"
-#include "sctp/types/datagram.h"
+#include "sctp/types/packet_list.h"
 #include "spool/orders.h"
 #include "transport/quality.h"
 
@@ -23,6 +23,10 @@ class Environment : public EventLog, public Random {
  public:
   // To a peer, from route.local. Packets between the same two SCTP ports and addresses leave in order.
   virtual void SendPacket(const sctp::Datagram& datagram) = 0;
+  // Likewise, but a host with threads keeps a reference in place of copies.
+  virtual void SendPackets(const sctp::SharedPackets& packets) {
+    for (const sctp::Datagram& datagram : packets->datagrams) SendPacket(datagram);
+  }
 
   // From `deadline` on, this host's kernel lets out no packet of ours, and no ARP or neighbour discovery for a
   // service address. It starts in the past. A packet handed over before the fence closed stays in when it reopens,

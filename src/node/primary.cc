@@ -219,6 +219,7 @@ bool Primary::Release() {
   if (committed > durability_.inherited()) context_.revealed.OnCommitted(committed.value);
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { egress_.Transmit(out.datagram); },
+                                               [&](const sctp::SharedPackets& list) { egress_.TransmitAll(list); },
                                                [&](const replication::PerishableToPeer& out) {
                                                  egress_.TransmitSamples(out.output.datagram, now - out.held_at);
                                                },

@@ -21,15 +21,38 @@ void Shards::Join(size_t shard, const SharedBytes& facts) {
   sinks_[shard].Join();
 }
 
+void Shards::Sink::Send(const sctp::Datagram& datagram) {
+  if (datagram.mtu != 0 || datagram.perishable || !outputs_.empty())
+    return AppendRecord(outputs_, replication::OutputOf(datagram, watch_.now()));
+  sctp::Datagram listed = datagram;
+  uint8_t* const copy = Extend(listed_bytes_, datagram.packet.size());
+  std::ranges::copy(datagram.packet, copy);
+  listed.packet = {copy, datagram.packet.size()};
+  ListFor(datagram.route).Add(listed);
+}
+
+sctp::PacketList& Shards::Sink::ListFor(const sctp::Route& route) {
+  constexpr size_t kUsualPackets = 256;
+  for (const auto& list : lists_) {
+    if (list->local == route.local && list->transport == route.transport) return *list;
+  }
+  sctp::PacketList& list = *lists_.emplace_back(std::make_shared<sctp::PacketList>());
+  list.local = route.local;
+  list.transport = route.transport;
+  list.datagrams.reserve(kUsualPackets);
+  list.peer_queues.reserve(kUsualPackets);
+  return list;
+}
+
 GateMark Shards::Sink::MarkTurn() {
   has_marked_ = true;
   return gate_.open_turn();
 }
 
 void Shards::Sink::SendWith(GateMark turn, const sctp::Datagram& datagram) {
-  const bool is_earlier = turn < gate_.open_turn();
-  if (is_earlier) earlier_turns_.push_back(turn);
-  AppendRecord(is_earlier ? for_earlier_turns_ : outputs_, replication::OutputOf(datagram, watch_.now()));
+  if (turn >= gate_.open_turn()) return Send(datagram);
+  earlier_turns_.push_back(turn);
+  AppendRecord(for_earlier_turns_, replication::OutputOf(datagram, watch_.now()));
 }
 
 void Shards::Sink::Join() {
@@ -39,6 +62,12 @@ void Shards::Sink::Join() {
     gate_.HoldWith(turn, DecodeRecord<replication::Output>(TakeRecord(rest).value()).value());
   earlier_turns_.clear();
   for_earlier_turns_.clear();
+  const SharedBytes bytes = listed_bytes_.Take();
+  for (auto& list : lists_) {
+    list->bytes = bytes;
+    gate_.HoldList(std::move(list));
+  }
+  lists_.clear();
   gate_.HoldAll(outputs_);
 }
 

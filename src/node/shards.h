@@ -29,16 +29,20 @@ class Shards final : public sctp::ShardHost {
    public:
     Sink(replication::OutputGate& gate, const pair::Watch& watch) : gate_(gate), watch_(watch) {}
 
-    void Send(const sctp::Datagram& datagram) override { AppendRecord(outputs_, replication::ToPeer{datagram}); }
+    void Send(const sctp::Datagram& datagram) override;
     void SendAfterBarrier(const sctp::Datagram&) override { HITLESS_ASSERT(false && "no association denies itself"); }
     GateMark MarkTurn() override;
     void SendWith(GateMark turn, const sctp::Datagram& datagram) override;
     void Join();
 
    private:
+    sctp::PacketList& ListFor(const sctp::Route& route);
+
     replication::OutputGate& gate_;  // only read, until the join
     const pair::Watch& watch_;
-    ByteBuffer outputs_;
+    std::vector<std::shared_ptr<sctp::PacketList>> lists_;
+    SharedBytes listed_bytes_;
+    ByteBuffer outputs_;  // from the first packet on that fits no list, so that none overtakes it
     ByteBuffer for_earlier_turns_;
     std::vector<GateMark> earlier_turns_;  // one for each of those
     bool has_marked_ = false;

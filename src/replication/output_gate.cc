@@ -11,6 +11,19 @@ void OutputGate::HoldAll(ByteBuffer& outputs) {
   outputs.clear();
 }
 
+void OutputGate::HoldList(sctp::SharedPackets packets) {
+  AppendRecord(open_, NextList{});
+  bytes_ += packets->size;
+  lists_.push_back(std::move(packets));
+}
+
+sctp::SharedPackets OutputGate::TakeList() {
+  sctp::SharedPackets packets = std::move(lists_.front());
+  lists_.pop_front();
+  bytes_ -= packets->size;
+  return packets;
+}
+
 GateMark OutputGate::Mark() {
   marked_ = true;
   return open_turn();

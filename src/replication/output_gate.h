@@ -8,7 +8,7 @@
 #include "base/readahead.h"
 #include "base/spare_buffers.h"
 #include "replication/position.h"
-#include "sctp/types/datagram.h"
+#include "sctp/types/packet_list.h"
 
 namespace hitless::replication {
 
@@ -49,6 +49,8 @@ class OutputGate {
   void Hold(const Output& output);
   // Takes outputs that are encoded as records, and leaves the buffer empty.
   void HoldAll(ByteBuffer& outputs);
+  // Release hands it back whole.
+  void HoldList(sctp::SharedPackets packets);
   // Stands in the queue for output that is too large to keep here. Its maker sends it once the mark has passed.
   GateMark Mark();
   GateMark open_turn() const { return {passed_.value + turns_.size() + 1}; }  // what that would return
@@ -91,20 +93,32 @@ class OutputGate {
     ByteBuffer outputs;
   };
 
-  static void Emit(ByteView outputs, auto& emit) {
+  // Among the records, it stands for the first of `lists_`.
+  struct NextList {
+    static constexpr uint8_t kType = 255;
+    static void Fields(auto&, auto&&) {}
+  };
+
+  void Emit(ByteView outputs, auto& emit) {
     for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
       readahead.Follow(outputs);
+      if (raw->type == NextList::kType) {
+        emit(TakeList());
+        continue;
+      }
       VisitRecord<Output>(*raw, [&](const auto& output) {
         emit(output);
         return true;
       });
     }
   }
+  sctp::SharedPackets TakeList();
   void DropOldest();
 
   ByteBuffer open_;
   Spares<ByteBuffer> spares_;
   std::deque<Turn> turns_;
+  std::deque<sctp::SharedPackets> lists_;
   size_t bytes_ = 0;
   bool marked_ = false;  // the open turn
   GateMark passed_;

@@ -62,6 +62,28 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
   EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
 }
 
+TEST_P(PeerNetworkTest, ListsAndSinglePacketsKeepTheirOrderAndListsAreFreed) {
+  std::vector<Bytes> sent;
+  std::weak_ptr<sctp::PacketList> last;
+  for (int round = 0; round < 20; ++round) {
+    auto list = std::make_shared<sctp::PacketList>();
+    list->local = a_to_b_.local;
+    for (int count = 0; count < 50; ++count) {
+      Append(list->bytes, sent.emplace_back(PacketOf(1, sent.size())));
+      const ByteView packet = list->bytes.pieces().back().bytes.last(sent.back().size());
+      list->Add({a_to_b_, packet});
+      list->Add({{a_to_b_.local, Address(7), 9}, packet});
+    }
+    last = list;
+    a_.SendAll(std::exchange(list, nullptr), 0);
+    a_.Send({a_to_b_, sent.emplace_back(PacketOf(1, sent.size()))}, 0);
+    if (round % 2 == 0) continue;
+    ASSERT_TRUE(RunUntil([&] { return Flushed() && received_.size() == sent.size(); }));
+  }
+  EXPECT_TRUE(received_ == sent);
+  EXPECT_TRUE(last.expired());
+}
+
 TEST_P(PeerNetworkTest, OnlyLoneHeartbeatsWaitForATurnAndOnlyIfTheyMay) {
   const auto packet_of = [](std::initializer_list<wire::ChunkType> types) {
     Bytes packet;

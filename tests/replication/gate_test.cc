@@ -14,7 +14,8 @@ std::string Released(OutputGate& gate, uint64_t committed) {
   std::string all;
   gate.Release(
       LogIndex{committed}, kStart,
-      Overloaded{[&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
+      Overloaded{[&](const sctp::SharedPackets& list) { all += std::to_string(list->datagrams.size()); },
+                 [&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
                  [&](const PerishableToPeer& out) { all += std::to_string((kStart - out.held_at) / 1ms); },
                  [&](const ToApplication& out) { all.append(out.frames.begin(), out.frames.end()); }});
   return all;
@@ -32,6 +33,23 @@ TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
   EXPECT_EQ(Released(gate, 1), "");
   EXPECT_EQ(Released(gate, 2), "ab");
   EXPECT_EQ(Released(gate, 9), "c");
+  EXPECT_EQ(gate.bytes(), 0);
+}
+
+TEST(OutputGate, ListLeavesInItsPlaceAndCountsUntilThen) {
+  OutputGate gate;
+  for (const uint64_t turn : {1, 2}) {
+    auto list = std::make_shared<sctp::PacketList>();
+    while (list->datagrams.size() < turn) list->Add(Packet("listed"));
+    gate.Hold(ToPeer{Packet("a")});
+    gate.HoldList(list);
+    EXPECT_GE(gate.bytes(), list->size);
+    gate.Hold(ToPeer{Packet("b")});
+    gate.EndTurn(LogIndex{turn}, kStart);
+  }
+  EXPECT_EQ(Released(gate, 0), "");
+  EXPECT_EQ(Released(gate, 1), "a1b");
+  EXPECT_EQ(Released(gate, 2), "a2b");
   EXPECT_EQ(gate.bytes(), 0);
 }
 

@@ -10,6 +10,7 @@
 #include "base/assert.h"
 #include "host/packets/frame_sender.h"
 #include "host/system/socket.h"
+#include "sctp/types/packet_list.h"
 
 namespace hitless::host {
 namespace {
@@ -139,6 +140,7 @@ SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<b
     ++count;
   }
   Packets left = packets.first(count);
+  for (const OutgoingPacket* packet : left) sctp::PrefetchPacket(packet->datagram);
   SendOutcome outcome{.taken = left.size()};
   // A GSO batch is refused on a narrow path, where its packets need fragmenting, and by some cards.
   while (!left.empty()) {

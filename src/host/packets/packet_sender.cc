@@ -34,6 +34,20 @@ void PacketSender::Queue(const OutgoingPacket& packet) {
   threads_.queue(QueueOf(number)).Add(packet);
 }
 
+void PacketSender::QueueAll(const sctp::SharedPackets& packets, absl::FunctionRef<OutgoingPacket(unsigned)> blank_for) {
+  const size_t count = packets->datagrams.size();
+  if (most_backlog_ >= kMaxBacklog) return Note({.lost = count, .error = ENOBUFS});
+  most_backlog_ += count;
+  queued_ += count;
+  while (with_waiting_ != 0) StopWaiting(std::countr_zero(with_waiting_));
+  const unsigned queues = threads_.queue_count();
+  for (unsigned queue = 0; queue < queues; ++queue) {
+    PeerQueueSet its_peers = 0;
+    for (unsigned number = queue; number < kPeerQueues; number += queues) its_peers |= PeerQueueSet{1} << number;
+    threads_.queue(queue).AddPart(packets, its_peers, blank_for(queue));
+  }
+}
+
 void PacketSender::StopWaiting(unsigned number) {
   PeerQueue& peer_queue = peer_queues_[number];
   ByteView bytes = peer_queue.bytes;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/event_log.h"
 #include "host/packets/packet_threads.h"
 
@@ -18,6 +20,8 @@ class PacketSender {
   // Each queue should have sockets of its own.
   unsigned QueueFor(const IpAddress& peer) const { return QueueOf(PeerQueueOf(peer)); }
   void Queue(const OutgoingPacket& packet);
+  // None of these waits for company. `blank_for` gives all but the datagram of those that go to one queue.
+  void QueueAll(const sctp::SharedPackets& packets, absl::FunctionRef<OutgoingPacket(unsigned queue)> blank_for);
   // Works for a millisecond at most, and returns when to be called again.
   Instant Flush(Instant now);
   void set_wait_for_company(Duration wait) { wait_for_company_ = wait; }

@@ -155,15 +155,26 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
       return SendWithHeaders(*socket, datagram, mark, {uplink->descriptor(), uplink->router(), uplink->ReadMtu()});
     if (datagram.mtu != 0 && socket->fragment_sender() >= 0)
       return SendWithHeaders(*socket, datagram, mark, {socket->fragment_sender(), datagram.route.remote, datagram.mtu});
-    const unsigned queue = sender_.QueueFor(datagram.route.remote);
-    const auto rings = rings_.find(socket);
-    FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
-    sender_.Queue({datagram, socket->sender(queue), mark, frames, sender_.threads().opening()});
+    OutgoingPacket packet = BlankPacket(*socket, sender_.QueueFor(datagram.route.remote), mark);
+    packet.datagram = datagram;
+    sender_.Queue(packet);
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +
                    " over an association's transport; do both machines have the same configuration?");
   }
+}
+
+void PeerNetwork::SendAll(const sctp::SharedPackets& packets, uint32_t mark) {
+  const PeerSocket* const socket = Find(packets->local, packets->transport);
+  if (!socket) return Send(packets->datagrams.front(), mark);  // That reports it.
+  sender_.QueueAll(packets, [&](unsigned queue) { return BlankPacket(*socket, queue, mark); });
+}
+
+OutgoingPacket PeerNetwork::BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark) {
+  const auto rings = rings_.find(&socket);
+  FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
+  return {{}, socket.sender(queue), mark, frames, sender_.threads().opening()};
 }
 
 const Uplink* PeerNetwork::UplinkToMate(const sctp::Route& route) const {

@@ -29,6 +29,7 @@ class PeerNetwork {
   void FollowInterfaces();
 
   void Send(const sctp::Datagram& datagram, uint32_t mark);
+  void SendAll(const sctp::SharedPackets& packets, uint32_t mark);  // None of these is for the mate.
   // Carries out its part of the pace, until the next call.
   void SetPace(const node::Pace& pace, bool heartbeats_may_wait = false);
   // Call these before and after each turn of the node.
@@ -68,6 +69,7 @@ class PeerNetwork {
   absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
   Intake& AddIntake(int descriptor, Intake::Read read, Duration between_reads);
   absl::Status OpenUplinks(const kernel::Config& config);
+  OutgoingPacket BlankPacket(const PeerSocket& socket, unsigned queue, uint32_t mark);
   const Uplink* UplinkToMate(const sctp::Route& route) const;
   void SendWithHeaders(const PeerSocket& socket, const sctp::Datagram& datagram, uint32_t mark, const RawWay& way);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);

@@ -14,10 +14,19 @@ constexpr Duration kLongestClaim = 5ms;
 
 void SendQueue::Add(const OutgoingPacket& packet) {
   const ByteView content = packet.datagram.packet;
-  if (open_.empty() || !open_.back()->HasRoom(content.size())) open_.push_back(spares_.Take(content.size()));
-  PacketBatch<OutgoingPacket>& batch = *open_.back();
+  if (open_.empty() || open_.back().part || !open_.back().packets->HasRoom(content.size()))
+    open_.push_back({spares_.Take(content.size())});
+  PacketBatch<OutgoingPacket>& batch = *open_.back().packets;
   batch.entries.emplace_back(packet).datagram.packet = batch.Keep(content);
   ++open_packets_;
+}
+
+void SendQueue::AddPart(const sctp::SharedPackets& packets, PeerQueueSet peers, const OutgoingPacket& blank) {
+  size_t count = 0;
+  for (PeerQueueSet left = peers; left != 0; left &= left - 1)
+    count += packets->count_by_peer_queue[std::countr_zero(left)];
+  if (count > 0) open_.push_back({.part = Part{packets, peers, blank}});
+  open_packets_ += count;
 }
 
 void SendQueue::Submit() {
@@ -50,13 +59,27 @@ std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
 
 void SendQueue::HurryClaimant() { claim_.HurryIfOlderThan(kLongestClaim); }
 
+void SendQueue::UnpackPart(Batch& batch) {
+  const sctp::PacketList& list = *batch.part->list;
+  const auto for_each_of_ours = [&](auto&& visit) {
+    for (size_t index = 0; index < list.datagrams.size(); ++index) {
+      if (batch.part->peers >> list.peer_queues[index] & 1) visit(list.datagrams[index]);
+    }
+  };
+  for_each_of_ours([](const sctp::Datagram& datagram) { PrefetchLine(&datagram); });
+  batch.packets = spares_.Take(0);
+  for_each_of_ours(
+      [&](const sctp::Datagram& each) { batch.packets->entries.emplace_back(batch.part->blank).datagram = each; });
+}
+
 void SendQueue::SortByPeer() {
   {
     const std::lock_guard lock(mutex_);
     arrived_.swap(submitted_);
   }
   for (Batch& batch : arrived_) {
-    for (const OutgoingPacket& packet : batch->entries) {
+    if (batch.part) UnpackPart(batch);
+    for (const OutgoingPacket& packet : batch.packets->entries) {
       const unsigned number = PeerQueueOf(packet.datagram.route.remote);
       peer_queues_[number].packets.push_back(&packet);
       peer_queues_[number].batches.push_back(first_batch_ + batches_.size());
@@ -91,7 +114,8 @@ void SendQueue::FreeSentBatches() {
   for (PeerQueueSet left = filled_; left != 0; left &= left - 1) {
     first_needed = std::min(first_needed, peer_queues_[std::countr_zero(left)].batches.front());
   }
-  for (; first_batch_ < first_needed; ++first_batch_, batches_.pop_front()) spares_.Give(std::move(batches_.front()));
+  for (; first_batch_ < first_needed; ++first_batch_, batches_.pop_front())
+    spares_.Give(std::move(batches_.front().packets));
 }
 
 }  // namespace hitless::host

@@ -2,21 +2,17 @@
 
 #include <atomic>
 #include <deque>
-#include <numeric>
 
 #include "host/packets/gso_batches.h"
 #include "host/packets/packet_batch.h"
 #include "host/system/claim.h"
+#include "sctp/types/packet_list.h"
 
 namespace hitless::host {
 
-inline constexpr unsigned kPeerQueues = 64;
+using sctp::kPeerQueues;
+using sctp::PeerQueueOf;
 using PeerQueueSet = uint64_t;
-
-// Neighbouring addresses never share one.
-inline unsigned PeerQueueOf(const IpAddress& peer) {
-  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kPeerQueues;
-}
 
 // The packets for some of the peers, between the loop and the kernel. It has sockets of its own, and any one thread at
 // a time may serve it.
@@ -29,6 +25,8 @@ class SendQueue {
   // For the loop. Add copies the packet, and Submit lets the other threads see all that were added.
   void Add(const OutgoingPacket& packet);
   void Submit();
+  // As Add for each packet to those peers, but it keeps only a reference.
+  void AddPart(const sctp::SharedPackets& packets, PeerQueueSet peers, const OutgoingPacket& blank);
 
   // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
   std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
@@ -40,13 +38,21 @@ class SendQueue {
   uint64_t times_served() const { return served_; }
 
  private:
-  using Batch = SpareBatches<OutgoingPacket>::Batch;
-
+  struct Part {
+    sctp::SharedPackets list;
+    PeerQueueSet peers = 0;
+    OutgoingPacket blank;
+  };
+  struct Batch {
+    SpareBatches<OutgoingPacket>::Batch packets;  // For a part, the claimant makes these.
+    std::optional<Part> part;
+  };
   struct PeerQueue {
     std::deque<const OutgoingPacket*> packets;
     std::deque<uint64_t> batches;  // the number of each packet's
   };
 
+  void UnpackPart(Batch& batch);
   void SortByPeer();
   void PlanRound(bool in_gso_batches);
   void FreeSentBatches();

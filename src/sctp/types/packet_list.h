@@ -1,0 +1,47 @@
+#pragma once
+
+#include <numeric>
+
+#include "base/shared_bytes.h"
+#include "sctp/types/datagram.h"
+
+namespace hitless::sctp {
+
+// A host keeps each peer's packets in order, in one of so many queues.
+inline constexpr unsigned kPeerQueues = 64;
+
+// Neighbouring addresses never share one.
+inline unsigned PeerQueueOf(const IpAddress& peer) {
+  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0U) % kPeerQueues;
+}
+
+// Packets that go from a shard's thread through the gate to the sending threads, by reference, so that the loop reads
+// none of them. They are all from one address and over one transport, and none needs fragments or is perishable.
+struct PacketList {
+  // Its bytes must lie in `bytes` by the time that the list is passed on.
+  void Add(const Datagram& datagram) {
+    const unsigned peer_queue = PeerQueueOf(datagram.route.remote);
+    datagrams.push_back(datagram);
+    peer_queues.push_back(static_cast<uint8_t>(peer_queue));
+    ++count_by_peer_queue[peer_queue];
+    size += sizeof datagram + datagram.packet.size();
+  }
+
+  IpAddress local;
+  Transport transport = Transport::kUdp;
+  std::vector<Datagram> datagrams;
+  std::vector<uint8_t> peer_queues;  // of each, so that a sending thread reads only its own
+  std::array<uint32_t, kPeerQueues> count_by_peer_queue{};
+  size_t size = 0;  // in memory
+  SharedBytes bytes;
+};
+using SharedPackets = std::shared_ptr<const PacketList>;
+
+// For one that another core has written.
+inline void PrefetchPacket(const Datagram& datagram) {
+  const ByteView bytes = datagram.packet;
+  for (size_t at = 0; at < bytes.size(); at += kCacheLine) PrefetchLine(&bytes[at]);
+  if (!bytes.empty()) PrefetchLine(&bytes.back());
+}
+
+}  // namespace hitless::sctp

@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "node/follower.h"
+#include "sctp/containers/prefetch.h"
 
 namespace hitless::node {
 
@@ -34,14 +35,17 @@ bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earl
 }
 
 bool Log::TakeEach(ByteView facts) {
-  while (const auto raw = TakeRecord(facts)) {
+  for (size_t count = 0; !facts.empty(); ++count) {
+    if (count % sctp::kLookAhead == 0) replica_.ExpectNext(facts);
+    const auto raw = TakeRecord(facts);
+    if (!raw) return false;
     if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
       if (!Take(*fact)) return false;
     } else if (const auto other = DecodeRecord<mailbox::Fact>(*raw); !other || !Take(*other)) {
       return false;
     }
   }
-  return facts.empty();
+  return true;
 }
 
 bool Log::Take(const sctp::Fact& fact) {

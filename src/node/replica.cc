@@ -14,20 +14,20 @@ bool DecodeAndApply(const RawRecord& raw, auto& store) {
   return VisitRecord<Fact>(raw, [&]<typename T>(T&& fact) { return store.Apply(std::forward<T>(fact)); });
 }
 
+}  // namespace
+
 // The facts of messages begin with their association's id. Whatever another begins with is merely a useless hint.
-void ExpectNext(ByteView facts, const sctp::Store& store) {
+void Replica::ExpectNext(ByteView facts) const {
   absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
   for (std::optional<RawRecord> raw; ids.size() < sctp::kLookAhead && (raw = TakeRecord(facts));) {
     Decoder{raw->fields}(ids.emplace_back());
   }
-  store.table().Expect(ids);
+  associations.table().Expect(ids);
 }
-
-}  // namespace
 
 bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
   for (size_t count = 0; !facts.empty(); ++count) {
-    if (count % sctp::kLookAhead == 0) ExpectNext(facts, associations);
+    if (count % sctp::kLookAhead == 0) ExpectNext(facts);
     const auto raw = TakeRecord(facts);
     if (!raw) return false;
     if (raw->type == SnapshotEnded::kType) {

@@ -38,6 +38,8 @@ struct Replica {
   // Applies a batch. False means that a fact was malformed or did not fit, and the replica can no longer be trusted.
   // Payloads that the facts name, and do not carry, are moved out of `earlier`.
   [[nodiscard]] bool Apply(ByteView facts, EarlierCopies earlier = {});
+  // Asks the cache for what the first sctp::kLookAhead of them will touch.
+  void ExpectNext(ByteView facts) const;
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};

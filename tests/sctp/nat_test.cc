@@ -114,6 +114,18 @@ TEST_F(Nat, EachMoveOfTheMatesAddressIsFollowedByAHeartbeatFromIt) {
   EXPECT_EQ(Next(kHeartbeat).route.local, kSideA);
 }
 
+TEST_F(Nat, WithShadowingTheHeartbeatOfAMoveWaitsForTheBacklog) {
+  Connect();
+  ProveStandbysPaths();
+  peer.Take();
+  gateway.HandOver({.missed_no_packets = true});
+  gateway.engine().SetHoldsMatesAddress(gateway.now(), true);
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(kHeartbeat), Lines{});
+  gateway.Advance(35ms);
+  EXPECT_EQ(peer.Take(kHeartbeat).size(), 1u);
+}
+
 TEST_F(Nat, SuccessorKnowsTheUdpPortOfEachPath) {
   Connect();
   ProveStandbysPaths();

@@ -27,12 +27,15 @@ void Association::Resume(Wakening wakening) {
   repeat_at_ = kLongAgo;
   if (context_.startup.missed_no_packets) sender_.InheritWindow();
   if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
+  if (context_.YieldsToBacklog()) heartbeats_.PostponeTrials(context_.now + kBacklogLasts);
   // These SACKs would be half of the packets of a takeover.
   if (in_backlog && takes_data() && context_.YieldsToBacklog()) receiver_.PostponeSack();
 }
 
+// A successor that is behind leaves out the first repeat of the SACK, which would delay every other peer.
 void Association::RepeatResumption() {
-  if (takes_data()) receiver_.RequestSack();
+  const bool is_first_repeat = repeat_at_ != kLongAgo && repeats_left_ > 1;
+  if (takes_data() && !(is_first_repeat && context_.common.lateness.is_behind())) receiver_.RequestSack();
   sender_.RepeatProbe();
   steerer_.Repeat();
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);

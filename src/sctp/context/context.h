@@ -16,6 +16,8 @@
 
 namespace hitless::sctp {
 
+inline constexpr Duration kBacklogLasts = 30ms;  // after a takeover at the rated load
+
 // A packet whose checksum and lengths are right.
 struct Incoming {
   Route route;
@@ -84,7 +86,7 @@ struct Context {
 
   bool MatesAddressIsUsable() const { return common.mate_serves_since != kNever || common.holds_mates_address; }
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
-  bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
+  bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + kBacklogLasts; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0, GateMark with = {},

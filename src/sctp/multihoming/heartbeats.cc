@@ -27,7 +27,17 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
 bool Heartbeats::HasMovedUnannounced(const Path& path) const {
   return !paths_.IsOwn(path) && paths_.IsUsable(path) && HasWorked(tcb_, path) &&
          path.heartbeat_sent_at < context_.common.mates_address_moved_at &&
-         tcb_.id < context_.common.first_id_since_move;
+         tcb_.id < context_.common.first_id_since_move && !AnnouncementWaits();
+}
+
+// They would be half of the packets of a takeover. Over UDP the tracking sees no association, so a crowd takes turns.
+bool Heartbeats::AnnouncementWaits() const {
+  constexpr uint64_t kInOneTurn = 1024;
+  constexpr Duration kBetweenTurns = 100ms;
+  if (context_.YieldsToBacklog()) return true;
+  const auto turn = static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn);
+  return tcb_.identity.transport == Transport::kUdp &&
+         context_.now < context_.common.mates_address_moved_at + turn * kBetweenTurns;
 }
 
 bool Heartbeats::HasQuestionsForMate() const {

@@ -35,6 +35,7 @@ class Heartbeats {
   bool MayProbe(const Path& path) const;
   bool IsInDoubt(const Path& path) const;
   bool HasMovedUnannounced(const Path& path) const;
+  bool AnnouncementWaits() const;
   bool IsDue(Path& path);
   void PlanNext(Path& path);
   void Send(Bundler& bundler, Path& path);

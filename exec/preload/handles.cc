@@ -92,7 +92,7 @@ Result Reach(Owned& connection) {
   return connection.get() >= 0 ? 0 : Knock(sidecar.address, sidecar.address_size, connection);
 }
 
-Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
+Result HearOnce(int connection, const Handle& handle, const Question& question, msghdr& message) {
   if (question.interruptible) {
     const auto timeout = OptionOf<timeval>(handle.descriptor, SO_SNDTIMEO);
     syscall(SYS_setsockopt, connection, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
@@ -101,6 +101,13 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
   Result result = -EINTR;
   while (result == -EINTR) result = RawReceive(connection, &message, MSG_CMSG_CLOEXEC);
   return result;
+}
+
+// Linux looks for a record and then for the end, so it reports the end if both come between those looks.
+Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
+  const msghdr unused = message;
+  const Result size = HearOnce(connection, handle, question, message);
+  return size != 0 ? size : HearOnce(connection, handle, question, message = unused);
 }
 
 [[gnu::constructor]] void FindInheritedSockets() {

@@ -142,12 +142,14 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
   SocketSlot& slot = handle.slot();
   const ReadingLock lock(slot);
   if (HeldCopy() >= 0 && !handle.IsCurrent()) return -EBADF;
-  for (;;) {
+  for (bool has_seen_end = false;;) {
     Inbound header{.serial = 0};
     const size_t offset = slot.offset;
     const bool takes = SurelyFits(slot, message, flags);
     const Result size = Peek(handle, message, offset, header, takes);
     if (size < 0) return size;
+    // Linux may report an end that has just come ahead of the records before it.
+    if (header.serial == 0 && !std::exchange(has_seen_end, true)) continue;
     if (header.serial == 0) return -ESHUTDOWN;
     const bool is_message = header.kind == Inbound::Kind::kMessage;
     if (offset == 0 && header.serial <= slot.withheld_through &&

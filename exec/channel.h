@@ -16,7 +16,7 @@
 #include "outbox.h"
 #include "own_call.h"
 
-// What the preloaded library and the sidecar share. docs/exec.md has the picture.
+// What the preloaded library and the sidecar share. README.md has the picture.
 //
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
 // The pair is the connection of the call that made the socket, so that needs no second descriptor.
@@ -30,6 +30,8 @@ inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone ma
 
 // A path to another address, which only the sidecar's own user can follow. No stranger's calls queue there.
 inline constexpr char kPathVariable[] = "HITLESS_EXEC_PATH";
+
+inline constexpr char kAgentVariable[] = "HITLESS_EXEC_AGENT";  // the path of hitless-go-agent
 
 inline constexpr size_t kMaxMessage = 1 << 20;
 // A record holds this much of its message. The rest of a longer one comes with it, in a memory file.
@@ -251,6 +253,7 @@ struct Commons {
   std::atomic<bool> muted;   // the associations are another's, or about to be
   std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
   std::array<std::atomic<Work>, 1 << 14> at_work;
+  std::atomic<bool> has_goroutines;  // so the way in which a thread waits says nothing of what it holds
   std::atomic<uint32_t> forks;
   std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers
   std::atomic<uint32_t> late_sends;  // that have failed since their association was ending; the sidecar resets it

@@ -50,7 +50,8 @@ def commands(files: list[Path], build: Path) -> list[Command]:
         found.append([sys.executable, "-m", "flake8", "--max-line-length=120", "--extend-ignore=E203", *python])
     mypy = [sys.executable, "-m", "mypy", f"--cache-dir={os.devnull}"]
     found += [[*mypy, file] for file in python if not file.startswith("tests/")]
-    return found + [["go", "vet", str(file)] for file in files if file.suffix == ".go"]
+    packages = sorted({str(file.parent) for file in files if file.suffix == ".go"})
+    return found + [["env", "-C", package, "go", "vet", "."] for package in packages]
 
 
 def passes(command: Command) -> bool:

@@ -6,6 +6,7 @@ It needs root, and runs in namespaces of its own. A step is one of
     kill:RATE:TIMES     SIGKILL to the program at work, so many times under that load
     power:RATE:TIMES    its machine's ports go down, and its gateway, sidecar and program are killed
     restart:RATE:TIMES  planned restarts
+    away:RATE:SECONDS   neither twin runs for so long, and then one takes up the backlog
 
 Each prints a line of JSON. The exit status is 1 if a message was lost unlisted, repeated unmarked or entered twice,
 or if osmo-stp had one reordered or set aside.
@@ -46,7 +47,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("bin", type=lambda text: Path(text).resolve(), help="the folder of the built programs")
     parser.add_argument(
-        "program", choices=["echo", "m3ua", "diameter"], help="the last two are osmo-stp, freeDiameterd"
+        "program", choices=["echo", "m3ua", "diameter", "ngap"], help="ours, osmo-stp, freeDiameterd, or ours in Go"
     )
     parser.add_argument("steps", nargs="+")
     parser.add_argument("--links", type=int, default=60, help="associations")
@@ -92,6 +93,13 @@ def diameter_command(folder: Path) -> list[object]:
     return ["freeDiameterd", "-c", folder / "fd.conf"]
 
 
+def ngap_command(folder: Path) -> list[object]:
+    here = Path(__file__).resolve().parent
+    shutil.copytree(here / "amf", folder / "amf")
+    shell(f"cd {folder}/amf; export CGO_ENABLED=0; go run {here}/../../exec/go/replace.go >/dev/null; go build")
+    return [folder / "amf/amf", 38412]
+
+
 def cpu_seconds(process: int) -> float:
     return time.clock_gettime(~process << 3 | 2)  # clock_getcpuclockid
 
@@ -114,6 +122,8 @@ class Bench:
             return 2905, stp_command(self.pair.folder, self.options.links, self.options.group)
         if self.options.program == "diameter":
             return 3868, diameter_command(self.pair.folder)
+        if self.options.program == "ngap":
+            return 38412, ngap_command(self.pair.folder)
         command: list[object] = [self.options.bin / "hitless-exec-echo", "threads" if self.options.threads else "epoll"]
         if self.options.ledger == "tcp":
             for host in HOSTS:
@@ -133,9 +143,14 @@ class Bench:
             raise TimeoutError("the peers are silent")
         return bytes(self.load.stdout.readline())
 
-    def measure(self, rate: int, window: int) -> Result:
+    def processes_at_work(self) -> dict[str, int]:
         sidecar = self.pair.twins[self.pair.owner()].pid
-        processes = {"program": child_of(sidecar), "sidecar": sidecar}
+        if self.options.program != "ngap":
+            return {"program": child_of(sidecar), "sidecar": sidecar}
+        return {"program": child_of(child_of(sidecar)), "agent": child_of(sidecar), "sidecar": sidecar}
+
+    def measure(self, rate: int, window: int) -> Result:
+        processes = self.processes_at_work()
         self.tell(f"run {rate} {window} {self.options.seconds} {self.options.patience}")
         time.sleep(0.5)
         began, before = time.monotonic(), {name: cpu_seconds(pid) for name, pid in processes.items()}
@@ -153,7 +168,7 @@ class Bench:
         if fault == "power":
             pair.cut_power(host)
         elif fault == "kill":
-            os.kill(child_of(pair.twins[host].pid), signal.SIGKILL)
+            os.kill(self.processes_at_work()["program"], signal.SIGKILL)
         else:
             pair.twins[host].terminate()
         other = next(each for each in HOSTS if each != host)
@@ -179,11 +194,26 @@ class Bench:
         result["most_set_aside"] = max(after - before for before, after in itertools.pairwise(listed))
         return result | {"succession_p50_ms": sorted(successions)[times // 2], "succession_max_ms": max(successions)}
 
+    def stay_away(self, rate: int, seconds: int) -> Result:
+        self.tell(f"run {rate} 0 {seconds + 1} {self.options.patience}")
+        time.sleep(1)
+        owner = self.pair.owner()
+        for host in sorted(HOSTS, key=lambda each: each == owner):
+            self.pair.twins[host].terminate()
+            self.pair.twins[host].wait()
+        time.sleep(seconds)
+        for host in HOSTS:
+            self.pair.start_twin(host)
+        result: Result = json.loads(self.hear())
+        return result | {"succession_ms": result["gap_ms"] - 1000 * seconds}
+
     def run(self, step: str) -> bool:
         kind, *words = step.split(":")
         numbers = [int(word) for word in words]
         if kind in ("window", "rate"):
             result = self.measure(0, numbers[0]) if kind == "window" else self.measure(numbers[0], 0)
+        elif kind == "away":
+            result = self.stay_away(numbers[0], numbers[1])
         else:
             result = self.strike(kind, numbers[0], numbers[1])
         number_at = 16 if self.options.program == "diameter" else 100

@@ -70,6 +70,29 @@ class M3ua : public Dialect {
   size_t group_;
 };
 
+// 3GPP TS 38.413. Each link is a gNB, whose uplink NAS transports come back as downlink ones.
+class Ngap : public Dialect {
+  static constexpr uint32_t kSetup = 0x00150003, kSetupResponse = 0x20150003, kUplink = 0x002e4080,
+                            kDownlink = 0x00044080;
+
+  uint32_t payload_protocol() const override { return 60; }
+  Bytes Opening(size_t) const override {
+    Bytes message = Words({kSetup, 0});
+    message.pop_back();
+    return message;
+  }
+  Bytes Message(size_t, uint32_t number) const override {
+    return FilledWith(Words({kUplink, (kSize - 5) << 24}), number);
+  }
+  Heard Hear(size_t link, ByteView message) const override {
+    const uint32_t type = WordAt(message, 0), number = WordAt(message, kNumberAt);
+    if (type == kSetupResponse) return {Kind::kReady};
+    const Bytes asked = Message(link, number);
+    const bool is_right = type == kDownlink && std::ranges::equal(message.subspan(4), ByteView(asked).subspan(4));
+    return {is_right ? Kind::kArrived : Kind::kRejected, number};
+  }
+};
+
 // RFC 6733. Each client sends accounting requests to the server on the next link.
 class Diameter : public Dialect {
   static constexpr uint32_t kCapabilities = 257, kAccounting = 271, kAccountingApplication = 3;
@@ -148,6 +171,7 @@ class Diameter : public Dialect {
 
 std::unique_ptr<Dialect> Dialect::Named(std::string_view name, size_t group) {
   if (name == "echo") return std::make_unique<Echo>();
+  if (name == "ngap") return std::make_unique<Ngap>();
   if (name == "m3ua") return std::make_unique<M3ua>(group);
   return name == "diameter" ? std::make_unique<Diameter>() : nullptr;
 }

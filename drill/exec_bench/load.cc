@@ -211,7 +211,7 @@ int main(int count, char** arguments) {
   app.add_option("endpoint", settings.endpoint, "Of the peers' own gateway")->required();
   app.add_option("address", settings.address, "The program's")->required();
   app.add_option("port", settings.port)->required();
-  app.add_option("dialect", settings.dialect)->required()->check(CLI::IsMember({"echo", "m3ua", "diameter"}));
+  app.add_option("dialect", settings.dialect)->required()->check(CLI::IsMember({"echo", "m3ua", "ngap", "diameter"}));
   app.add_option("--links", settings.links)->check(CLI::Range(2, 50000));
   app.add_option("--group", settings.group, "ASPs in an AS")->check(CLI::PositiveNumber);
   app.add_flag("--uneven", settings.is_uneven, "Half of the messages go to a twentieth of the links");

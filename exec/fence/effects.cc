@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <seccomp.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <climits>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -152,6 +154,12 @@ bool AsksForConnection(const seccomp_notif& call) {
   return NumberOf(call) == SYS_ioctl && IntegerOf(call, 0) == -1 && IntegerOf(call, 1) == kAskForConnection;
 }
 
+bool SendsKill(const seccomp_notif& call) {
+  const int number = NumberOf(call);
+  if (number != SYS_kill && number != SYS_tkill && number != SYS_tgkill) return false;
+  return IntegerOf(call, number == SYS_tgkill ? 2 : 1) == SIGKILL;
+}
+
 bool OpensSctp(const seccomp_notif& call) {
   constexpr int kTypeMask = 0xf;
   const int family = IntegerOf(call, 0), type = IntegerOf(call, 1) & kTypeMask, protocol = IntegerOf(call, 2);
@@ -180,7 +188,7 @@ std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most) {
 
 Effects::Effects(FenceCommons& commons, int commons_file)
     : commons_(commons),
-      commons_identity_(IdentityAt(PathOf(getpid(), commons_file))),
+      own_memory_{IdentityAt(PathOf(getpid(), commons_file))},
       log_identity_(IdentityAt(PathOf(getpid(), STDERR_FILENO))) {
   InheritedChildren();
 }
@@ -205,9 +213,14 @@ std::string_view Effects::EscapeOf(const seccomp_notif& call) {
 }
 
 // The filter passes mappings that are private or anonymous. One that may only be read can be made writable later.
-bool Effects::MapsSharedFile(const seccomp_notif& call) const {
+// A compiler such as Erlang's keeps its code in a memory file, which it maps once to run it and once to write it.
+bool Effects::MapsSharedFile(const seccomp_notif& call) {
   const std::string link = PathOf(ThreadOf(call), IntegerOf(call, 4));
-  return IdentityAt(link) != commons_identity_ && MayBeOpenFor(link, S_IWUSR);
+  std::error_code error;
+  if ((IntegerOf(call, 2) & PROT_EXEC) != 0 && fs::read_symlink(link, error).native().starts_with("/memfd:")) {
+    own_memory_.insert(IdentityAt(link));
+  }
+  return !own_memory_.contains(IdentityAt(link)) && MayBeOpenFor(link, S_IWUSR);
 }
 
 // From then on a pipe, a socket or an eventfd that seems to be the program's own may have a reader outside.

@@ -26,6 +26,7 @@ const std::set<pid_t>& InheritedChildren();
 bool IsOfProgram(pid_t thread);
 pid_t ProcessOf(const seccomp_notif& call);
 bool AsksForConnection(const seccomp_notif& call);
+bool SendsKill(const seccomp_notif& call);
 bool OpensSctp(const seccomp_notif& call);
 // The bytes of a `write` or `writev`, if they can be read and are at most so many.
 std::optional<std::string> ReadWritten(const seccomp_notif& call, size_t most);
@@ -40,13 +41,13 @@ class Effects {
   Reach ReachOf(const seccomp_notif& call);
 
  private:
-  bool MapsSharedFile(const seccomp_notif& call) const;
+  bool MapsSharedFile(const seccomp_notif& call);
   bool PassesDescriptorsOut(const seccomp_notif& call);
   Reach ReachOfWrite(pid_t thread, int descriptor, bool may_be_held);
   bool LeadsInside(pid_t thread, int descriptor, const struct stat& file);
 
   FenceCommons& commons_;
-  uint64_t commons_identity_;
+  std::set<uint64_t> own_memory_;  // the identities of files that only the program and the sidecar map
   uint64_t log_identity_;
   absl::flat_hash_map<uint64_t, bool> leads_inside_;  // by identity
   Instant forget_at_ = kLongAgo;

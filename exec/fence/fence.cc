@@ -18,6 +18,7 @@ Fence::Fence(Poller& poller, OpenWork& work, FenceCommons& commons, int commons_
 
 void Fence::OnStarted() {
   if (const int error = filter_.AwaitInstalled()) {
+    may_have_sent_kill_ = true;
     return work_.FenceEverySend(fmt::format("it cannot be given a seccomp filter ({})", strerror(error)));
   }
   poller_.Watch(filter_.descriptor(), Poller::Source::kFence, 0, EPOLLIN | EPOLLET);
@@ -38,6 +39,7 @@ void Fence::OnCalls() {
 void Fence::OnCall(const seccomp_notif& call) {
   if (AsksForConnection(call)) return Connect(call);
   if (OpensSctp(call)) return Refuse(call);
+  may_have_sent_kill_ |= SendsKill(call);
   const std::string_view escape = effects_.EscapeOf(call);
   if (!escape.empty()) work_.FenceEverySend(escape);
   const bool is_free = work_.IsAllSafe() && !commons_.holds_output();

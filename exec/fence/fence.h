@@ -32,6 +32,7 @@ class Fence {
 
   // The program has asked for what it cannot be given. The reason has been logged.
   bool must_end_program() const { return must_end_program_; }
+  bool may_have_sent_kill() const { return may_have_sent_kill_; }
 
  private:
   struct Waiter {
@@ -54,6 +55,7 @@ class Fence {
   HeldOutput output_;
   std::deque<Waiter> waiters_;  // in the order of their marks
   bool must_end_program_ = false;
+  bool may_have_sent_kill_ = false;
 };
 
 }  // namespace hitless::exec

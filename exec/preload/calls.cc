@@ -37,18 +37,6 @@ Result InheritTimeouts(const Handle& parent, Result child) {
   return child;
 }
 
-// RFC 6458, 9.9. The association is known even if the call returns EINPROGRESS.
-Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sctp_assoc_t& id) {
-  const Answer begun = Ask(handle, {.call = Call::kConnect, .second = IsAtWork(), .argument = addresses});
-  if (begun.reply.error != 0) return begun.result();
-  id = begun.reply.value;
-  PlugIfAsked(handle, begun.reply);
-  if (MustNotWait(handle.descriptor)) return -EINPROGRESS;
-  const Result result = Ask(handle, {.call = Call::kAwait, .first = id, .interruptible = true}).result();
-  if (result != -EAGAIN && result != -EINTR) handle.slot().error = 0;  // The caller has it now.
-  return result == -EAGAIN ? -EINPROGRESS : std::min<Result>(result, 0);
-}
-
 Result ConnectWithId(const Handle& handle, void* value, socklen_t* size) {
   sctp_getaddrs_old request{};
   if (*size < sizeof request) return -EINVAL;
@@ -122,6 +110,18 @@ Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flag
     return accepted;
   }
   return -EINVAL;
+}
+
+// RFC 6458, 9.9. The association is known even if the call returns EINPROGRESS.
+Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sctp_assoc_t& id) {
+  const Answer begun = Ask(handle, {.call = Call::kConnect, .second = IsAtWork(), .argument = addresses});
+  if (begun.reply.error != 0) return begun.result();
+  id = begun.reply.value;
+  PlugIfAsked(handle, begun.reply);
+  if (MustNotWait(handle.descriptor)) return -EINPROGRESS;
+  const Result result = Ask(handle, {.call = Call::kAwait, .first = id, .interruptible = true}).result();
+  if (result != -EAGAIN && result != -EINTR) handle.slot().error = 0;  // The caller has it now.
+  return result == -EAGAIN ? -EINPROGRESS : std::min<Result>(result, 0);
 }
 
 Result Connect(const Handle& handle, const sockaddr* address, socklen_t size) {

@@ -10,6 +10,7 @@ namespace hitless::exec {
 Result OpenSocket(int family, int type);
 Result Bind(const Handle& handle, const sockaddr* address, socklen_t size);
 Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flags);
+Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sctp_assoc_t& id);
 Result Connect(const Handle& handle, const sockaddr* address, socklen_t size);
 Result Name(const Handle& handle, bool peers, sockaddr* address, socklen_t* size);
 Result GetOption(const Handle& handle, int level, int name, void* value, socklen_t* size);
@@ -27,6 +28,7 @@ Result NextSize(const Handle& handle);  // FIONREAD
 void BeginWork(uint32_t socket);
 bool IsAtWork();
 void EndWork();
+std::atomic<Work>* PassWorkOn();         // It lasts until the caller clears that entry. Null if there is none.
 void BeginTurn(const Inbound& message);  // It has had the whole of that.
 const Turn& CurrentTurn();
 void EndTurn();  // It has written.

@@ -63,11 +63,15 @@ bool IsAtWork() { return work_entry != nullptr; }
 
 // The sidecar frees the entry of a thread that it cannot find, as in another PID namespace.
 void EndWork() {
-  turn = {};
-  std::atomic<Work>* const entry = std::exchange(work_entry, nullptr);
+  std::atomic<Work>* const entry = PassWorkOn();
   if (Work work = entry ? entry->load() : Work{}; entry && work.thread == working_thread) {
     entry->compare_exchange_strong(work, {});
   }
+}
+
+std::atomic<Work>* PassWorkOn() {
+  turn = {};
+  return std::exchange(work_entry, nullptr);
 }
 
 // A thread that reads several messages in a row collects them, so its next write may answer any.

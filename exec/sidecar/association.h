@@ -150,6 +150,7 @@ struct Association : std::enable_shared_from_this<Association> {
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
   bool is_read_since_rest = false;
+  bool has_backlog = false;      // so the Inflow will come back to it
   uint64_t cleared_through = 0;  // see Clearance
   size_t clearance_window = 0;
   Reads reads;

@@ -135,6 +135,13 @@ void Balance::ExpectNoAnswers(Instant now) {
 
 bool Balance::is_one_for_one() const { return answers_in_a_row_ >= kAnswersThatShowAHabit; }
 
+// Of such a program's batches, a sleeper can hold only the one that woke it.
+bool Balance::HasHadItsOnlyAnswer(Ordinal read) const {
+  if (!is_one_for_one() || !IsAnsweredInTurn(read, read)) return false;
+  const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
+  return batch == owed_.end() || batch->first != rested_through_ + 1 || Of(read, 0) != Standing::kOwed;
+}
+
 Balance::Standing Balance::Of(Ordinal read, size_t threads, bool is_answered_by_its_link) const {
   if (read == 0) return Standing::kAnswered;
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);

@@ -63,7 +63,7 @@ class Balance {
   // `is_answered_by_its_link`: that association has had a write for each of its own reads up to this one.
   Standing Of(Ordinal read, size_t threads, bool is_answered_by_its_link = false) const;
   // It is finished as soon as its thread has come back for more.
-  bool HasHadItsOnlyAnswer(Ordinal read) const { return is_one_for_one() && IsAnsweredInTurn(read, read); }
+  bool HasHadItsOnlyAnswer(Ordinal read) const;
   bool answers_in_turn() const { return turns_.Covers(reads_); }
   bool has_owed() const { return !owed_.empty(); }
   Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing

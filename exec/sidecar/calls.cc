@@ -138,6 +138,9 @@ void Calls::OnListen(Socket& socket, Visit& visit) {
   if (deadline <= context_.now) return visit.caller.Finish();
   context_.waiters.Add({Waiter::For::kListening, std::move(visit.caller), deadline, &socket});
   OrderListening(socket);
+  if (!context_.ownership.has_long_backlog()) return;
+  context_.waiters.WakeAll(Waiter::For::kListening, 0);
+  context_.lifecycle.OfferAllToListeners();
 }
 
 void Calls::OrderAllListening() {

@@ -18,6 +18,7 @@ constexpr Duration kDuesWait = 5ms, kDuesWaitForRest = 1s;
 constexpr Duration kForAnswers = 1s;
 // When one of its processes dies, the others have this long to follow. Then it is not the death of the program.
 constexpr Duration kDeathSpreadsWithin = 50ms;
+constexpr Duration kHungAfter = 1s;
 constexpr Duration kRetryAfter = 1ms;
 constexpr Duration kStalledAfter = 20ms;
 
@@ -123,6 +124,12 @@ void Commits::OnExit(bool has_finished) { exit_ = std::max(exit_, has_finished ?
 void Commits::OnProcessDied() {
   died_at_ = std::min(died_at_, context_.now);
   OnStir();
+}
+
+// No message is to blame, unless one may have made it hang.
+void Commits::OnKilledByAnother() {
+  context_.inflow.CollectReads();
+  may_have_died_of_read_ = last_read_ < context_.now - kHungAfter;
 }
 
 bool Commits::is_pair_stalled() const { return awaited_since_ < context_.now - kStalledAfter; }
@@ -351,8 +358,8 @@ void Commits::Undo() {
     ListUndone(association, reads, writes, lines_left);
     if (association.up.association == 0) return;
 
-    association.reads =
-        Reads(reads != 0 ? association.reads.MarkAfterDeath(is_one) : association.reads.committed_mark());
+    association.reads = Reads(reads != 0 && may_have_died_of_read_ ? association.reads.MarkAfterDeath(is_one)
+                                                                   : association.reads.committed_mark());
     association.transcript = Transcript::Restore(association.up.checkpoint);
     association.transcript.read_mark() = {};
     association.unread = Association::Unread::kLeft;

@@ -48,6 +48,7 @@ class Commits {
   void OnWritten(Errand errand);
   void OnExit(bool has_finished);
   void OnProcessDied();
+  void OnKilledByAnother();
 
   // Takes in all that the program has done, and commits it if it is time. Returns when it is next due.
   Instant Turn();
@@ -90,6 +91,7 @@ class Commits {
   std::vector<Errand> uncounted_writes_;  // until the reads before them have been collected
   Instant last_stir_ = kLongAgo;
   Instant last_read_ = kLongAgo;
+  bool may_have_died_of_read_ = true;
 
   Mark collected_;
   Mark committed_;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <sstream>
 
+#include "channel.h"
 #include "sidecar/system.h"
 
 namespace hitless::exec {
@@ -42,11 +43,21 @@ bool HasSection(Elf* elf, std::string_view wanted) {
   return false;
 }
 
+bool Mentions(Elf* elf, std::string_view text) {
+  size_t size = 0;
+  const char* const bytes = elf_rawfile(elf, &size);
+  return std::string_view(bytes, size).find(text) != std::string_view::npos;
+}
+
 std::string_view FindObstacle(const Descriptor& file) {
   elf_version(EV_CURRENT);
   const std::unique_ptr<Elf, decltype(&elf_end)> elf(elf_begin(file.get(), ELF_C_READ, nullptr), elf_end);
   if (!elf || elf_kind(elf.get()) != ELF_K_ELF) return {};
-  if (HasSection(elf.get(), ".go.buildinfo")) return "is a Go program, which makes its own system calls";
+  if (HasSection(elf.get(), ".go.buildinfo")) {
+    return Mentions(elf.get(), kAgentVariable)
+               ? ""
+               : "is a Go program that was built without `go run /usr/share/hitless/go/replace.go`";
+  }
   // The dynamic loader has no interpreter either, but it has symbols with versions to offer.
   if (!HasInterpreter(elf.get()) && !HasSection(elf.get(), ".gnu.version_d")) return "is linked statically";
   if (gelf_getclass(elf.get()) != ELFCLASS64) return "is a 32-bit program";

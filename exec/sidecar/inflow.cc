@@ -22,7 +22,25 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
   }
   association->waiting.push_back(std::move(event));
   if (down) context_.lifecycle.OnDown(*association);
-  Pump(*association);
+  down ? Pump(*association) : PumpInParts(*association);
+}
+
+void Inflow::PumpInParts(Association& association) {
+  constexpr size_t kPart = 256;
+  if (association.has_backlog) return;
+  const size_t before = association.waiting.size();
+  Pump(association, /*at_once=*/false, kPart);
+  association.has_backlog = before > kPart && association.waiting.size() == before - kPart;
+  if (association.has_backlog) backlogs_.push_back(association.shared_from_this());
+}
+
+Instant Inflow::PumpBacklogs() {
+  if (backlogs_.empty()) return kNever;
+  const AssociationRef next = std::move(backlogs_.front());
+  backlogs_.pop_front();
+  next->has_backlog = false;
+  PumpInParts(*next);
+  return context_.now;
 }
 
 void Inflow::Pump(Association& association, bool at_once, size_t most) {

@@ -14,6 +14,9 @@ class Inflow {
   void OnEvent(client::Association id, client::Event event);
   // Moves an association's events on to its socket, if their time has come.
   void Pump(Association& association, bool at_once = false, size_t most = SIZE_MAX);
+  // Likewise, but of a backlog only a part in each turn, so that the program is served meanwhile.
+  void PumpInParts(Association& association);
+  Instant PumpBacklogs();
   // Writes to the sockets what the Cadence allows. Returns when it should be asked again.
   Instant Feed();
   // For a call whose outcome must be in the socket when it returns.
@@ -45,6 +48,7 @@ class Inflow {
   bool MayConsume(Association& association, uint64_t sequence);
 
   Context& context_;
+  std::deque<AssociationRef> backlogs_;
   size_t left_ = 0;  // bytes
   Instant last_copy_read_ = kLongAgo;
 };

@@ -308,9 +308,13 @@ void Lifecycle::OrderAll() {
 void Lifecycle::Order(Association& connecting) {
   const bool is_for_successor =
       context_.succession.is_leaving() && !connecting.for_work && connecting.dues.writes.empty();
-  if (!context_.succession.is_owner() || !context_.ownership.is_caught_up() || is_for_successor ||
-      std::exchange(connecting.ordered, true))
-    return;
+  if (!context_.succession.is_owner() || is_for_successor) return;
+  // Which associations have ended matters only for the choice among several.
+  if (context_.ownership.has_long_backlog() && connecting.socket) {
+    const auto is_with_its_peer = [&](const auto& entry) { return entry.second->SharesPeerWith(connecting); };
+    if (std::ranges::count_if(context_.associations.all, is_with_its_peer) == 1) ClaimFor(connecting);
+  }
+  if (!context_.ownership.is_caught_up() || std::exchange(connecting.ordered, true)) return;
   if (ClaimFor(connecting)) return;
   // The peer sees it, so it waits for the commit of what the program has done before.
   ++context_.commons.steps;

@@ -133,13 +133,19 @@ class Supervisor : private OpenWork {
     orphaned_ ? early_visits_.push_back(std::move(visit)) : stack_->OnVisit(std::move(visit));
   }
 
+  void OnEnded(Parted parted) {
+    if (stack_->is_over()) return;
+    if (!fence_.may_have_sent_kill() && program_.WasKilled()) stack_->commits().OnKilledByAnother();
+    stack_->ownership().OnProgramEnded(parted);
+  }
+
   // It is the end of a program, though its wrapper lives on. A twin may take over, or whatever that runs next.
   void NoteOrphans() {
     if (stopping_ || orphaned_ || !stack_->IsOrphaned()) return;
     Log("The program's sockets have all gone with their processes. The associations wait for a successor.");
     orphaned_ = true;
     const bool is_alone = !program_.HasHelpers() && !threads_.HasLivingMember();
-    stack_->ownership().OnProgramEnded(is_alone ? Parted::kDiedUnderWrapper : Parted::kLivesOn);
+    OnEnded(is_alone ? Parted::kDiedUnderWrapper : Parted::kLivesOn);
   }
 
   // The program may yet ask for a socket, so it is not ended. But a twin is left time for the associations.
@@ -165,13 +171,15 @@ class Supervisor : private OpenWork {
     Reattach();
     const bool wanted = !settings_.cold_standby || stack_->is_owner();
     if (wanted && !stopping_ && !program_.has_started()) {
-      program_.Start(settings_.program, library, door_.environment(), [this] { fence_.Confine(); });
+      std::map<std::string, std::string> environment = door_.environment();
+      environment[kAgentVariable] = std::filesystem::path(library).replace_filename("hitless-go-agent");
+      program_.Start(settings_.program, library, environment, [this] { fence_.Confine(); });
       fence_.OnStarted();
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
     if (fence_.must_end_program()) program_.Refuse();
     NoteFailedStart();
-    if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
+    if (program_.has_ended()) OnEnded(Parted::kDied);
     if (stack_->has_left() && std::exchange(owes_signal_, false)) {
       is_told_to_stop_ |= program_.is_running();
       program_.Signal(SIGTERM);
@@ -216,7 +224,7 @@ class Supervisor : private OpenWork {
         return stack_->OnProcessDied(static_cast<pid_t>(number));
       case Poller::Source::kSignals:
         if (program_.OnSignals()) Stop();
-        if (program_.has_ended()) stack_->ownership().OnProgramEnded(Parted::kDied);
+        if (program_.has_ended()) OnEnded(Parted::kDied);
     }
   }
 

@@ -46,6 +46,7 @@ inline constexpr InertOption kInertOptions[] = {
     {SOL_SCTP, SCTP_PLPMTUD_PROBE_INTERVAL, "SCTP_PLPMTUD_PROBE_INTERVAL", sizeof(sctp_probeinterval),
      "the peer group's path_mtu decides"},
     {SOL_SOCKET, SO_KEEPALIVE, "SO_KEEPALIVE", 4, ""},
+    {SOL_SOCKET, SO_BROADCAST, "SO_BROADCAST", 4, ""},
     {SOL_SOCKET, SO_SNDBUF, "SO_SNDBUF", 4, "the peer group's send_buffer decides"},
     {SOL_SOCKET, SO_RCVBUF, "SO_RCVBUF", 4, "the peer group's receive_window decides"},
     {SOL_SOCKET, SO_SNDBUFFORCE, "SO_SNDBUFFORCE", 4, "the peer group's send_buffer decides"},

@@ -47,6 +47,14 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   context_.lifecycle.OfferAllToListeners();
 }
 
+void Ownership::NoteEvent() {
+  if (!context_.succession.is_owner() || is_caught_up_ || ++backlog_ != kLongBacklog) return;
+  Log("A long backlog waits. The program is served while the rest of it comes.");
+  context_.waiters.WakeAll(Waiter::For::kListening, 0);
+  context_.lifecycle.OfferAllToListeners();
+  context_.lifecycle.OrderAll();
+}
+
 void Ownership::OnDeposed() {
   if (context_.succession.is_leaving()) return Leave();
   Log("A twin has taken over. This program loses its associations, and waits.");
@@ -115,6 +123,7 @@ void Ownership::Disown(Backlog backlog) {
     context_.lifecycle.FailConnect(*connecting, ENETDOWN);
   context_.lifecycle.GiveUpCatchingUp();
   is_caught_up_ = false;
+  backlog_ = 0;
 }
 
 // An association that has ended well has not done so for a program that is not given all of it.

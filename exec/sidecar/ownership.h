@@ -14,6 +14,7 @@ class Ownership {
   explicit Ownership(Context& context) : context_(context) {}
 
   void OnResumed(const client::Resumed& resumed);
+  void NoteEvent();
   void OnDeposed();
   void OnLost();
   // Either leads to Left, with the associations up for a successor.
@@ -28,6 +29,8 @@ class Ownership {
   bool IsOnLastCopies() const;
   bool is_stop_asked() const { return is_stop_asked_; }  // though the handover may have been put off
   bool is_caught_up() const { return is_caught_up_; }    // so we know which of the inherited associations have ended
+  // The gateway's answers come behind it. So the program is given what it inherits without waiting for those.
+  bool has_long_backlog() const { return !is_caught_up_ && backlog_ >= kLongBacklog; }
   bool has_lost_state() const { return resumed_by_ != kNever; }
   bool has_lost_writes() const { return has_lost_writes_; }  // when it last gave up its place
   bool may_repeat_effects() const { return may_repeat_effects_; }
@@ -39,6 +42,8 @@ class Ownership {
     kCutShort,  // It may still read those that are in its sockets.
     kKept,      // The gateway has lost them, so ours may be the last copy.
   };
+
+  static constexpr size_t kLongBacklog = 1 << 14;
 
   void OnNotResumed();
   void StepDown(Backlog backlog);
@@ -58,6 +63,7 @@ class Ownership {
   std::vector<AssociationRef> disowned_;
   Instant resumed_by_ = kNever;  // after Lost
   Instant stale_ports_end_ = kNever;
+  size_t backlog_ = 0;  // events that have come while it was not caught up
   bool is_caught_up_ = false;
   bool has_lost_writes_ = false;
   bool is_stop_asked_ = false;

@@ -54,6 +54,23 @@ bool AnyDescendant(const std::filesystem::path& thread, const auto& test) {
   return false;
 }
 
+// proc(5): the last field is the exit code, as waitpid would give it. A parent passes its child's on as a shell does.
+bool IsBeingKilled(pid_t process) {
+  std::string stat;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), stat);
+  return stat.ends_with(fmt::format(" {}", SIGKILL)) ||
+         stat.ends_with(fmt::format(" {}", W_EXITCODE(128 + SIGKILL, 0)));
+}
+
+uint64_t CountOomKills() {
+  std::ifstream figures("/proc/vmstat");
+  uint64_t count = 0;
+  for (std::string name; figures >> name >> count;) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
 constexpr char kOurThread[] = "/proc/thread-self";
 
 }  // namespace
@@ -81,6 +98,7 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
   const pid_t parent = getpid();
   started_ = true;
   started_at_ = Now();
+  earlier_oom_kills_ = CountOomKills();
   first_ = fork();
   if (first_ == 0) {
     // Without us its sockets are dead, and it would keep its successor from its ports and files.
@@ -149,6 +167,11 @@ bool Program::HasHelpers() const {
   return AnyDescendant(kOurThread, [&](pid_t process, const std::vector<ThreadStatus>& threads) {
     return !callers_.contains(process) && !std::ranges::all_of(threads, &ThreadStatus::exiting);
   });
+}
+
+bool Program::WasKilled() const {
+  const bool has_signal = status_ == 128 + SIGKILL || std::ranges::any_of(callers_, IsBeingKilled);
+  return has_signal && CountOomKills() == earlier_oom_kills_;
 }
 
 bool Program::HasEnded(pid_t process) { return StatusOf(fmt::format("/proc/{}", process)).exiting; }

@@ -36,6 +36,9 @@ class Program {
   // Whether one of its processes has begun to exit, and we have not heard of its end yet.
   bool IsDying() const;
 
+  // By a SIGKILL, and not for want of memory. False if that can no longer be told.
+  bool WasKilled() const;
+
   static bool HasEnded(pid_t process);  // or has begun to
 
   bool has_ended() const { return ended_; }
@@ -57,7 +60,8 @@ class Program {
   bool started_ = false;
   bool ended_ = false;
   Instant started_at_;
-  int early_failure_ = 0;  // the status of such a process
+  uint64_t earlier_oom_kills_ = 0;  // on this machine
+  int early_failure_ = 0;           // the status of such a process
   int status_ = 0;
 };
 

@@ -222,8 +222,7 @@ bool Reads::FinishAnsweredInTurn(const Balance& balance, bool spares_last) {
   bool changed = false;
   for (Entry& entry : entries_) {
     if (!AwaitsRest(entry) || (spares_last && &entry == &entries_.back())) continue;
-    if (!balance.HasHadItsOnlyAnswer(entry.ordinal) || balance.Of(entry.ordinal, 0) == Balance::Standing::kOwed)
-      continue;
+    if (!balance.HasHadItsOnlyAnswer(entry.ordinal)) continue;
     Finish(entry);
     changed = true;
   }

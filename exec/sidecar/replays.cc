@@ -140,7 +140,8 @@ void Replays::BeginServing() {
   }
   context_.succession.Enter(Serving{});
   quiet_ends_ = context_.now + kAnnouncementsFollowWithin;
-  for (const AssociationRef& association : context_.associations.OldestFirst()) context_.inflow.Pump(*association);
+  for (const AssociationRef& association : context_.associations.OldestFirst())
+    context_.inflow.PumpInParts(*association);
 }
 
 // The program may announce a change of state to any of its peers.

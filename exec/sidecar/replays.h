@@ -21,6 +21,7 @@ class Replays {
 
   Instant Turn();
   void Tick();
+  Instant last_step() const { return last_step_; }
 
  private:
   void GiveDue(Association& association);

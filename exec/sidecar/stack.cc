@@ -8,12 +8,17 @@ namespace {
 constexpr Duration kTick = 50ms;
 // A socket may go with one of the program's processes, without a call of close. The others have this long to follow.
 constexpr Duration kDropGrace = 250ms;
+constexpr int kReplaysShare = 9;
+constexpr Duration kLongestPause = 250ms;
 
 }  // namespace
 
 Stack::Stack(const Settings& settings, const Program& program, Threads& threads, Poller& poller,
              std::unique_ptr<client::Client> client, Commons& commons, int commons_file, const Counters& earlier)
-    : program_(program), commons_file_(commons_file), context_(settings, commons, poller, threads, earlier) {
+    : program_(program),
+      poller_(poller),
+      commons_file_(commons_file),
+      context_(settings, commons, poller, threads, earlier) {
   commons.muted = commons.paused = false;
   poller.Watch(client->descriptor(), Poller::Source::kGateway);
   context_.uplink.emplace(std::move(client), context_.counters,
@@ -48,7 +53,21 @@ void Stack::OnGateway() {
   if (!AtPresent().uplink || !context_.uplink->client().Receive(events_, 0s)) return;
   for (client::Event& event : events_) {
     if (context_.uplink) OnEvent(std::move(event));
+    context_.ownership.NoteEvent();
   }
+  // Replays take thousands of turns, so a long backlog gets only a part of the time while any is making progress.
+  if (context_.ownership.has_long_backlog() && context_.now < context_.replays.last_step() + kTick) {
+    gateway_resumes_at_ = Now() + std::min<Duration>(kReplaysShare * (Now() - context_.now), kLongestPause);
+    poller_.Forget(context_.uplink->client().descriptor());
+  }
+}
+
+Instant Stack::PaceGateway() {
+  if (context_.now >= gateway_resumes_at_) {
+    gateway_resumes_at_ = kNever;
+    if (context_.uplink) poller_.Watch(context_.uplink->client().descriptor(), Poller::Source::kGateway);
+  }
+  return gateway_resumes_at_;
 }
 
 void Stack::OnEvent(client::Event event) {
@@ -85,8 +104,9 @@ Instant Stack::Turn() {
   AtPresent().outflow.ReleaseFull();
   if (context_.now >= next_tick_) Tick();
   const Instant commit_due = context_.commits.Turn();
-  const Instant due = std::min({next_tick_, commit_due, context_.replays.Turn(), context_.ownership.Turn(),
-                                context_.aside.Turn(), AtPresent().inflow.Feed()});
+  const Instant due =
+      std::min({next_tick_, commit_due, context_.replays.Turn(), context_.ownership.Turn(), context_.aside.Turn(),
+                PaceGateway(), context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
   const bool has_more = !context_.sockets.readable.empty() || context_.commits.has_news();
   context_.sockets.WakePollers();
   return has_more || !context_.outflow.MaySleepUntil(due) ? context_.now : due;

@@ -27,19 +27,23 @@ class Stack {
   bool IsOrphaned() const;
   OpenWork::Fate FateOf(Commits::Mark mark) const { return context_.commits.FateOf(mark); }
   bool is_owner() const { return context_.succession.is_owner(); }
+  bool is_over() const { return context_.succession.is_over(); }
   bool has_left() const { return context_.succession.Is<Left>(); }
   const Counters& counters() const { return context_.counters; }
 
  private:
   Context& AtPresent();
   void OnEvent(client::Event event);
+  Instant PaceGateway();
   void Tick();
   void CloseDropped();
 
   const Program& program_;
+  Poller& poller_;
   int commons_file_;
   Context context_;
   Instant next_tick_ = context_.now;
+  Instant gateway_resumes_at_ = kNever;
   std::vector<client::Event> events_;
 };
 

@@ -44,7 +44,7 @@ void Unfinished::OnDiameterAnswer(Association& association, const Write& answer)
 }
 
 bool Unfinished::ConfirmRest() {
-  const Finding finding = balance_.has_unrested()
+  const Finding finding = balance_.has_unrested() && !context_.commons.has_goroutines
                               ? sleepers_.Look(context_.now, context_.threads.Ids(), Sleepers::Moment::kAtRest)
                               : Finding::kIdle;
   rest_ = finding == Finding::kSleeper ? Balance::Rest::kBesideSleeper : Balance::Rest::kWhole;
@@ -52,8 +52,8 @@ bool Unfinished::ConfirmRest() {
 }
 
 void Unfinished::FinishAnsweredInTurn() {
-  constexpr Duration kEvery = 2ms;
-  if (!balance_.answers_in_turn() || context_.now < finished_at_ + kEvery) return;
+  constexpr Duration kPauseForEach = 10us;
+  if (!balance_.answers_in_turn() || context_.now < finished_at_ + kPauseForEach * std::ssize(read_since_rest_)) return;
   finished_at_ = context_.now;
   std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
   std::ranges::sort(at_work);
@@ -83,7 +83,9 @@ bool Unfinished::Tick(Instant last_read) {
   if (balance_.has_unrested()) {
     const std::vector<pid_t> threads = context_.threads.Ids();
     threads_ = threads.size();
-    const Finding finding = sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
+    const Finding finding = context_.commons.has_goroutines
+                                ? Finding::kIdle
+                                : sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
     if (finding == Finding::kSleeper) balance_.OnSleeper(context_.now);
     // A sleeper that has just woken, and waits for us, looks idle once.
     const bool is_idle = finding == Finding::kIdle && context_.commits.cadence().is_clear() &&

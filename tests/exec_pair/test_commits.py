@@ -101,6 +101,20 @@ def test_a_message_that_kills_two_successors_is_set_aside_and_no_other(run, peer
     assert aside.payloads("deadly") == aside.payloads() == [b"deadly"]
 
 
+def test_kills_from_outside_blame_no_message(run, peer, port, aside):
+    text = ECHO % "say_unfenced('read'); any(False for _ in iter(int, 1))"
+    program, association = run(text), peer.connect(port)
+    peer.send(association, b"harmless")
+    for life in range(3):
+        program = run(text) if life else program
+        program.await_saying("read")
+        program.crash()
+        if "doubtful_commits" in program.log():
+            pytest.skip("the host held the test up for so long that the program seemed to hang")
+    assert answers_of_a_successor(run, peer, association) == [b"harmless"]
+    assert aside.payloads() == []
+
+
 def test_what_one_of_several_processes_has_read_or_left_unread_is_set_aside_when_it_dies(run, peer, port, aside):
     text = f"""
 door = listening()

@@ -146,6 +146,16 @@ TEST_F(TurnsTest, AMissingAnswerIsThatOfTheReadWhichWasPassedOverOrOfTheLast) {
   EXPECT_FALSE(balance.has_presumed());
 }
 
+TEST_F(TurnsTest, AReadIsFinishedByItsAnswerHoweverManyThreadsThereAre) {
+  Answer(20);
+  PassOver();
+  balance.OnTurnEnded({.serial = last});
+  balance.OnTurnEnded({.serial = last - 1});
+  EXPECT_FALSE(balance.HasHadItsOnlyAnswer(last));
+  Step(0, 2, Rest::kNone);
+  EXPECT_TRUE(balance.HasHadItsOnlyAnswer(last));
+}
+
 TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
   PassOver();
   Answer(100, /*holds_others=*/true);

@@ -1,0 +1,3 @@
+module hitless.invalid/go
+
+go 1.16

@@ -1,0 +1,3 @@
+module fork.invalid/sctp
+
+go 1.19

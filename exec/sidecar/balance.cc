@@ -78,7 +78,8 @@ bool Balance::Close(Instant now, Rest rest) {
               owed(),
               answered_late_before,
               now,
-              is_between_rests && first > prompt_from_};
+              is_between_rests && first > prompt_from_,
+              rest};
   // Without a rest, nobody has looked for a sleeper yet.
   if (rest == Rest::kNone || IsOwed(now, batch)) owed_.push_back(batch);
   return false;
@@ -98,6 +99,9 @@ bool Balance::IsOwed(Instant now, const Batch& batch) const {
   if (!IsAnswered(batch) && batch.least_owed != 0) return true;
   if (IsUncertain(batch) && now < batch.closed_at + kOverdueAfter && reads_ - batch.last < presumes_after_) return true;
   if (batch.last <= rested_through_ || now >= sleeper_at_ + kSleeperLasts) return false;
+  // Without a rest nothing ties a sleeper to this batch, and one that lets so many turns pass has no part in them.
+  if (batch.rest == Rest::kNone && reads_ - batch.last > kMostQueued && turns_.Covers(reads_ - kMostQueued))
+    return false;
   return batch.first == rested_through_ + 1 || (!is_one_for_one() && reads_ - batch.last < kMostQueued);
 }
 

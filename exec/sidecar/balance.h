@@ -84,6 +84,7 @@ class Balance {
     uint64_t answered_late_before = 0;
     Instant closed_at;
     bool is_prompt = false;
+    Rest rest = Rest::kNone;
   };
 
   void CountWrites(Instant now, uint64_t reads);

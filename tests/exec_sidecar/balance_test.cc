@@ -156,6 +156,17 @@ TEST_F(TurnsTest, AReadIsFinishedByItsAnswerHoweverManyThreadsThereAre) {
   EXPECT_TRUE(balance.HasHadItsOnlyAnswer(last));
 }
 
+TEST_F(TurnsTest, ASleeperThatNeverWritesDoesNotHoldTheFirstReadForEver) {
+  balance.OnSleeper(now);
+  Answer(1000);
+  Step(0, 1, Rest::kNone);
+  Pass(1ms);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1));
+  PassOver();
+  Answer(100);
+  EXPECT_THAT(Owed(), testing::ElementsAre(last));
+}
+
 TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
   PassOver();
   Answer(100, /*holds_others=*/true);

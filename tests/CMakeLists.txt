@@ -10,5 +10,6 @@ set_tests_properties(known_bugs PROPERTIES PROCESSORS 2)
 
 # All that a test with the label `waits` may need: on a small machine, nothing else has been built when it runs.
 add_custom_target(programs)
-add_dependencies(programs hitless hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua
+add_dependencies(programs hitless hitless-relay relay_load
+                 hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua
                  hitless-exec hitless-lean-peer hitless-peer hitless-rogue hitless-wire)

@@ -36,11 +36,11 @@ Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing>
     return Invalid(Mistake::kBadEntry, "an entry is cut short, or its key has over {} bytes or its value over {}",
                    kMaxKeySize, kMaxValueSize);
   }
-  if (measured.count > kMaxChangesInCommit) {
-    return Invalid(Mistake::kCommitTooLarge, "the commit has {} changes, and the limit is {}", measured.count,
-                   kMaxChangesInCommit);
+  if (measured.count > kMaxChangesInCommit || changes.size() > kMaxBytesOfChanges) {
+    return Invalid(Mistake::kCommitTooLarge, "the commit has {} changes of {} bytes, and the limits are {} and {}",
+                   measured.count, changes.size(), kMaxChangesInCommit, kMaxBytesOfChanges);
   }
-  size_t bytes = changes.size();
+  size_t bytes = 0;
   for (const Progress& each : progress) {
     const size_t size = each.checkpoint ? each.checkpoint->size() : 0;
     if (size > kMaxAssociationCheckpointSize) {
@@ -55,8 +55,8 @@ Result CheckCommit(std::span<const Progress> progress, std::span<const Outgoing>
   }
   if (bytes > kMaxBytesInCommit) {
     return Invalid(Mistake::kCommitTooLarge,
-                   "the commit has {} bytes of sends, changes and associations' checkpoints, and the limit is {}",
-                   bytes, kMaxBytesInCommit);
+                   "the commit has {} bytes of sends and of associations' checkpoints, and the limit is {}", bytes,
+                   kMaxBytesInCommit);
   }
   return {};
 }

@@ -20,7 +20,7 @@ inline constexpr uint16_t kVersion = 2;
 inline constexpr uint8_t kRevision = 1;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
-inline constexpr size_t kMaxSize = 6 * kMiB;
+inline constexpr size_t kMaxSize = 11 * kMiB;
 inline constexpr size_t kMaxSendsInCommit = 8192;
 inline constexpr size_t kSendBufferSlack = 2;  // a request is refused once a send queue holds this many buffers
 inline constexpr size_t kMaxCredit = 16 * kMiB;

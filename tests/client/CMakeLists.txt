@@ -13,6 +13,10 @@ add_executable(client_measurements measurements.cc)
 set_target_properties(client_measurements PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(client_measurements PRIVATE hitless_client fmt::fmt)
 
+add_executable(table_timing table_timing.cc)
+set_target_properties(table_timing PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(table_timing PRIVATE hitless_client fmt::fmt)
+
 # An example and the C header as version 1.0.0 released them. Neither changes.
 add_executable(released_count released/count.c)
 set_target_properties(released_count PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

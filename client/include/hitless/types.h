@@ -23,8 +23,8 @@ inline constexpr size_t kMaxSendsInCommit = 8192;
 inline constexpr size_t kMaxKeySize = 1 << 10;
 inline constexpr size_t kMaxValueSize = 2 << 20;
 inline constexpr size_t kMaxChangesInCommit = 8192;
-// Of its sends' payloads, its associations' checkpoints and its packed changes.
-inline constexpr size_t kMaxBytesInCommit = 4 << 20;
+inline constexpr size_t kMaxBytesInCommit = 4 << 20;   // of its sends' payloads, and its associations' checkpoints
+inline constexpr size_t kMaxBytesOfChanges = 5 << 20;  // packed, so that one commit can both send and store a batch
 // The gateway delivers no further until some of these have been committed.
 inline constexpr size_t kMaxUncommittedEvents = 65536;
 

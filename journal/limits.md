@@ -122,7 +122,7 @@ The gateway reads sends for a peer that already holds `peer_send_memory`.
 1.0.0 marks nothing in its frames, so they are the same in both. In the first, to refuse them, to stop reading or to abort the association loses answers that were promised a place. So the gateway must take them in the second too.
 A mark in newer frames would not help: a library that ignores the limit can set it, or speak as 1.0.0 does.
 
-The gateway still refuses an association's sends at twice its buffer, and an application's beyond its own part (`Refusals.*WhateverTheLibrary`, `Hoarding.*`). So only that application's other peers can suffer, and it can as well choose not to answer them.
+The gateway still refuses an association's sends at twice its buffer, unless [workers relay](relaying-workers.md), and an application's beyond its own part (`Refusals.*WhateverTheLibrary`, `Hoarding.*`). So only that application's other peers can suffer, and it can as well choose not to answer them.
 An operator's switch that forbids the reserve could enforce the limit, but not by default.
 
 ## Whether a peer gave up its own graceful close

@@ -50,6 +50,9 @@ class Core {
   Lineage lineage() const { return current_ ? current_->lineage() : Lineage{}; }  // that it owns, or bids for
   bool spool_readable() const { return spools_.readable(); }
   size_t earlier_sends() const { return earlier_.sends().size(); }
+  bool has_table() const {
+    return had_table_ || (current_ && current_->table().version());
+  }  // If so, the caller must compact that of each Resumed.
   size_t relayed_bytes() { return earlier_.relayed().charge(); }
   bool has_spool_work() const { return spools_.wants_flush(); }
 
@@ -89,6 +92,7 @@ class Core {
   SpoolReader spools_{options_, inbox_, losses_};
   AsideRequests aside_;
   Ticket last_ticket_ = 0;
+  bool had_table_ = false;    // in an earlier ownership
   bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.
 };
 

@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include "core/convert.h"
 
 namespace hitless::client {
@@ -18,6 +20,25 @@ mailbox::TableEntry ToTableEntry(const Entry& entry) {
 }
 
 void Entries::Add(const Entry& entry) { ToTableEntry(entry).AppendTo(packed_); }
+
+void Entries::Compact() {
+  if (distinct_ >= packed_.size()) return;
+  Bytes later;
+  Append(later, packed().subspan(distinct_));
+  absl::flat_hash_map<mailbox::TableEntry::Name, const uint8_t*> latest;
+  for (ByteView rest = later; const auto entry = mailbox::TakeEntry(rest);) latest[entry->name()] = entry->key.data();
+  size_t kept = 0;
+  for (ByteView rest(packed_.data(), distinct_); const auto entry = mailbox::TakeEntry(rest);) {
+    if (latest.contains(entry->name())) continue;
+    std::memmove(&packed_[kept], rest.data() - entry->packed_size(), entry->packed_size());
+    kept += entry->packed_size();
+  }
+  packed_.resize(kept);
+  for (ByteView rest = later; const auto entry = mailbox::TakeEntry(rest);) {
+    if (entry->value && latest[entry->name()] == entry->key.data()) entry->AppendTo(packed_);
+  }
+  distinct_ = packed_.size();
+}
 
 Entries::Iterator& Entries::Iterator::operator++() {
   const std::optional<mailbox::TableEntry> next = mailbox::TakeEntry(rest_);

@@ -5,35 +5,20 @@ namespace hitless::client {
 using mailbox::TableEntry;
 using mailbox::TakeEntry;
 
-TableView::Key TableView::KeyOf(const TableEntry& entry) {
-  return {entry.association.value, {reinterpret_cast<const char*>(entry.key.data()), entry.key.size()}};
-}
-
 void TableView::OnLoaded(const frame::TableEntries& piece) {
-  if (piece.after == 0) load_ = {};
-  Append(piece.may_replace ? load_.later_changes : load_.pieces.emplace_back(), piece.entries);
+  if (piece.after == 0) {
+    load_ = {};
+    load_.entries.reserve(piece.table_bytes + piece.table_bytes / 4);  // Only what is written takes memory.
+  }
+  Append(load_.entries, piece.entries);
+  if (!piece.may_replace) load_.distinct = load_.entries.size();
   load_.version = piece.through;
 }
 
 Entries TableView::TakeLoaded(mailbox::Share share) {
-  Load load = std::exchange(load_, {});
   share_ = share;
-  version_ = load.version;
-  absl::flat_hash_map<Key, const uint8_t*> latest;
-  for (ByteView rest = load.later_changes; const auto entry = TakeEntry(rest);)
-    latest[KeyOf(*entry)] = entry->key.data();
-  const auto stands = [&](const TableEntry& entry) {
-    const auto change = latest.find(KeyOf(entry));
-    return entry.value && (change == latest.end() || change->second == entry.key.data());
-  };
-  load.pieces.push_back(std::move(load.later_changes));
-  size_t size = 0;
-  for (const Bytes& piece : load.pieces) size += piece.size();
-  Bytes all;
-  all.reserve(size);
-  for (Bytes& piece : load.pieces)
-    Append(all, latest.empty() ? Bytes(std::move(piece)) : mailbox::FilterEntries(piece, stands));
-  return Entries(std::move(all));
+  version_ = load_.version;
+  return Entries(std::move(load_.entries), load_.distinct);
 }
 
 void TableView::OnChangedByOthers(const frame::TableEntries& piece) {
@@ -53,7 +38,7 @@ void TableView::OnTaken(std::span<Event> events, RequestNumber accepted) {
     if (changed == nullptr) continue;
     waiting_bytes_ -= (--taken)->size;
     changed->changes = Entries(mailbox::FilterEntries(changed->changes.packed(), [&](const TableEntry& entry) {
-      const auto own = own_keys_.find(KeyOf(entry));
+      const auto own = own_keys_.find(entry.name());
       return own == own_keys_.end() || own->second <= taken->follows;
     }));
   }
@@ -64,7 +49,7 @@ void TableView::OnTaken(std::span<Event> events, RequestNumber accepted) {
 void TableView::ForgetOwnThrough(RequestNumber through) {
   for (; !own_.empty() && own_.front().first <= through; own_.pop_front()) {
     for (ByteView rest = own_.front().second; const auto entry = TakeEntry(rest);) {
-      const auto own = own_keys_.find(KeyOf(*entry));
+      const auto own = own_keys_.find(entry->name());
       if (own != own_keys_.end() && own->second == own_.front().first) own_keys_.erase(own);
     }
   }
@@ -85,8 +70,8 @@ void TableView::OnCommit(RequestNumber number, ByteView changes) {
   };
   ByteView rest = own_.emplace_back(number, mailbox::FilterEntries(changes, is_seen)).second;
   while (const std::optional<TableEntry> entry = TakeEntry(rest)) {
-    own_keys_.erase(KeyOf(*entry));
-    own_keys_.emplace(KeyOf(*entry), number);
+    own_keys_.erase(entry->name());
+    own_keys_.emplace(entry->name(), number);
   }
 }
 

@@ -18,7 +18,8 @@ class TableView {
  public:
   explicit TableView(Inbox& inbox) : inbox_(inbox) {}
 
-  // A new owner's part comes in pieces. After the last it is taken as one, with each key once.
+  // A new owner's part comes in pieces. To compact it may take longer than the gateway waits for a ping, so
+  // that is left to the thread that receives it.
   void OnBid() { load_ = {}; }
   void OnLoaded(const frame::TableEntries& piece);
   Entries TakeLoaded(mailbox::Share share);
@@ -36,10 +37,9 @@ class TableView {
   size_t waiting_bytes() const { return waiting_bytes_; }       // which take credit
 
  private:
-  using Key = std::pair<uint64_t, std::string_view>;
   struct Load {
-    std::vector<Bytes> pieces;
-    Bytes later_changes;
+    Bytes entries;
+    size_t distinct = 0;  // as in Entries
     std::optional<uint64_t> version;
   };
   struct Waiting {
@@ -48,7 +48,6 @@ class TableView {
     size_t size = 0;
   };
 
-  static Key KeyOf(const mailbox::TableEntry& entry);
   void ForgetOwnThrough(RequestNumber through);
 
   Inbox& inbox_;
@@ -58,8 +57,9 @@ class TableView {
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
 
-  std::deque<std::pair<RequestNumber, Bytes>> own_;   // a worker's commits that others' changes may yet cross
-  absl::flat_hash_map<Key, RequestNumber> own_keys_;  // the latest of those for each key, into which it points
+  std::deque<std::pair<RequestNumber, Bytes>> own_;  // a worker's commits that others' changes may yet cross
+  absl::flat_hash_map<mailbox::TableEntry::Name, RequestNumber>
+      own_keys_;  // the latest of those for each key, into which it points
 
   std::optional<uint64_t> room_;                            // as the last Role said
   std::deque<std::pair<RequestNumber, size_t>> uncounted_;  // the charges of the commits since

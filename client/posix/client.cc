@@ -69,7 +69,20 @@ class ThreadedClient : public Client {
     thread_.join();
   }
 
+  // A large table takes long to compact and to free. Under the lock, that would hold up the signs of life.
   bool Receive(std::vector<Event>& events, Duration timeout, size_t limit) override {
+    const auto for_each_table = [&](auto&& act) {
+      for (size_t index = 0; has_table_ && index < events.size(); ++index) {
+        if (auto* const resumed = std::get_if<Resumed>(&events[index].what)) act(resumed->table);
+      }
+    };
+    for_each_table([](Entries& table) { table = {}; });
+    const bool has_any = ReceiveFromCore(events, timeout, limit);
+    for_each_table([](Entries& table) { table.Compact(); });
+    return has_any;
+  }
+
+  bool ReceiveFromCore(std::vector<Event>& events, Duration timeout, size_t limit) {
     const auto deadline = After(timeout);
     std::unique_lock lock(mutex_);
     core_.Recycle(events);
@@ -77,6 +90,7 @@ class ThreadedClient : public Client {
       const bool decodes = left_to_caller_;
       if (decodes) Decode();
       core_.Receive(events, std::max<size_t>(limit, 1));
+      if (core_.has_table()) has_table_ = true;
       if (events.size() >= kBusyBatch) caller_decodes_until_ = Now() + kCallerDecodesFor;
       if (decodes && core_.readable()) readable_.notify_one();
       Flush(lock);
@@ -295,6 +309,7 @@ class ThreadedClient : public Client {
   std::atomic<Instant> caller_decodes_until_ = kLongAgo;
   std::atomic<bool> left_to_caller_ = false;  // bytes have been read, and not decoded
   std::atomic<int> receivers_waiting_ = 0;
+  std::atomic<bool> has_table_ = false;
   mutable Bell bell_;
   mutable std::atomic<bool> bell_shared_ = false;
   bool stopping_ = false;

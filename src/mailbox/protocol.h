@@ -548,9 +548,11 @@ struct TableEntries {
   uint64_t through = 0;
   RequestNumber last_request;  // of the instance's own, that the table had taken by then
   bool may_replace = false;    // an entry of an earlier frame, or delete one
+  uint64_t table_bytes = 0;    // as they count against its limit
   Bytes entries;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.after, self.through, self.last_request, self.may_replace, self.entries);
+    visit(self.term, self.after, self.through, self.last_request, self.may_replace, self.entries,
+          Appended(self.table_bytes));
   }
 };
 

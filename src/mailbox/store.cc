@@ -71,7 +71,7 @@ void Store::SettleCommits(uint64_t index) {
     Free(consumed_.front().deliveries);
   for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit) {
     commit->mailbox->RestoreCheckpoints(*commit);
-    if (commit->table) commit->table->Undo(std::exchange(commit->table_before, {}));
+    if (commit->table) commit->table->Undo(commit->table_before);
   }
 }
 
@@ -81,7 +81,8 @@ bool Store::Change(const TableChanged& fact) {
   // A WAL that has just begun is given changes without their commits.
   const bool follows_commit = !consumed_.empty() && consumed_.back().mailbox == Find(fact.application);
   if (follows_commit) consumed_.back().table = &table;
-  return table.Apply(fact, follows_commit ? &consumed_.back().table_before : nullptr);
+  Table::Before unused;
+  return table.Apply(fact, follows_commit ? consumed_.back().table_before : unused);
 }
 
 const Table* Store::FindTable(std::string_view application) const {

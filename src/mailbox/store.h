@@ -18,7 +18,7 @@ class Store : public sctp::User {
     Mailbox* mailbox;
     uint64_t index = UINT64_MAX;  // in the log, once its turn has ended
     Table* table = nullptr;
-    Bytes table_before;
+    Table::Before table_before;
   };
 
   // Called once, straight after both stores are constructed.

@@ -2,13 +2,12 @@
 
 #include <absl/hash/hash.h>
 
-#include "base/assert.h"
-
 namespace hitless::mailbox {
 namespace {
 
 constexpr size_t kTableBytesPerStep = 64 * kKiB;
 constexpr size_t kTableRowsPerStep = 8192;
+constexpr size_t kKeysAhead = 8;
 
 // Takes the bytes of the first entry off `packed`. They are none unless it is whole.
 ByteView TakePacked(ByteView& packed) {
@@ -25,22 +24,16 @@ TableEntry EntryAt(const uint8_t* packed) {
 
 }  // namespace
 
-TableEntry Table::Row::entry() const { return EntryAt(packed.get()); }
-
-bool Table::Row::operator==(const Row& other) const {
-  return writer == other.writer && size == other.size && std::memcmp(packed.get(), other.packed.get(), size) == 0;
+Table::Key::Key(ByteView entry) : packed(entry.data()) {
+  const TableEntry name = EntryAt(packed);
+  hash = absl::HashOf(name.association.value, absl::MakeConstSpan(name.key));
 }
 
-bool Table::Key::HasLowerName(const Key& other) const {
+bool Table::Key::operator==(const Key& other) const {
+  if (hash != other.hash) return false;
   const TableEntry one = EntryAt(packed);
   const TableEntry two = EntryAt(other.packed);
-  if (one.association != two.association) return one.association < two.association;
-  return std::ranges::lexicographical_compare(one.key, two.key);
-}
-
-Table::Key Table::KeyOf(ByteView packed) {
-  const TableEntry entry = EntryAt(packed.data());
-  return {absl::HashOf(entry.association.value, absl::MakeConstSpan(entry.key)), packed.data()};
+  return one.association == two.association && std::ranges::equal(one.key, two.key);
 }
 
 TableChanged Table::Prepare(std::string application, Share writer, ByteView changes) const {
@@ -49,15 +42,22 @@ TableChanged Table::Prepare(std::string application, Share writer, ByteView chan
   return {std::move(application), writer, version_, forgotten, Bytes(changes.begin(), changes.end())};
 }
 
-bool Table::Apply(const TableChanged& fact, Bytes* undo) {
+bool Table::Apply(const TableChanged& fact, Before& before) {
   if (!ChangesMeasured(fact.changes).are_sound) return false;
-  uint64_t version = fact.after;
-  for (ByteView rest = fact.changes; !rest.empty();) {
+  uint64_t version = before.version = fact.after;
+  ByteView ahead = fact.changes;
+  const auto look_ahead = [&] {
+    if (ahead.empty()) return;
+    const Key key(TakePacked(ahead));
+    KeysWith(key).prefetch(key);
+  };
+  for (size_t count = 0; count < kKeysAhead; ++count) look_ahead();
+  for (ByteView rest = fact.changes; !rest.empty(); look_ahead()) {
     const ByteView packed = TakePacked(rest);
     const TableEntry entry = EntryAt(packed.data());
     const bool others_see_it =
         fact.writer.seats > 1 && (entry.association == AssociationId{} || !fact.writer.Has(entry.association));
-    Set(++version, static_cast<uint16_t>(fact.writer.seat), packed, entry.value || others_see_it, undo);
+    Set(++version, static_cast<uint16_t>(fact.writer.seat), packed, entry.value || others_see_it, &before);
   }
   version_ = std::max(version_, version);
   Forget(fact.forgotten_through);
@@ -74,27 +74,27 @@ bool Table::Apply(const TableRestated& fact) {
     packed = TakePacked(rest);
     if (!decoder.ok() || packed.empty() || version > fact.version) return false;
   }
-  for (const auto& [version, writer, packed] : rows) Set(version, writer, packed, /*keeps_row=*/true, nullptr);
+  for (const auto& [version, writer, packed] : rows) Set(version, writer, packed, /*keeps_row=*/true);
   version_ = std::max(version_, fact.version);
   Forget(fact.forgotten_through);
   return true;
 }
 
-void Table::Undo(ByteView undo) {
-  std::vector<ByteView> entries;
-  while (!undo.empty()) entries.push_back(TakePacked(undo));
-  for (; !entries.empty(); entries.pop_back())
-    Set(++version_, 0, entries.back(), EntryAt(entries.back().data()).value.has_value(), nullptr);
+void Table::Undo(const Before& before) {
+  while (!rows_.empty() && rows_.rbegin()->first > before.version) RemoveWithKey(rows_.rbegin()->first);
+  for (const auto& [version, row] : before.rows) {
+    if (version <= before.version) Set(version, row.writer, row.bytes(), /*keeps_row=*/true);
+  }
 }
 
 // A follower can be told of a row that it has, as a WAL is by each later snapshot.
-void Table::Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Bytes* undo) {
+void Table::Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Before* before) {
   const auto place = version > version_ ? rows_.end() : rows_.lower_bound(version);
   if (place != rows_.end() && place->first == version) return;
-  const TableEntry entry = EntryAt(packed.data());
-  Key key = KeyOf(packed);
+  Key key(packed);
   key.version = version;
   if (keeps_row) {
+    const TableEntry entry = EntryAt(packed.data());
     Row row{std::make_unique_for_overwrite<uint8_t[]>(packed.size()), entry.association,
             static_cast<uint32_t>(packed.size()), writer};
     std::ranges::copy(packed, row.packed.get());
@@ -103,28 +103,31 @@ void Table::Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_r
     if (!entry.value) tombstones_.insert(version);
   }
 
-  const auto [known, is_new] = keeps_row ? keys_.insert(key) : std::pair(keys_.find(key), false);
-  if (is_new || known == keys_.end()) {
-    if (undo != nullptr) TableEntry{entry.association, entry.key}.AppendTo(*undo);
-    return;
-  }
-  const auto replaced = rows_.extract(known->version);
-  const TableEntry before = replaced.mapped().entry();
-  if (undo != nullptr) before.AppendTo(*undo);
-  charge_ -= before.charge();
-  if (!before.value) tombstones_.erase(known->version);
+  Keys& keys = KeysWith(key);
+  const auto [known, is_new] = keeps_row ? keys.insert(key) : std::pair(keys.find(key), false);
+  if (is_new || known == keys.end()) return;
+  Remove(std::exchange(known->version, version), before);
   known->packed = key.packed;
-  known->version = version;
-  if (!keeps_row) keys_.erase(known);
+  if (!keeps_row) keys.erase(known);
+}
+
+void Table::Remove(uint64_t version, Before* before) {
+  Row row = std::move(rows_.extract(version).mapped());
+  const TableEntry entry = EntryAt(row.packed.get());
+  charge_ -= entry.charge();
+  if (!entry.value) tombstones_.erase(version);
+  if (before != nullptr) before->rows.emplace_back(version, std::move(row));
+}
+
+void Table::RemoveWithKey(uint64_t version) {
+  const Key key(rows_.at(version).bytes());
+  KeysWith(key).erase(key);
+  Remove(version);
 }
 
 void Table::Forget(uint64_t through) {
   forgotten_through_ = std::max(forgotten_through_, through);
-  for (; !tombstones_.empty() && *tombstones_.begin() <= through; tombstones_.erase(tombstones_.begin())) {
-    const auto row = rows_.extract(*tombstones_.begin());
-    keys_.erase(KeyOf({row.mapped().packed.get(), row.mapped().size}));
-  }
-  HITLESS_ASSERT(keys_.size() == rows_.size());
+  while (!tombstones_.empty() && *tombstones_.begin() <= through) RemoveWithKey(*tombstones_.begin());
 }
 
 uint64_t Table::Pack(uint64_t after, const View& view, Bytes& out) const {
@@ -134,7 +137,7 @@ uint64_t Table::Pack(uint64_t after, const View& view, Bytes& out) const {
     if (out.size() >= kTableBytesPerStep || ++looks > kTableRowsPerStep) return version - 1;
     const bool is_seen = row.association == AssociationId{} || view.share.Has(row.association);
     if (!is_seen || (view.leaves_out_own && row.writer == view.share.seat)) continue;
-    if (version > view.tombstones_after || row.entry().value) Append(out, ByteView(row.packed.get(), row.size));
+    if (version > view.tombstones_after || EntryAt(row.packed.get()).value) Append(out, row.bytes());
   }
   return version_;
 }
@@ -146,7 +149,7 @@ uint64_t Table::Restate(uint64_t after, TableRestated& out) const {
     const auto& [version, row] = *next;
     if (out.rows.size() >= kTableBytesPerStep) return version - 1;
     Encoder{out.rows}(version, row.writer);
-    Append(out.rows, ByteView(row.packed.get(), row.size));
+    Append(out.rows, row.bytes());
   }
   return version_;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
@@ -45,6 +46,23 @@ struct TableRestated {
 // A deletion that another worker must hear of leaves a row without a value, a *tombstone*. Only the latest are kept.
 class Table {
  public:
+  struct Row {
+    std::unique_ptr<uint8_t[]> packed;
+    AssociationId association;  // so that a walk reads no entry that it leaves out
+    uint32_t size = 0;
+    uint16_t writer = 0;
+
+    ByteView bytes() const { return {packed.get(), size}; }
+    bool operator==(const Row& other) const {
+      return writer == other.writer && std::ranges::equal(bytes(), other.bytes());
+    }
+  };
+  // What it takes to undo one commit: the version before it, and the rows that it has replaced.
+  struct Before {
+    uint64_t version = 0;
+    std::vector<std::pair<uint64_t, Row>> rows;
+  };
+
   static constexpr size_t kMostTombstones = 1 << 16;
 
   // Which rows a walk packs.
@@ -54,10 +72,10 @@ class Table {
     bool leaves_out_own = false;  // that the share's seat has written
   };
 
-  // Each returns false, and changes nothing, if the fact is malformed. What was replaced is appended to `undo`.
-  [[nodiscard]] bool Apply(const TableChanged& fact, Bytes* undo);
+  // Each returns false, and changes nothing, if the fact is malformed.
+  [[nodiscard]] bool Apply(const TableChanged& fact, Before& before);
   [[nodiscard]] bool Apply(const TableRestated& fact);
-  void Undo(ByteView undo);
+  void Undo(const Before& before);  // the latest commit first
   TableChanged Prepare(std::string application, Share writer, ByteView changes) const;
 
   // Each takes a bounded step from the row after that version, and returns the version that it has reached.
@@ -74,31 +92,29 @@ class Table {
   }
 
  private:
-  struct Row {
-    std::unique_ptr<uint8_t[]> packed;
-    AssociationId association;  // so that a walk reads no entry that it leaves out
-    uint32_t size = 0;
-    uint16_t writer = 0;
-
-    TableEntry entry() const;
-    bool operator==(const Row& other) const;
-  };
-  // Trees, because a hash table of millions would stall the loop whenever it grew.
   struct Key {
     size_t hash = 0;
     mutable const uint8_t* packed = nullptr;  // These two follow the key's row.
     mutable uint64_t version = 0;
 
-    bool operator<(const Key& other) const { return hash != other.hash ? hash < other.hash : HasLowerName(other); }
-    bool HasLowerName(const Key& other) const;
+    explicit Key(ByteView entry);
+    bool operator==(const Key& other) const;
   };
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return key.hash; }
+  };
+  using Keys = absl::flat_hash_set<Key, KeyHash>;
+  // One hash table of millions would stall the loop whenever it grew.
+  static constexpr int kKeyTableBits = 10;
 
-  void Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Bytes* undo);
+  Keys& KeysWith(const Key& key) { return keys_[key.hash >> (64 - kKeyTableBits)]; }
+  void Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Before* before = nullptr);
+  void Remove(uint64_t version, Before* before = nullptr);  // but not its key
+  void RemoveWithKey(uint64_t version);
   void Forget(uint64_t through);
-  static Key KeyOf(ByteView packed);
 
   absl::btree_map<uint64_t, Row> rows_;  // by version
-  absl::btree_set<Key> keys_;
+  std::vector<Keys> keys_ = std::vector<Keys>(1 << kKeyTableBits);
   absl::btree_set<uint64_t> tombstones_;
   uint64_t version_ = 0;
   uint64_t forgotten_through_ = 0;

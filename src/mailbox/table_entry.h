@@ -23,6 +23,8 @@ struct TableEntry {
   ByteView key;
   std::optional<ByteView> value;  // nothing for a deletion
 
+  using Name = std::pair<uint64_t, std::string_view>;
+  Name name() const { return {association.value, {reinterpret_cast<const char*>(key.data()), key.size()}}; }
   size_t packed_size() const { return kHeaderSize + key.size() + value.value_or(ByteView()).size(); }
   // What it takes of the table's limit: itself and our bookkeeping.
   size_t charge() const { return value ? key.size() + value->size() + 96 : 0; }

@@ -4,6 +4,7 @@ namespace hitless::mailbox {
 namespace {
 
 constexpr int kTableStepsPerTurn = 8;
+constexpr size_t kTableBytesPerTurn = 512 * kKiB;
 // A worker for whom nothing changes is still told the version now and then, so that it resumes near the end.
 constexpr uint64_t kMostVersionsUntold = Table::kMostTombstones / 4;
 
@@ -27,8 +28,8 @@ bool TableFeed::Load(ByteBuffer& out) {
   if (table == nullptr) return true;
   if (table->forgotten_through() > std::max(reached_, began_at_)) reached_ = 0;
   if (reached_ == 0) began_at_ = table->version();
-  for (int step = 0; step < kTableStepsPerTurn; ++step) {
-    frame::TableEntries piece{.term = term_, .after = reached_};
+  for (int step = 0; step < kTableStepsPerTurn && out.size() < kTableBytesPerTurn; ++step) {
+    frame::TableEntries piece{.term = term_, .after = reached_, .table_bytes = table->charge()};
     told_ = piece.through = reached_ = table->Pack(reached_, {share_, began_at_}, piece.entries);
     piece.may_replace = reached_ > began_at_;
     AppendRecord(out, piece);
@@ -46,7 +47,7 @@ TableFeed::Standing TableFeed::Tell(ByteBuffer& out, int64_t& credit, RequestNum
   }
   for (int step = 0; !told_ || reached_ < table->version(); ++step) {
     if (credit <= 0) return Standing::kOutOfCredit;
-    if (step == kTableStepsPerTurn) return Standing::kBehind;
+    if (step == kTableStepsPerTurn || out.size() >= kTableBytesPerTurn) return Standing::kBehind;
     frame::TableEntries piece{.term = term_, .after = reached_, .last_request = last_request, .may_replace = true};
     piece.through = reached_ =
         table->Pack(reached_, {.share = share_, .tombstones_after = 0, .leaves_out_own = true}, piece.entries);

@@ -13,9 +13,11 @@ add_executable(client_measurements measurements.cc)
 set_target_properties(client_measurements PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(client_measurements PRIVATE hitless_client fmt::fmt)
 
-add_executable(table_timing table_timing.cc)
-set_target_properties(table_timing PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-target_link_libraries(table_timing PRIVATE hitless_client fmt::fmt)
+foreach(program table_timing relay_load)
+  add_executable(${program} ${program}.cc)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_link_libraries(${program} PRIVATE hitless_client fmt::fmt)
+endforeach()
 
 # An example and the C header as version 1.0.0 released them. Neither changes.
 add_executable(released_count released/count.c)

@@ -64,10 +64,10 @@ def dialler(folder, near, attach):
     dialler = attach(gateway.socket, receive_buffer=4096)
     dialler.next(hitless.Resumed)
 
-    def dial(**tuning):
+    def dial(port=7, **tuning):
         answer = None
         while not isinstance(answer, hitless.Up):  # `near` may not be listening yet.
-            dialler.client.connect([near.address], 7, context=1, **tuning)
+            dialler.client.connect([near.address], port, context=1, **tuning)
             answer = dialler.next((hitless.Up, hitless.Answered))
         return answer.association
 

@@ -4,6 +4,7 @@
 """
 
 import itertools
+import random
 import subprocess
 import tempfile
 import time
@@ -42,6 +43,7 @@ def _through_python(socket: Path, entries: int, size: int, per_commit: int) -> I
     client, resumed = _resume(socket)
     yield time.monotonic() - start
     assert resumed.table == dict.fromkeys(names, b"v" * size)
+    random.shuffle(names)
     yield change_all(None)
     client.close()
 

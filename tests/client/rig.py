@@ -19,7 +19,7 @@ state_dir = "{name}-state"
 run_dir = "{name}"
 realtime_priority = 0
 nodes.a = {{ service = "{address}/8", management = "{address}" }}
-application = [{{ name = "app", key_file = "app.key" }}]
+application = [{{ name = "app", {application} key_file = "app.key" }}]
 application_tls = {{ certificate_file = "gateway.pem", private_key_file = "gateway.key.pem", ca_file = "authority.pem" }}
 {settings}
 """
@@ -41,11 +41,13 @@ def make_credentials(folder):
 
 
 class Gateway:
-    def __init__(self, folder, name, address, settings):
+    def __init__(self, folder, name, address, settings, application=""):
         self.address = address
         self.socket = folder / name / "application.sock"
         self._configuration = folder / f"{name}.toml"
-        self._configuration.write_text(_CONFIGURATION.format(name=name, address=address, settings=settings))
+        self._configuration.write_text(
+            _CONFIGURATION.format(name=name, address=address, settings=settings, application=application)
+        )
         self.start()
 
     def start(self):

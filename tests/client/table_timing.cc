@@ -96,9 +96,10 @@ void Measure(const char* socket, uint64_t entries, size_t size, uint64_t per_com
     Demand(count == expected);
   };
   const auto change_all = [&](std::optional<std::span<const uint8_t>> to) {
-    for (uint64_t key = 0; key < entries; ++key) {
+    for (uint64_t index = 0; index < entries; ++index) {
+      const uint64_t key = to ? index : index * 611'953 % entries;  // Deletions are scattered, by a prime.
       instance->Add({1, {reinterpret_cast<const uint8_t*>(&key), sizeof key}, to});
-      if ((key + 1) % per_commit == 0 || key + 1 == entries) instance->Commit();
+      if ((index + 1) % per_commit == 0 || index + 1 == entries) instance->Commit();
     }
     instance->Finish();
   };

@@ -53,11 +53,16 @@ def _await(condition):
 
 
 @pytest.fixture
-def received(folder, near, peer, attach):
+def table():
+    return {}
+
+
+@pytest.fixture
+def received(folder, near, peer, attach, table):
     """Messages that were received and not committed when their lineage ended. The gateway is then restarted."""
     application = attach(near.socket, auto_commit=False)
     application.next(hitless.Up)
-    application.client.await_acceptance(application.client.commit(checkpoint=b"state"))
+    application.client.await_acceptance(application.client.commit(checkpoint=b"state", changes=table))
     for payload in _PAYLOADS:
         peer.client.send(hitless.Message(peer.association, payload, stream=1, payload_protocol=46))
     messages = [application.next(hitless.Message) for _ in _PAYLOADS]
@@ -186,3 +191,12 @@ def test_a_thread_may_read_it_while_another_receives(near, attach, received, mon
         each.join()
     assert [each.payload for each in events[1:]] == _PAYLOADS
     assert not [each for each in live if isinstance(each, hitless.Message)]
+
+
+@pytest.mark.parametrize("table", [{(7, b"key"): b"value"}])
+def test_the_table_is_exported_and_read_first(folder, near, attach, received, table):
+    lines = [json.loads(line) for line in _spool(folder, "export").splitlines()]
+    assert {"type": "entry", "association": 7, "key": "a2V5", "value": "dmFsdWU="} in lines
+    application = attach(near.socket)
+    application.next(hitless.Spooled)
+    assert application.client.read_spool(TIMEOUT_S)[0] == hitless.TableChanged(table)

@@ -27,13 +27,8 @@ def test_the_table_outlasts_the_gateways_process(near, attach):
 
 
 def test_a_refused_change_says_why(folder, attach):
-    gateway = Gateway(folder, "small", "127.0.0.1", 'listener = [{ port = 7, application = "app" }]')
-    gateway.kill()
-    configuration = folder / "small.toml"
-    configuration.write_text(
-        configuration.read_text().replace('name = "app",', 'name = "app", table_memory = 1048576,')
-    )
-    gateway.start()
+    listener = 'listener = [{ port = 7, application = "app" }]'
+    gateway = Gateway(folder, "small", "127.0.0.1", listener, application="table_memory = 1048576,")
     try:
         owner = attach(gateway.socket, auto_commit=False)
         owner.next(hitless.Resumed)

@@ -34,8 +34,9 @@ struct Keeper {
     std::vector<client::Event> events;
     application->core.Receive(events, SIZE_MAX);
     Lines lines;
-    for (const client::Event& event : events) {
-      if (const auto* resumed = event.As<client::Resumed>()) {
+    for (client::Event& event : events) {
+      if (auto* resumed = std::get_if<client::Resumed>(&event.what)) {
+        resumed->table.Compact();
         copy.clear();
         ApplyTo(copy, resumed->table);
         EXPECT_EQ(std::ranges::distance(resumed->table), copy.size()) << "each entry comes once";

@@ -36,6 +36,16 @@ TEST_F(Tables, EntryReachesItsAssociationsWorkerAheadOfTheAnswerEvenThroughATake
   EXPECT_THAT(first.Receive(), IsEmpty());
 }
 
+TEST_F(Tables, AnswerWaitsForChangesThatTakeSeveralTurnsToTell) {
+  ASSERT_TRUE(first.Commit(PutMany(seconds, 0, 4000, 1000)));
+  Run(1ms);
+  ASSERT_EQ(TableOf(a()).entries(), 4000);
+  a().replica->Arrive(seconds, "answer");
+  Run(50ms);
+  EXPECT_EQ(second.Receive().back(), "answer");
+  EXPECT_THAT(second.copy, SizeIs(4000));
+}
+
 TEST_F(Tables, WorkersThatWriteOneKeyAtOnceAgreeWithTheGateway) {
   for (const bool deletes_last : {false, true}) {
     ASSERT_TRUE(first.Commit(deletes_last ? Put({}, "route", "first") : Delete({}, "route")));

@@ -2,7 +2,7 @@
 
     HITLESS_BIN=$PWD/build/bin python3 tests/operations/relay_trial.py [--rate REQUESTS_PER_SECOND] [--open COUNT]
 
-The clients and servers are relay_load.cc, on a third gateway. Each request is two messages in and two out.
+The clients and servers are tests/client/relay_load.cc, on a third gateway. A request is two messages each way.
 """
 
 import argparse

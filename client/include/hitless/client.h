@@ -12,6 +12,9 @@ inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::m
 // An application's attachment to a pair. A thread of its own keeps a connection to each machine and follows the
 // primary, so a takeover shows only as a short delay. Any thread may call any method, but one at a time should receive
 // and commit. docs/writing-an-application.md is the guide.
+//
+// Another thread may read and release a spool. It must then drop its unreleased batch at each new Spooled, or tell
+// repeats by name. The library's own thread blocks all signals.
 class Client {
  public:
   // Returns null, and says why in `error`, only if the options are wrong. It does not wait for a gateway.
@@ -74,11 +77,12 @@ class Client {
   // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any. The table comes first,
   // as TableChanged. Then follow, for each association, an Up that says whose it was and has its checkpoint, its
   // messages in stream order, and a SendFailed for each send whose outcome is unknown. No Commit covers these, and the
-  // associations take no sends.
+  // associations take no sends. An Up has no addresses if only failed sends are left of it.
   virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                            size_t limit = 1024) = 0;
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are
   // accepted and the pair has recorded that. After the spool's end it removes the spool, and the next one is announced.
+  // One that has timed out may yet take effect. The file of a damaged spool is left to the operator.
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 
   // For `hitless exec`. Has the pair keep messages for `hitless mailbox`, or withdraws them, ahead of any later commit.

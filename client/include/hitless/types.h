@@ -62,7 +62,9 @@ struct Options {
   size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
   // The pair's name. An endpoint of any other is refused. If it is empty, it is the pair that the key file names.
-  // If that names none, the library waits until all endpoints agree. One may speak for its pair's others.
+  // If that names none, the library waits until all endpoints agree. One that is reached without NAT speaks for its
+  // mate's management address. For any other silent endpoint, such as a Unix socket, the library waits at its start,
+  // and Reachability says why.
   std::string pair;
 };
 
@@ -131,14 +133,17 @@ class Entries {
   };
 
   Entries() = default;
-  explicit Entries(std::vector<uint8_t> packed) : packed_(std::move(packed)) {}
+  // Its first `distinct` bytes are known to be puts of different names.
+  explicit Entries(std::vector<uint8_t> packed, size_t distinct = 0)
+      : packed_(std::move(packed)), distinct_(distinct) {}
 
   void Add(const Entry& entry);
   void Put(Association association, std::span<const uint8_t> key, std::span<const uint8_t> value) {
     Add({association, key, value});
   }
   void Delete(Association association, std::span<const uint8_t> key) { Add({association, key, std::nullopt}); }
-  void clear() { packed_.clear(); }
+  void Compact();  // Leaves out the deletions, and whatever is overridden.
+  void clear() { packed_.resize(distinct_ = 0); }
 
   bool empty() const { return packed_.empty(); }
   Iterator begin() const { return Iterator(packed_); }
@@ -147,6 +152,7 @@ class Entries {
 
  private:
   std::vector<uint8_t> packed_;
+  size_t distinct_ = 0;
 };
 
 enum class Status {
@@ -231,6 +237,8 @@ struct Message {
   Outgoing AsOutgoing() const { return {association, payload, stream, payload_protocol, unordered}; }
 };
 
+// The first 64 chunks of a backlog count as unknown. So does all of it if a single gateway or an unprotected pair ends
+// the association, since a WAL that is put back could revive it.
 enum class SendOutcome { kNeverSent, kUnknown };  // RFC 6458, 6.1.11
 
 // A send that the peer has not confirmed, and never will.
@@ -291,7 +299,8 @@ struct Resumed {
 // Other workers have changed entries that this one sees. It comes ahead of any message that arrived after the change,
 // and needs no commit. It leaves out a change that a commit which this instance has made by now will override.
 //
-// From a spool, it has some entries of the lost lineage's table.
+// From a spool, it has some entries of the lost lineage's table, as the gateway last had it. A later one overrides an
+// earlier one, and unless the spool is exact, some may have been deleted.
 struct TableChanged {
   Entries changes;
 };
@@ -300,16 +309,25 @@ struct TableChanged {
 // Each request that had not been accepted took effect either wholly or not at all; the next owner's checkpoint shows
 // which. SendFailed follows for each send among them, and needs no commit. What a commit without effect would have
 // consumed comes again, so do not repeat the sends that those events cause.
+//
+// An accepted send also comes back here, as unknown, if the lineage ends before it is confirmed or its notice is
+// committed. So it does if a WAL is resumed while this instance is not the owner, and it may then still arrive.
 struct Deposed {};
 
 // More has failed than the pair can hide, and every association has ended. SendFailed and Down follow for all that this
 // instance knows of, and need no commit. Keep what a Commit has returned kOk for, and wait for Resumed: the messages
 // that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
+// A worker that is between two generations gets it after its Deposed, and then only the SendFailed.
 // With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
 // same.
 struct Lost {};
 
 // What was left of a lost lineage waits to be read with Client::ReadSpool. Only the mailbox's owner is told.
+// One that has been deposed may read on until it hears of that, and its successor's spool is then `late`. So is any
+// spool while the primary hears neither a standby nor the arbiter.
+//
+// If a WAL was resumed, an earlier copy may have commits that the latest lacks. Its checkpoints and its table then come
+// first, in a Spooled of their own that has no messages.
 struct Spooled {
   uint64_t lineage = 0;
   std::vector<uint8_t> checkpoint;  // of the last commit that is known of in that lineage
@@ -365,7 +383,8 @@ enum class Answer {
   kCancelled,  // by a later Connect between the same ports, or by a failure of the gateway
 };
 
-// What came of Listen, HoldDial or Connect. A Connect that succeeds is answered by Up instead.
+// What came of Listen, HoldDial or Connect. A Connect that succeeds is answered by Up instead. It goes to the worker
+// that asked, or to the first if that one has gone.
 struct Answered {
   uint64_t context = 0;
   Answer answer = Answer::kDone;

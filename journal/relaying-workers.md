@@ -35,4 +35,10 @@ The answer gives the queue's first unconfirmed TSN and its end. What was accepte
 It kills one worker; the primary; two workers and the primary; all workers; and one worker with both gateways. Each is started again within 0.3 s.
 All of that shared five cores. The WALs were in memory, and the pair had the tests' patient timers.
 
-RESULTS
+| seed | requests/s | open | requests, each answered once | median | worst, one way |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 15,000, the rated load | 200,000 | 465,656 | 4.1 ms | 1,288 ms |
+| 12 | 15,000 | 200,000 | 469,565 | 5.5 ms | 789 ms |
+| 13 | 30,000 | 1,000,000 | 1,635,484 | 8.6 ms | 3,528 ms |
+
+No association ended. Seed 11 ran before the table's [gaps](keyed-table.md#measured) were mended.

@@ -34,3 +34,5 @@ One peer that has lost a network must not end the whole pair's protection, so it
 ## What the simulator found
 
 `churn` 152: a held-down standby was given time for a first proof when a peer came back, and so passed for sound at its next trial. Only a machine without a flaw gets that time now.
+
+`verdicts` also stalled for 3,448 ms after a crash of a pair that said "protected". It had `wal.optional`, which waived the check of the disks, and syncs of 0.1 s, which are too quick to be given up. Now that option excuses only a disk that would be given up.

@@ -60,6 +60,7 @@ void DiskTrial::Watch(const Wal* wal) {
   if (wal_is_stopped_ ? !was_stopped && !wal->has_failed() : lags || is_bad) OnLate(wal->delay());
   const Duration trial = trying_ ? context_.watch.AwakeSince(tried_at_) : 0s;
   if (!wal && trial > longest_wait_) OnLate(trial);
+  if (wal ? !wal->keeps_up() : trial > limit) waivable_at_ = context_.watch.awake();
 }
 
 void DiskTrial::JudgeAsSync(Duration trial) {
@@ -92,7 +93,8 @@ void DiskTrial::OnTried(std::optional<std::string_view> failure) {
 }
 
 pair::Finding DiskTrial::finding() const {
-  if (context_.config.pair.wal_optional) return {};
+  const bool would_be_awaited = was_late() && late_at_ > waivable_at_ + context_.config.pair.slow_wal;
+  if (context_.config.pair.wal_optional && !would_be_awaited) return {};
   const Duration lasts = kBetweenDiskTrials + std::max(kLongestDiskTrial, context_.config.pair.slow_wal);
   const bool failed = fails() || was_late() || wal_is_stopped_ || wal_must_fill_;
   return {failed ? pair::Result::kFailed : pair::Result::kPassed, context_.watch.AwakeSince(passed_at_), lasts};

@@ -12,6 +12,9 @@ class Wal;
 // It is judged by the WAL's own syncs. Every SACK of a lone primary waits for one, so none may take as long as
 // wal.slow_ms, or longer than the peers' timers bear, and they may not all take a tenth of wal.slow_ms. A small write
 // once a second shows that there is room. Where no WAL is written, it is judged in place of the WAL's syncs.
+//
+// With wal.optional a primary goes on without a disk that fails or exceeds wal.slow_ms. It still waits for one that is
+// less slow, so only such a disk is a flaw.
 class DiskTrial {
  public:
   explicit DiskTrial(Context& context) : context_(context) {}
@@ -35,6 +38,7 @@ class DiskTrial {
   Context& context_;
   pair::Lag lag_{context_.watch.awake()};
   AwakeTime late_at_ = kLongAgoAwake;  // when the WAL was last seen too slow, or stopped
+  AwakeTime waivable_at_ = kLongAgoAwake;
   Duration longest_wait_ = context_.config.pair.slow_wal;
   bool writes_wal_ = false;
   bool wal_must_fill_ = false;

@@ -191,11 +191,20 @@ TEST_F(VerdictOnDisk, ThatHiccupsForLessThanThePeersBearIsNoFlaw) {
   }
 }
 
-TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlaw) {
+TEST_F(VerdictOnDisk, ThatIsOptionalIsNoFlawIfItWouldBeGivenUp) {
+  pair.configure = [](pair::Config& config) { config.wal_optional = true; };
+  FormWithBadDiskOnA();
+  pair.sync_takes = 600ms;
+  RunUnderLoad(5s, true);
+  pair.disk_hangs = true;
+  RunUnderLoad(3s, true);
+}
+
+TEST_F(VerdictOnDisk, ThatIsOptionalIsAFlawIfALonePrimaryWouldWaitForIt) {
   pair.configure = [](pair::Config& config) { config.wal_optional = true; };
   FormWithBadDiskOnA();
   SlowDown();
-  RunUnderLoad(3s, true);
+  RunUnderLoad(3s, false);
 }
 
 TEST_F(VerdictOnDisk, PairAtRestStaysProtectedAndWritesItsRecordOnlyForANewMark) {

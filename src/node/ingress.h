@@ -70,6 +70,7 @@ class Ingress {
   FairQueue shares_{store_, context_.counters, context_.environment, std::bind_front(&Ingress::Process, this)};
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
   size_t relayed_count_ = 0;
+  uint64_t wal_syncs_seen_ = 0;
   bool took_queued_ = false;        // in the last turn
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   size_t unreported_bytes_ = 0;

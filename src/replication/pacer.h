@@ -33,6 +33,7 @@ class Pacer {
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
+  size_t live_per_turn_ = 0;  // bytes, smoothed
   bool guaranteed_ = false;
   int64_t earned_ = 0;  // bytes; one step of a snapshot may overdraw it
   Duration tolerated_{};

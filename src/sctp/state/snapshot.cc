@@ -1,6 +1,7 @@
 #include "sctp/state/snapshot.h"
 
 #include "base/overloaded.h"
+#include "sctp/containers/prefetch.h"
 
 namespace hitless::sctp {
 namespace {
@@ -21,6 +22,13 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
                                [](const ImageRestated& restated) -> Subject { return restated.image.control.id; },
                                [](const auto& other) -> Subject { return other.id; }},
                     fact);
+}
+
+// The walk comes to each association cold. Their ids mostly follow one another.
+void ExpectAheadOf(AssociationId id, const TcbTable& table) {
+  constexpr uint64_t kAhead = 4;
+  table.ExpectId(id + 2 * kAhead);
+  if (const Tcb* const tcb = table.Find(id + kAhead)) PrefetchMembers(tcb, tcb + 1);
 }
 
 }  // namespace
@@ -95,8 +103,10 @@ void Snapshot::HurryNewestSends(AssociationId id, size_t bytes) {
 
 void Snapshot::EnsureImage(AssociationId id) {
   if (!LacksImage(id)) return;
+  const Tcb* const tcb = store_.table().Find(id);
+  PrefetchMembers(tcb, tcb + 1);
   restated_early_.insert(id);
-  RestateImage(*store_.table().Find(id));
+  RestateImage(*tcb);
 }
 
 void Snapshot::RestateImage(const Tcb& tcb) {
@@ -117,6 +127,7 @@ bool Snapshot::StepControl() {
     return false;
   }
   walked_ = tcb->id;
+  ExpectAheadOf(walked_, store_.table());
   if (restated_early_.erase(tcb->id) == 0) RestateImage(*tcb);
   return true;
 }

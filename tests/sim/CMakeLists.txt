@@ -21,11 +21,11 @@ add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class port
 add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 150 --reach
          "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
-add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 1
+add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 40
          --reach "fault: port loses half" "fault: struck a node that was standby" "event: unfit")
-add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --seed 4554 --seeds 1
+add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --seed 4554 --seeds 40
          --reach "fault: port drops large packets" "event: giving_way")
-add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-sim --class churn --seed 4513 --seeds 1
+add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-sim --class churn --seed 4513 --seeds 40
          --reach "fault: way to some peers cut" "event: giving_way")
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
@@ -43,12 +43,13 @@ add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spa
 add_test(NAME sim.delivers_spools_through_faults COMMAND hitless-sim --class spools --seeds 200 --reach
          "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare")
 # A displaced node spools an ended lineage too, and then returns to the live one.
-add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319)
+add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319 --seeds 250
+         --reach "event: spool_replaced")
 # A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.
-add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895 --seeds 1
+add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895 --seeds 150
          --reach "fault: pause" "event: lineage_ended" "application: late spool")
 # A former primary's probes meet an association id that its successor has given to another peer.
-add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --seed 770002152 --seeds 1
+add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --seed 770002152 --seeds 40
          --reach "event: giving_way" "event: wrong_tag")
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint" "application: send dropped by a deposition")
@@ -67,15 +68,15 @@ add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class 
          "event: failsafe_ended")
 add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 200 --reach
          "fault: former arbiter back" "fault: arbiter reset again under one identity")
-add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121 --seeds 1
+add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121 --seeds 40
          --reach "fault: pause as the record is restored" "event: lineage_ended")
-add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591 --seeds 1
+add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591 --seeds 40
          --reach "fault: pause as the record is restored" "application: inexact spool")
 add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130 --reach
          "load: a slow link was shown")
 add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
          "load: packets waited" "event: starved" "event: overloaded")
-add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 1
+add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)

@@ -9,6 +9,7 @@
 #include "sctp/sweeps/peer_sweep.h"
 #include "sctp/sweeps/takeover_sweep.h"
 #include "sctp/types/addresses.h"
+#include "sctp/types/packet_list.h"
 
 namespace hitless::sctp {
 
@@ -52,6 +53,7 @@ void Engine::Expect(std::span<const Datagram> datagrams) const {
   absl::InlinedVector<uint64_t, kLookAhead> keys;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
+    if (!parts_->association_table.deals()) PrefetchPacket(datagram);
     const Incoming incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)};
     table.ExpectKey(keys.emplace_back(incoming.identity().key()));
   }

@@ -2,6 +2,7 @@
 
 #include "sctp/packets/bundler.h"
 #include "sctp/types/addresses.h"
+#include "sctp/types/packet_list.h"
 #include "wire/data.h"
 #include "wire/sack.h"
 
@@ -10,6 +11,7 @@ namespace hitless::sctp {
 void Expect(const Store& store, std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
+    PrefetchPacket(datagram);
     const wire::CommonHeader header = wire::CommonHeader::Read(datagram.packet);
     const Identity identity{datagram.route.transport, header.destination_port, header.source_port, header.tag};
     if (const Tcb* const tcb = store.table().FindByKey(identity.key())) tcb->PrefetchForPacket();

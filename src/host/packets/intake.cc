@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "node/load_controller.h"
+#include "wire/data.h"
 #include "wire/packet.h"
 
 namespace hitless::host {
@@ -21,11 +22,27 @@ bool HasInput(int descriptor) {
   return poll(&watched, 1, 0) > 0;
 }
 
-// Another core wrote it.
+// Another core wrote it. The payloads are left to whoever will copy them, which may be a shard on a third.
 void Prefetch(const PacketBatch<sctp::Datagram>& batch) {
-  for (const sctp::Datagram& datagram : batch.entries) __builtin_prefetch(&datagram, 0, 2);
+  for (const sctp::Datagram& datagram : batch.entries) PrefetchLine(&datagram);
   const ByteView bytes = batch.bytes();
-  for (size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at], 0, 2);
+  for (size_t line = 0; line * kCacheLine < bytes.size() && line < batch.has_header.size(); ++line) {
+    if (batch.has_header[line]) PrefetchLine(&bytes[line * kCacheLine]);
+  }
+}
+
+void NoteHeaders(PacketBatch<sctp::Datagram>& batch, ByteView packet) {
+  const auto note = [&](ByteView header) {
+    for (const uint8_t* const byte : {&header.front(), &header.back()}) {
+      const size_t line = (byte - batch.bytes().data()) / kCacheLine;
+      if (line < batch.has_header.size()) batch.has_header[line] = true;
+    }
+  };
+  const auto parsed = wire::Packet::Parse(packet);
+  if (!parsed) return;
+  note(packet.first(wire::CommonHeader::kSize));
+  for (const wire::Chunk chunk : parsed->chunks)
+    note(chunk.whole.first(std::min(chunk.whole.size(), wire::Data::kHeaderSize)));
 }
 
 }  // namespace
@@ -131,6 +148,7 @@ void Intake::HandOver(std::span<const sctp::Datagram> datagrams) {
     entry.packet = batch->Keep(datagram.packet);
     entry.checksum_verified = wire::HasValidChecksum(datagram.packet);
     entry.lasts = true;
+    NoteHeaders(*batch, entry.packet);
   }
   unread_bytes_ += batch->room();
   const bool may_have_waited = datagrams.size() == ReceiveSpace::kSlots;

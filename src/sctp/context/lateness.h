@@ -20,7 +20,6 @@ class Lateness {
   }
 
   Instant Extend(Instant deadline) const { return deadline == kNever ? kNever : deadline + value_; }
-  Instant Unextended(Instant deadline) const { return deadline == kNever ? kNever : deadline - value_; }
   // Work that nobody waits for is then put off.
   bool is_behind() const { return is_behind_; }
 

@@ -163,9 +163,7 @@ void Shard::EnqueueDue() {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Entry& entry = *entries_.Find({*owner});
-    if (entry.due_at <= context_.now) Enqueue(entry, {*owner});
-    if (!entry.queued && entry.due_at != kNever) wheel_.Set(entry.timer, entry.due_at);
+    Enqueue(*entries_.Find({*owner}), {*owner});
   }
 }
 
@@ -231,7 +229,7 @@ Instant Shard::EndTurn(Duration linger) {
   return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
 }
 
-// Most deadlines move later with every packet. A timer that fires too early costs less than moving it each time.
+// Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
 void Shard::Schedule(Entry& entry, bool lingering) {
   const AssociationId id = entry.association.tcb().id;
   const Instant sack_at = entry.association.sack_deadline();
@@ -239,7 +237,6 @@ void Shard::Schedule(Entry& entry, bool lingering) {
     delayed_sacks_.PushBack({id, sack_at});
 
   const Instant deadline = entry.association.deadline();
-  entry.due_at = context_.common.lateness.Unextended(deadline);
   if (deadline <= context_.now && lingering) {
     entry.queued = true;
     again_.push_back(id);

@@ -70,7 +70,6 @@ class alignas(kCacheLine) Shard {
 
     bool queued = false;
     Instant sack_listed_for = kNever;  // in `delayed_sacks_`
-    Instant due_at = kLongAgo;         // The timer may be earlier, as when the SACK that it waited for has come.
     TimerWheel::Timer timer;
     Association association;
   };

@@ -37,7 +37,18 @@ void Egress::TransmitAll(const sctp::SharedPackets& packets) {
   const bool is_adopted = context_.steering.Holds(Other(context_.config.pair.side)) && !MateServes();
   if (IsOwn(packets->local) || is_adopted) return context_.environment.SendPackets(packets);
   for (const sctp::Datagram& datagram : packets->datagrams) sctp::PrefetchPacket(datagram);
+  if (MateServes() && !IsMateCutOff() && mate_->HasRoomForPackets() && OfferToMate(*packets)) return;
   for (const sctp::Datagram& datagram : packets->datagrams) Transmit(datagram);
+}
+
+// After a rejoin, every peer that has had no timeout still writes to the mate's address.
+bool Egress::OfferToMate(const sctp::PacketList& packets) {
+  emits_.clear();
+  for (const sctp::Datagram& datagram : packets.datagrams) AppendRecord(emits_, link::Emit{epoch_, datagram});
+  if (!context_.link.OfferAll(mate_->session()->connection, emits_)) return false;
+  context_.counters.packets_sent_through_mate += packets.datagrams.size();
+  mate_->back_pressure().OnPacketSent(emits_.size());
+  return true;
 }
 
 bool Egress::MateServes() const {

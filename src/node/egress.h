@@ -21,9 +21,12 @@ class Egress {
   bool IsOwn(const IpAddress& address) const;
 
  private:
+  bool OfferToMate(const sctp::PacketList& packets);
+
   Context& context_;
   const Epoch epoch_;
   std::optional<MateFeed>& mate_;
+  ByteBuffer emits_;
 };
 
 }  // namespace hitless::node

@@ -27,9 +27,15 @@ void Link::SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& bat
 }
 
 bool Link::Offer(ConnectionId id, const link::Message& message) {
+  encoded_.clear();
+  AppendRecord(encoded_, message);
+  return OfferAll(id, encoded_);
+}
+
+bool Link::OfferAll(ConnectionId id, ByteView messages) {
   constexpr size_t kBacklogLimit = 2 * kMiB;
   if (environment_.Backlog(id) > kBacklogLimit) return false;
-  Send(id, message);
+  environment_.Send(id, messages);
   return true;
 }
 

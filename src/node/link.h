@@ -160,6 +160,8 @@ class Link {
   void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
   bool Offer(ConnectionId id, const link::Message& message);
+  // The same for many that are encoded already, which costs hardly more.
+  bool OfferAll(ConnectionId id, ByteView messages);
   void Close(ConnectionId id);
   void CloseAllBut(const std::optional<Session>& kept);
 

@@ -22,6 +22,7 @@ constexpr Duration kReadingSkew = 1ms;
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
 constexpr Duration kStrangersByte = 30ns;
+constexpr size_t kRelayedAtOnce = 16 * kKiB;  // Each write takes a lock that the link's thread shares.
 constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionTimeout = 1s;
@@ -124,9 +125,17 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
 }
 
 void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
-  const bool relayed = context_.link.Offer(session_->connection, link::Relay{datagram, answered});
+  AppendRecord(relays_, link::Relay{datagram, answered});
+  ++relay_count_;
   relayed_at_ = context_.watch.awake();
-  ++(relayed ? context_.counters.packets_relayed : context_.counters.packets_shed);
+  if (!context_.load.pace().heavy || relays_.size() >= kRelayedAtOnce) SendRelays();
+}
+
+void Standby::SendRelays() {
+  if (relays_.empty()) return;
+  const bool relayed = linked() && context_.link.OfferAll(session_->connection, relays_);
+  (relayed ? context_.counters.packets_relayed : context_.counters.packets_shed) += std::exchange(relay_count_, 0);
+  relays_.clear();
 }
 
 // The packet has passed the primary's gate, and must still pass our fence.
@@ -271,11 +280,13 @@ Instant Standby::EndTurn() {
   HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
+  SendRelays();
   const bool more_to_write = disk_.EndTurn();
   Acknowledge();
   if (!handed_over_) TendSession();
 
   TrimTail();
+  SendRelays();
   overhearing_.Expire(context_.watch.now());
   const bool more_missed = RelayMissed();
   return SendHoldings() || more_missed || more_to_write ? context_.watch.now() : deferred_due;

@@ -67,6 +67,7 @@ class Standby {
   // Answers or relays it, and returns the work that it took.
   Duration Take(const sctp::Datagram& datagram, bool kept);
   void Relay(const sctp::Datagram& datagram, bool answered);
+  void SendRelays();
   void Forward(const link::Emit& emit);
   void TrimTail();
   // Returns whether there are more to relay at once.
@@ -118,6 +119,8 @@ class Standby {
   Overhearing overhearing_;
   FairQueue shares_;
   Bytes answer_;
+  ByteBuffer relays_;  // of this turn
+  size_t relay_count_ = 0;
 };
 
 }  // namespace hitless::node

@@ -32,8 +32,8 @@ bool Heartbeats::HasMovedUnannounced(const Path& path) const {
 
 // They would be half of the packets of a takeover. Over UDP the tracking sees no association, so a crowd takes turns.
 bool Heartbeats::AnnouncementWaits() const {
-  constexpr uint64_t kInOneTurn = 1024;
-  constexpr Duration kBetweenTurns = 100ms;
+  constexpr uint64_t kInOneTurn = 128;
+  constexpr Duration kBetweenTurns = 25ms;
   if (context_.YieldsToBacklog()) return true;
   const auto turn = static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn);
   return tcb_.identity.transport == Transport::kUdp &&

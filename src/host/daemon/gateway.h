@@ -72,6 +72,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
   void SendShared(ConnectionId id, const SharedBytes& bytes) override { connections_.Send(id, bytes); }
+  void SendDeferred(ConnectionId id, std::unique_ptr<DeferredBytes> bytes) override {
+    connections_.Send(id, std::move(bytes));
+  }
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
   transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
@@ -87,9 +90,15 @@ class Gateway final : private node::Environment, private Connections::Observer {
     wal_.Restock(node_.stopping());
     disk_trials_.Push(room);
   }
-  void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
+  void OrderSpool(spool::Order order) override {
+    connections_.FinishDeferred();
+    spools_.Push(std::move(order));
+  }
   void RunTogether(size_t tasks, absl::FunctionRef<void(size_t)> task) override { shard_threads_.Run(tasks, task); }
-  void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
+  void Dispose(std::shared_ptr<void> garbage) override {
+    connections_.FinishDeferred();
+    disposal_.Push(std::move(garbage));
+  }
 
   void OnOpened(Party party, ConnectionId id, std::string identity) override;
   void OnBytes(Party party, ConnectionId id, ByteView bytes) override;

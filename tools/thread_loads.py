@@ -80,12 +80,12 @@ def start_profile(threads: list[Thread], seconds: float, file: Path) -> "subproc
 
 def top_of_profile(file: Path, count: int) -> str:
     """Functions by their last two names, in percent of the samples."""
-    report = ["perf", "report", "-q", "--stdio", "--sort", "symbol", "-i", str(file)]
+    report = ["perf", "report", "-q", "--stdio", "--sort", "dso,symbol", "-i", str(file)]
     text = subprocess.run(report, capture_output=True, text=True).stdout
     shares: dict[str, float] = defaultdict(float)
-    for share, space, symbol in re.findall(r"([\d.]+)%\s+\[(.)\] (.*)", text):
+    for share, library, space, symbol in re.findall(r"([\d.]+)%\s+(\S+)\s+\[(.)\] (.*)", text):
         while (shorter := re.sub(r"<[^<>]*>|\([^()]*\)", "", symbol)) != symbol:
             symbol = shorter
-        name = "unnamed" if symbol.startswith("0x") else "::".join(symbol.split("  ")[0].split("::")[-2:])
+        name = library.split(".")[0] if symbol.startswith("0x") else "::".join(symbol.split("  ")[0].split("::")[-2:])
         shares["kernel" if space == "k" else name[:36]] += float(share)
     return ", ".join(f"{shares[name]:.1f} {name}" for name in sorted(shares, key=lambda name: -shares[name])[:count])

@@ -91,7 +91,9 @@ void Stream::NoteTaken(size_t size) {
   has_news_ = has_news_ || incoming_size_ >= kMostReadAhead;
   drained_ = (incoming_size_ -= size) == 0;
   ended_ = drained_ && ended_ahead_;
-  if (eventfd_t count = 0; drained_ && rings_.exchange(false)) eventfd_read(bell_.get(), &count);
+  if (!drained_) return;
+  rings_to_clear_ += rings_.exchange(false) ? 1 : 0;
+  if (eventfd_t count = 0; rings_to_clear_ > 0 && eventfd_read(bell_.get(), &count) == 0) rings_to_clear_ -= count;
 }
 
 size_t Stream::Unread() const {
@@ -201,10 +203,12 @@ bool Stream::ReadAhead(Scratch& scratch, size_t most) {
   } while (!received.drained && !received.ended && total < most);
   left_in_carrier_ = received.drained ? 0 : carrier_->Unread();
 
-  const std::lock_guard lock(incoming_mutex_);
+  std::unique_lock lock(incoming_mutex_);
   quality_ = carrier_->quality();
   ended_ahead_ = received.ended;
-  if (incoming_size_ > 0 || ended_ahead_) Ring();
+  const bool must_ring = (incoming_size_ > 0 || ended_ahead_) && !rings_.exchange(true);
+  lock.unlock();  // To wake the owner takes long, and the first thing that it wants is this lock.
+  if (must_ring) eventfd_write(bell_.get(), 1);
   return !received.drained;
 }
 
@@ -220,13 +224,8 @@ bool Stream::TryGiveBack(bool full) {
   if (custody_ == Custody::kAbandoned) return backlog_ == 0 || full || failed_;
   if (custody_ != expected) return false;
   const std::lock_guard lock(incoming_mutex_);
-  Ring();
-  return custody_.compare_exchange_strong(expected, Custody::kOwner);
-}
-
-// Under the lock, so that the bell rings for as long as there is something to read.
-void Stream::Ring() {
   if (!rings_.exchange(true)) eventfd_write(bell_.get(), 1);
+  return custody_.compare_exchange_strong(expected, Custody::kOwner);
 }
 
 }  // namespace hitless::host

@@ -117,7 +117,6 @@ class Stream {
   void MakeDeferred();
   void EncryptSlice();
   bool WriteSlice();
-  void Ring();
 
   // With the carrier.
   std::unique_ptr<Carrier> carrier_;
@@ -151,7 +150,8 @@ class Stream {
   alignas(kCacheLine) bool drained_ = true;
   bool ended_ = false;
   bool has_news_ = false;
-  size_t deferred_ = 0;  // and not destroyed yet
+  uint64_t rings_to_clear_ = 0;  // A ring may reach the bell after its bytes have been read.
+  size_t deferred_ = 0;          // and not destroyed yet
   ByteQueue remainder_;
   std::deque<mailbox::ReadFrame> fetched_frames_;
   uint64_t fetched_ = 0;  // These two count the bytes of frames, ever.

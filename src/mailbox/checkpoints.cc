@@ -5,26 +5,24 @@
 namespace hitless::mailbox {
 
 void Checkpoints::Set(const AssociationCheckpoint& checkpoint) {
-  const auto& [id, bytes] = checkpoint;
-  Value* value = by_id_.Find(id);
-  if (bytes.empty()) {
-    by_id_.Erase(id);
-    ids_.erase(id);
-  } else if (value && value->bytes.size() == bytes.size()) {
-    std::ranges::copy(bytes, value->bytes.begin());
-  } else {
-    if (ids_.insert(id).second) value = &by_id_.Add(id, std::make_unique<Value>());
-    value->bytes.assign(bytes.begin(), bytes.end());
-    value->bytes.shrink_to_fit();
-  }
+  Value* const value = Find(checkpoint.association);
+  if (!value || value->size() != checkpoint.bytes.size()) return Resize(checkpoint);
+  std::ranges::copy(checkpoint.bytes, value->begin());
 }
 
-// In three passes, so that the cache fetches them all at once.
+void Checkpoints::Resize(const AssociationCheckpoint& checkpoint) {
+  const auto& [id, bytes] = checkpoint;
+  Group& group = Find(id) ? *groups_.Find(GroupOf(id)) : groups_.Add(GroupOf(id), std::make_unique<Group>());
+  Value(bytes.begin(), bytes.end()).swap(*Find(id));
+  bytes.empty() ? void(ids_.erase(id)) : void(ids_.insert(id));
+  if (std::ranges::all_of(group, &Value::empty)) groups_.Erase(GroupOf(id));
+}
+
+// In two passes, so that the cache fetches them all at once.
 ByteBuffer Checkpoints::Replace(std::span<const AssociationCheckpoint> checkpoints) {
-  for (const AssociationCheckpoint& each : checkpoints) Expect(each.association);
   size_t likely_size = 0;
   for (const AssociationCheckpoint& each : checkpoints) {
-    PrefetchLine(by_id_.Find(each.association));
+    Expect(each.association);
     likely_size += EncodedSize(each);
   }
   ByteBuffer replaced;

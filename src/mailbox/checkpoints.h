@@ -18,13 +18,13 @@ class Checkpoints {
   ByteBuffer Replace(std::span<const AssociationCheckpoint> checkpoints);
   void Undo(ByteView replaced);
 
-  bool contains(AssociationId id) const { return by_id_.Find(id) != nullptr; }
+  bool contains(AssociationId id) const { return !Of(id).empty(); }
   // Empty if it has none. It is valid until the next change.
   ByteView Of(AssociationId id) const {
-    const Value* const value = by_id_.Find(id);
-    return value ? ByteView(value->bytes) : ByteView();
+    const Value* const value = Find(id);
+    return value ? ByteView(*value) : ByteView();
   }
-  void Expect(AssociationId id) const { by_id_.Prefetch(id); }
+  void Expect(AssociationId id) const { PrefetchLine(Find(id)); }
   const absl::btree_set<AssociationId>& ids() const { return ids_; }
   size_t size() const { return ids_.size(); }
   bool empty() const { return ids_.empty(); }
@@ -32,11 +32,19 @@ class Checkpoints {
   friend bool operator==(const Checkpoints& a, const Checkpoints& b);
 
  private:
-  struct alignas(kCacheLine) Value {
-    absl::InlinedVector<uint8_t, kCacheLine - sizeof(size_t)> bytes;
-  };
+  using Value = absl::InlinedVector<uint8_t, kCacheLine - sizeof(size_t)>;
+  // Of consecutive ids. There are few enough groups for their index to stay in the cache.
+  static constexpr size_t kIdsInGroup = 8;
+  struct alignas(kCacheLine) Group : std::array<Value, kIdsInGroup> {};
 
-  sctp::IdMap<Value> by_id_;
+  static AssociationId GroupOf(AssociationId id) { return {id.value / kIdsInGroup + 1}; }
+  Value* Find(AssociationId id) const {
+    Group* const group = groups_.Find(GroupOf(id));
+    return group ? &(*group)[id.value % kIdsInGroup] : nullptr;
+  }
+  void Resize(const AssociationCheckpoint& checkpoint);
+
+  sctp::IdMap<Group> groups_;
   absl::btree_set<AssociationId> ids_;
 };
 

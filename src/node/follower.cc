@@ -95,9 +95,9 @@ bool Follower::StepUrgent() {
 }
 
 void Follower::AdvanceSnapshot() {
-  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.snapshot_allowance(); ++step) {
+  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.pacer().allowance_for_images(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
-    if (awaits_holdings()) return;
+    if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
     Restate(SnapshotEnded{{},
                           log_.replica().associations.orphans(),

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kLeastWindow = 32 * kKiB;
 constexpr size_t kGreatestWindow = 16 * kMiB;
 constexpr size_t kPerTurn = 128 * kKiB;  // a millisecond of a 1 Gbit/s link, so that one batch is not itself a queue
-// Beside a heavy log a turn may add more. An association that a follower lacks is left to the loop, and not to a shard.
+constexpr size_t kHeavyTurn = 32 * kKiB;
 constexpr size_t kMostPerTurn = 512 * kKiB;
 constexpr Duration kTolerableQueue = 4ms;
 constexpr Duration kStandingAfter = 50ms;
@@ -21,7 +21,11 @@ size_t Pacer::allowance() const {
   // The first batch may be the only one that ever meets no queue, so its delay should not be mostly its own length.
   const bool first = in_flight_ == 0 && least_delay_ == Duration::max();
   const size_t room = std::max<size_t>(window_ - std::min(window_, in_flight_), std::max<int64_t>(earned_, 0));
-  return std::min(first ? kLeastWindow : std::clamp(2 * live_per_turn_, kPerTurn, kMostPerTurn), room);
+  return std::min(first ? kLeastWindow : kPerTurn, room);
+}
+
+size_t Pacer::allowance_for_images() const {
+  return std::max(allowance(), live_per_turn_ < kHeavyTurn ? 0 : std::min(2 * live_per_turn_, kMostPerTurn));
 }
 
 void Pacer::OnSealed(size_t live_bytes, size_t snapshot_bytes) {

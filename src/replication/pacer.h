@@ -14,6 +14,9 @@ class Pacer {
  public:
   // How many bytes of snapshot this turn may add.
   size_t allowance() const;
+  // A heavy log soon needs most associations' images anyway, and no shard may touch one that a follower lacks. So they
+  // keep pace with such a log, whatever the window is.
+  size_t allowance_for_images() const;
 
   // A log that fills the link leaves a snapshot no room. While new work yields to it, the snapshot therefore earns a
   // third of the link, however long the queue.

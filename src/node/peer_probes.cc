@@ -231,7 +231,9 @@ bool PeerProbes::IsDue(const sctp::Store& store, uint32_t key, const Peer& peer)
   if (since < kLeastPause) return false;
   if (period_of(context_.watch.awake()) != period_of(peer.probed_at)) return true;
   if (peer.pause && since + kBetweenSteps / 2 >= *peer.pause) return true;
-  if (context_.steering.loan().draws() && table_.CameInAt(peer) < table_.came_in_since) return true;
+  if (context_.steering.loan().draws() && peer.Shuns(self()) &&
+      std::min(table_.CameInAt(peer), peer.answered_at) < table_.came_in_since)
+    return true;
   // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
   const sctp::Tcb* const last = FindEstablished(store, peer.probed_on, peer.name);
   if (last == nullptr) return FindEstablished(store, peer.association, peer.name) != nullptr;

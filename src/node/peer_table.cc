@@ -32,6 +32,18 @@ std::optional<Outcome> SettledOutcome(const PeerTable::Peer& peer, const PeerTab
   return row.latest(side) == Outcome::kSilent && row.failures(side) <= kQuickRetries ? std::nullopt : row.latest(side);
 }
 
+// If the holder of the dialled address drops that peer's packets, the other machine is answered only during a loan.
+// Once may be the peer's return from an outage. Twice, with more of the holder's failures between, is not.
+void JudgeHolder(PeerTable::Peer& peer, Side sampled, AwakeTime now) {
+  PeerTable::Row& row = peer.any.rows[0];
+  const Side holder = Other(*peer.unheard);
+  const int failures = row.failures(holder);
+  if (failures <= kQuickRetries || row.latest(holder) != Outcome::kSilent) return void(peer.holder_had_failed = 0);
+  if (sampled == holder || row.latest(sampled) != Outcome::kAnswered) return;
+  if (peer.holder_had_failed == 0) peer.holder_had_failed = failures;
+  if (failures >= peer.holder_had_failed + kQuickRetries) row.BlameAfter(0, holder, now);
+}
+
 }  // namespace
 
 PeerTable::Way* PeerTable::Peer::WayTo(const IpAddress& remote) {
@@ -76,6 +88,7 @@ void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
   const bool was_away = std::min(row.failures(Side::kA), row.failures(Side::kB)) >= kRoundsOfOutage;
   if (was_away && now >= peer.blamed_at + kLongestReliance) row.returned_at = now;
   row.Note(side, outcome, now);
+  if (&row == &peer.any.rows[0] && peer.wall == Wall::kPresent && peer.unheard) JudgeHolder(peer, side, now);
   if (sample.way == 0 && row.DoesWorse(side) && MayBlame(peer, side)) ++rounds_missed_[Index(side)];
   for (const Side each : kSides) {
     if (MayBlame(peer, each) && now >= row.returned_at + kTimeToFindNeighbour)
@@ -139,6 +152,8 @@ void PeerTable::Judge(Peer& peer) {
     JudgeNetwork(peer, way);
   }
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
+  if (peer.is_required && peer.Shuns(self_) && SettledOutcome(peer, peer.any, Other(self_)) == Outcome::kSilent)
+    survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);
   const auto is_known = [&](const Way& way) { return SettledOutcome(peer, way, Other(self_)).has_value(); };
   survey_.awaits_mate |= CameInAt(peer) == kLongAgoAwake && !std::ranges::all_of(peer.ways, is_known);
   // Another moment, or another association, will bring an answer that is not held back.

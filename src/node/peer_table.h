@@ -67,6 +67,7 @@ class PeerTable {
     std::optional<Side> unheard;              // if none had, where addresses move
     Wall wall = Wall::kUnknown;               // of that address
     pair::ProbeTally from_mates_address;      // for finding that out
+    int holder_had_failed = 0;  // so many rounds in a row, when the machine that it shuns was first answered
 
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;
@@ -94,7 +95,9 @@ class PeerTable {
     bool suspects_wall = false;
     AwakeTime came_in_at = kNeverAwake;  // the oldest, of the live ways that shun this machine
     bool awaits_mate = false;            // to know what size of answer one of those should bring
-    sctp::Ways broken_ways;              // those of this machine's that are silent, unlike the mate's
+    // Of the peers that shun this machine and are silent to the mate, the latest answer to either.
+    AwakeTime lost_peer_answered_at = kLongAgoAwake;
+    sctp::Ways broken_ways;  // those of this machine's that are silent, unlike the mate's
     // By this machine's address: whether all the ways on its network are silent to both, of peers that answer on
     // another.
     absl::flat_hash_map<IpAddress, bool> network_is_down;

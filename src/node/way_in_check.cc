@@ -21,21 +21,28 @@ void WayInCheck::Step(bool may_try, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();
   const bool draws = context_.steering.loan().draws();
   const bool can_try = may_try && HasTrials() && !table_.found().awaits_mate;
+  const AwakeTime lost_at = table_.found().lost_peer_answered_at;
+  const bool has_lost_peer =
+      lost_at > searched_at_ && context_.verdict.ReachesAllPeers(Other(context_.config.pair.side));
   if (state_ == State::kOnTrial) {
     // Many peers take longer than the address does.
     const AwakeTime hopeful_at = std::max(table_.came_in_since + context_.config.pair.address_move, table_.came_in_at);
-    if (proven_at() >= table_.came_in_since) return EndTrial(/*has_passed=*/true);
-    if (now > hopeful_at + kTwoRounds * table_.slowdown() + 2 * round_trip) return EndTrial(/*has_passed=*/false);
+    const bool has_passed = proven_at() >= table_.came_in_since;
+    const bool is_searching = has_lost_peer && lost_at < table_.came_in_since;
+    if ((has_passed && !is_searching) || now > hopeful_at + kTwoRounds * table_.slowdown() + 2 * round_trip)
+      return EndTrial(has_passed);
     if (draws && can_try) return;
     next_trial_at_ = now + kPauseAfterPass;  // It was broken off, and shows nothing.
   }
-  const bool is_due = proven_at() < std::max(believed_since_, now - kBetweenTrials) && now >= next_trial_at_;
+  const bool is_due =
+      (has_lost_peer || proven_at() < std::max(believed_since_, now - kBetweenTrials)) && now >= next_trial_at_;
   state_ = !is_due || !can_try ? State::kIdle : draws ? State::kOnTrial : State::kAsking;
   if (state_ == State::kOnTrial) table_.came_in_since = now;
 }
 
 void WayInCheck::EndTrial(bool has_passed) {
   state_ = State::kIdle;
+  searched_at_ = table_.came_in_since;
   has_failed_ = !has_passed;
   if (has_failed_) believed_since_ = table_.came_in_since;
   next_trial_at_ = context_.watch.awake() + (has_passed ? kPauseAfterPass : kPauseAfterFailure);

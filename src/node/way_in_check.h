@@ -9,6 +9,8 @@ namespace hitless::node {
 // Such a peer sends this machine nothing until a takeover, so a filter on that way would show too late. The machine
 // therefore borrows the address for a *trial*, which lasts until each of those peers has answered it directly.
 //
+// It also makes one trial whenever such a peer falls silent, since it may be the mate that drops the peer's packets.
+//
 // A hook may leave an address with neither machine for seconds, so there is no trial where one moves it.
 class WayInCheck {
  public:
@@ -32,6 +34,7 @@ class WayInCheck {
   const Context& context_;
   PeerTable& table_;
   State state_ = State::kIdle;
+  AwakeTime searched_at_ = kLongAgoAwake;  // for a lost peer, in a trial that began then
   AwakeTime next_trial_at_ = kLongAgoAwake;
   AwakeTime believed_since_ = kLongAgoAwake;  // Older proofs do not count.
   bool has_failed_ = false;                   // the last trial

@@ -133,6 +133,37 @@ TEST_P(BehindAWall, MachineThatDropsOnlyThatPeersLargePacketsIsReportedAtOnceToA
   EXPECT_EQ(site_->verdict().FlawNames(), WayInFlaw());
 }
 
+TEST_P(BehindAWall, AddressLeavesAMachineThatDropsOnlyThatPeersPackets) {
+  for (const int peers : {1, 2}) {
+    Form(peers);
+    ExpectSteadily(true);
+    SetFilter([this](const ProbedPair::Probe& probe) { return probe.peer != 0 || IsLent(); });
+    Duration unserved{}, longest{}, in_all{};
+    site_->on_tick = [&] {
+      in_all += IsLent() ? 0s : ProbedPair::kTick;
+      unserved = IsLent() ? 0s : unserved + ProbedPair::kTick;
+      longest = std::max(longest, unserved);
+    };
+    site_->Run(2500ms);
+    EXPECT_FALSE(IsEver(true, 15s)) << peers;
+    EXPECT_LT(longest / 1ms, 1000) << peers;
+    EXPECT_LT(in_all / 1ms, 4500) << peers;
+    SetFilter([](const ProbedPair::Probe&) { return true; });
+    EXPECT_TRUE(IsEver(true, 5s)) << site_->verdict().WhyUnprotected();
+  }
+}
+
+TEST_P(BehindAWall, PeerThatIsAwayForAWhileIsBlamedOnNeither) {
+  Form(2);
+  site_->Run(3s);
+  for (Duration away = 200ms; away < 2s; away += 150ms) {
+    SetFilter([](const ProbedPair::Probe& probe) { return probe.peer != 0; });
+    ASSERT_FALSE(IsEver(false, away)) << site_->verdict().WhyUnprotected();
+    SetFilter([](const ProbedPair::Probe&) { return true; });
+    ASSERT_FALSE(IsEver(false, 2s)) << away / 1ms << ": " << site_->verdict().WhyUnprotected();
+  }
+}
+
 TEST_P(BehindAWall, SoundPairLendsTheAddressBrieflyAndSeldomAndStaysProtected) {
   Form(1);
   ExpectSteadily(true);

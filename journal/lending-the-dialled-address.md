@@ -27,3 +27,9 @@ Where a hook moves the addresses there is no trial: see [the limit](limits.md#a-
 ## What went wrong
 
 Behind a narrow path, 15 of 35 first trials failed on a sound pair. The sample that tells of a wall was also noted as a full-size answer, so the trial demanded one. The unit test had looked only after 3 s.
+
+## The holder can be the one at fault
+
+If the machine that has the dialled address drops that peer's packets, neither machine is answered, and the peer passed for dead. The other machine now makes one trial whenever such a peer falls silent.
+One answer may be the peer's return. Two, with three more of the holder's failures between, blame the holder, and the usual rules then take its address away.
+That takes up to 2.5 s, which a carrier's timers may not bear, and a primary gives way for one peer only once in ten minutes.

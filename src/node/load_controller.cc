@@ -33,6 +33,9 @@ constexpr Duration kRequestsStopIfAnswersWait = 15ms;
 constexpr Duration kShareShrinksIfAnswersWait = 60ms;
 constexpr double kRequestBytesPerPacketByte = 0.5;
 constexpr double kShrunkRequestBytesPerPacketByte = 0.2;
+constexpr double kMostRequestBytesPerPacketByte = 2;
+constexpr double kSendsPerMessage = 1;
+constexpr Duration kPeersAreAtRiskIfAnswersWait = 400ms;
 constexpr Duration kLongestLinger = 25ms;
 // What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
 constexpr int kTakeoverPerLinger = 16;
@@ -89,8 +92,7 @@ void LoadController::MeasureRate(Instant now) {
   const double received = host_.packets_received - std::exchange(received_by_then_, host_.packets_received);
   const double sent = host_.packets_sent - std::exchange(sent_by_then_, host_.packets_sent);
   const double kept = Milliseconds(kSmoothOver) / (passed_ms + Milliseconds(kSmoothOver));
-  request_bytes_ *= kept;
-  packet_bytes_ *= kept;
+  for (double* sum : {&request_bytes_, &packet_bytes_, &sends_, &messages_}) *sum *= kept;
   if (1000 * received / passed_ms >= kHeavyRate) burst_at_ = now;
   rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
 }
@@ -98,6 +100,16 @@ void LoadController::MeasureRate(Instant now) {
 Duration LoadController::GrowWithRate(double from_rate, Duration longest) const {
   const double share = std::clamp((rate_ - from_rate) / (kRateOfLongestWaits - from_rate), 0.0, 1.0);
   return std::chrono::duration_cast<Duration>(share * longest);
+}
+
+// Commits alone can use up the share of bytes. So there is also a send for each message that has come in, which mostly
+// leaves in the packet of that message's SACK.
+bool LoadController::HaveRequestsHadTheirShare() const {
+  const bool are_owed_sends = sends_ < kSendsPerMessage * messages_ && AnswersWait() < kPeersAreAtRiskIfAnswersWait;
+  const double share = are_owed_sends                               ? kMostRequestBytesPerPacketByte
+                       : AnswersWait() < kShareShrinksIfAnswersWait ? kRequestBytesPerPacketByte
+                                                                    : kShrunkRequestBytesPerPacketByte;
+  return request_bytes_ >= share * packet_bytes_;
 }
 
 void LoadController::Decide() {
@@ -112,9 +124,7 @@ void LoadController::Decide() {
       std::min(GrowWithRate(kVeryHeavyRate, kExtraSackDelayAtHighRates), kLongestLinger - pace_.linger);
 
   using enum Pace::Requests;
-  const double share =
-      AnswersWait() < kShareShrinksIfAnswersWait ? kRequestBytesPerPacketByte : kShrunkRequestBytesPerPacketByte;
-  const Duration against_requests = request_bytes_ >= share * packet_bytes_ ? AnswersWait() : 0s;
+  const Duration against_requests = HaveRequestsHadTheirShare() ? AnswersWait() : 0s;
   const bool log_is_full = commit_.wal_bytes >= kWalLimit || commit_.gate_bytes >= kGateLimit;
   pace_.requests = commit_.link_holds_requests || log_is_full || against_requests >= kRequestsStopIfAnswersWait
                        ? kOneReadNowAndThen

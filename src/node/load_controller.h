@@ -91,6 +91,11 @@ class LoadController {
   void OnEngineWait(Duration wait) { engine_wait_ = wait; }
   void OnRequestsRead(size_t bytes) { request_bytes_ += bytes; }
   void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
+  // So far.
+  void OnMessages(uint64_t received, uint64_t sends) {
+    messages_ += static_cast<double>(received - std::exchange(messages_so_far_, received));
+    sends_ += static_cast<double>(sends - std::exchange(sends_so_far_, sends));
+  }
   // A primary that is saving its state before it stops takes nothing more, from the next turn on.
   void OnSaving(bool saving) { saving_ = saving; }
   void OnTakeover(Instant now) { took_over_at_ = now; }
@@ -131,14 +136,19 @@ class LoadController {
   Duration AnswersWait() const { return packets_wait() + engine_wait_ + host_.threads_wait; }
   void MeasureRate(Instant now);
   Duration GrowWithRate(double from_rate, Duration longest) const;
+  bool HaveRequestsHadTheirShare() const;
   void Decide();
 
   HostLoad host_;
   CommitLoad commit_;
   Duration deliveries_wait_{};
   Duration engine_wait_{};
-  double request_bytes_ = 0;  // these two lately
+  double request_bytes_ = 0;  // these four lately
   double packet_bytes_ = 0;
+  double sends_ = 0;
+  double messages_ = 0;  // from the peers
+  uint64_t sends_so_far_ = 0;
+  uint64_t messages_so_far_ = 0;
   Duration applications_wait_{};
   bool saving_ = false;
   Pace pace_;

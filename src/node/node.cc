@@ -192,6 +192,7 @@ Instant Node::Turn(Instant now) {
 
   context_.load.OnDeliveriesWait(server_.DeliveriesWait());
   context_.load.OnApplicationsWait(server_.unfinished_for());
+  context_.load.OnMessages(context_.counters.sctp.messages_received, context_.counters.mailbox.sends);
   const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush();
   for (Role former = role(); StepMembership(); former = role()) {

@@ -157,7 +157,7 @@ Instant Primary::FlushEngine() {
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   context_.load.OnEngineWait(engine_->output_wait());
   engine_->SetWastedMemory(context_.load.host().wasted_memory);
-  engine_->OnInputWait(context_.watch.now(), InputWait());
+  engine_->OnInputWait(context_.watch.now(), InputWait(), context_.load.bottleneck() != Bottleneck::kProcessor);
   engine_->SetDealing(shards_.ShouldFork());
   const Pace& pace = context_.load.pace();
   const bool is_long_shut = gate_.shut_for(context_.watch.now()) >= kLongShut;

@@ -136,7 +136,9 @@ bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
 
 void Engine::Settle() { parts_->association_table.Settle(); }
 
-void Engine::OnInputWait(Instant now, Duration wait) { parts_->common.throttle.OnWait(now, wait); }
+void Engine::OnInputWait(Instant now, Duration wait, bool is_for_link) {
+  parts_->common.throttle.OnWait(now, wait, is_for_link);
+}
 
 void Engine::OnLateness(Instant now, Duration lateness) { parts_->common.lateness.Note(now, lateness + output_wait()); }
 

@@ -68,7 +68,7 @@ class Engine {
   Duration work() const;
 
   // How long input waits for the node, whatever the reason. While that stays long, the windows narrow; see Throttle.
-  void OnInputWait(Instant now, Duration wait);
+  void OnInputWait(Instant now, Duration wait, bool is_for_link = false);
   bool throttles() const;
   // In every turn; see Lateness.
   void OnLateness(Instant now, Duration lateness);

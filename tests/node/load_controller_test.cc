@@ -114,6 +114,23 @@ TEST_F(Load, RequestsYieldToWaitingPacketsButKeepTheirShare) {
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
 }
 
+TEST_F(Load, CommitsLeaveASendForEachMessageUntilPeersAreAtRisk) {
+  host_.packets_wait = 100ms;
+  Run(1ms);
+  controller_.OnPacketProcessed(kMiB);
+  controller_.OnRequestsRead(kMiB / 2);
+  controller_.OnMessages(4000, 1000);
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+  host_.packets_wait = 500ms;
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
+  host_.packets_wait = 100ms;
+  controller_.OnMessages(4000, 4100);
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
+}
+
 TEST_F(Load, WhatHasBeenMadeIsSentBeforeMoreIsRead) {
   host_.unsent_packets = 2000;
   host_.threads_wait = 10ms;

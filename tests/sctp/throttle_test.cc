@@ -51,7 +51,7 @@ class Throttling : public ::testing::Test {
       });
       const Duration wait = queue_.empty() ? 0s : now_ - queue_.front().at;
       longest_wait_ = std::max(longest_wait_, wait);
-      throttle_.OnWait(now_, wait);
+      throttle_.OnWait(now_, wait, is_for_link_);
     }
   }
 
@@ -78,6 +78,7 @@ class Throttling : public ::testing::Test {
 
   Instant now_ = Instant() + 1h;
   size_t capacity_ = 100;
+  bool is_for_link_ = false;
   size_t Offer(const Throttle::Sack& sack) {
     const size_t offer = throttle_.Offer(sack, part_);
     throttle_.Join(part_);
@@ -158,12 +159,32 @@ TEST_F(Throttling, PeerThatLeavesOurDataUnansweredIsOfferedMoreUntilItAnswers) {
   EXPECT_LT(offer(2), 2 * kKiB);
 }
 
+TEST_F(Throttling, WindowsStayAtOnePacketWhileDelayedSacksAreEnough) {
+  AddPeer(800, 0.5);
+  Run(3s);
+  for (int look = 0; look < 20; ++look) {
+    Run(100ms);
+    ASSERT_GE(std::ranges::min(flows_, {}, &Flow::window).window, Throttle::kOnePacket);
+    ASSERT_LT(longest_wait_, 50ms);
+  }
+}
+
+TEST_F(Throttling, WindowsGoUnderOnePacketAtOnceForALink) {
+  is_for_link_ = true;
+  AddPeer(800, 0.5);
+  Run(1s);
+  EXPECT_LT(std::ranges::min(flows_, {}, &Flow::window).window, Throttle::kOnePacket);
+}
+
 TEST_F(Throttling, SacksAreDelayedWhereOneChunkOfEachAssociationIsTooMuch) {
   AddPeer(5000, 0.1);
   Run(3s);
   Run(2s);
   EXPECT_GT(throttle_.sack_delay(), 10ms);
   EXPECT_LT(longest_wait_, 40ms);
+  for (Flow& flow : flows_) flow.rate = flow.waiting = 0;
+  Run(500ms);
+  EXPECT_FALSE(throttle_.limits());
 }
 
 }  // namespace

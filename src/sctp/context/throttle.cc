@@ -15,24 +15,37 @@ constexpr double kEvenShare = 0.25;
 // With the wait and a commit, it must stay under the peers' least timeout, which may be 100 ms.
 constexpr Duration kLongestSackDelay = 50ms;
 constexpr Duration kSackDelayStep = 5ms;
+constexpr int kWaitPerStep = 4;  // Behind a long queue it grows faster, or the peers' repeats would get there first.
 
+constexpr Duration kNoWait = 1ms;
 constexpr double kGrowth = 0.04;
 constexpr Duration kLongestLag = 60ms;
 constexpr int kCalmPeriodsToEnd = 5;
 constexpr size_t kMostRemembered = 256 * 1024;  // of associations or peers, with those that have closed
 
+// Windows take effect by whole chunks, so one floor for all would double the load in one step. Instead, associations
+// take turns at having a whole packet, so many that this is the mean.
+size_t FloorOf(AssociationId id, uint32_t period, size_t mean) {
+  constexpr uint64_t kRange = Throttle::kOnePacket - Throttle::kNarrowestWindow;
+  constexpr uint64_t kStride = 769;  // near the golden section of that, which spreads neighbours evenly
+  const bool has_turn = (id.value % kRange + period) * kStride % kRange < mean - Throttle::kNarrowestWindow;
+  return has_turn ? Throttle::kOnePacket : Throttle::kNarrowestWindow;
+}
+
 }  // namespace
 
-void Throttle::OnWait(Instant now, Duration wait) {
+void Throttle::OnWait(Instant now, Duration wait, bool is_for_link) {
   if (state_ == State::kIdle) {
     if (wait < kTargetWait / 4) return;
     state_ = State::kMeasuring;
     period_ = {.began_at = now};
     last_least_wait_ = 0s;
     calm_periods_ = 0;
+    floor_ = kOnePacket;
   }
   period_.least_wait = std::min(period_.least_wait, wait);
   period_.most_wait = std::max(period_.most_wait, wait);
+  period_.is_for_link |= is_for_link;
   if (now - period_.began_at < kPeriod) return;
 
   // A queue that empties now and then is a burst's, and smaller windows would not shorten it.
@@ -47,23 +60,35 @@ void Throttle::OnWait(Instant now, Duration wait) {
 
 void Throttle::Tighten(Instant now) {
   calm_periods_ = 0;
+  bytes_when_behind_ = (bytes_when_behind_ + period_.bytes) / 2;
   // What is being read now was sent under the windows of a wait ago.
   const bool is_draining = period_.least_wait < last_least_wait_ * 9 / 10;
   if (is_draining || period_.bytes == 0 || now < tightened_at_ + std::min(period_.least_wait, kLongestLag)) return;
   tightened_at_ = now;
+  const double factor = std::clamp(Milliseconds(kTargetWait) / Milliseconds(period_.least_wait), 0.4, 0.9);
+  is_for_link_ = period_.is_for_link;
+  if (is_for_link_) floor_ = kNarrowestWindow;
   if (period_.bytes_at_narrowest > period_.bytes * 3 / 4) {
-    sack_delay_ = std::min(sack_delay_ + kSackDelayStep, kLongestSackDelay);
+    if (sack_delay_ == kLongestSackDelay) floor_ = std::max(static_cast<size_t>(factor * floor_), kNarrowestWindow);
+    sack_delay_ =
+        std::min(sack_delay_ + std::max(kSackDelayStep, period_.least_wait / kWaitPerStep), kLongestSackDelay);
     return;
   }
   // An allowance that nobody comes near would take long to make itself felt.
   const double used = 2 * period_.busiest_peer;
-  const double factor = std::clamp(Milliseconds(kTargetWait) / Milliseconds(period_.least_wait), 0.4, 0.9);
   allowance_ = std::max<double>(factor * (limits() ? std::min(allowance_, used) : used), kNarrowestWindow);
   state_ = State::kLimiting;
 }
 
 void Throttle::Loosen() {
   const bool is_calm = period_.most_wait < kTargetWait / 2;
+  if (is_for_link_ && is_calm && sack_delay_ == 0s && calm_periods_ >= kCalmPeriodsToEnd) floor_ = kOnePacket;
+  if (floor_ < kOnePacket && !is_for_link_) {
+    calm_periods_ = period_.most_wait < kNoWait ? calm_periods_ + 1 : 0;
+    const bool has_room = calm_periods_ >= kCalmPeriodsToEnd || (is_calm && period_.bytes < bytes_when_behind_ / 3);
+    floor_ = std::min(floor_ + floor_ / (has_room ? 1 : is_calm ? 32 : 128), kOnePacket);
+    if (sack_delay_ == kLongestSackDelay && !has_room) return;  // What was tightened last is loosened first.
+  }
   if (sack_delay_ > 0s) {
     sack_delay_ = std::max<Duration>(sack_delay_ - (is_calm ? kSackDelayStep : kSackDelayStep / 5), 0s);
     return;
@@ -99,10 +124,10 @@ size_t Throttle::Offer(const Sack& sack, Part& part) const {
   const double share = kEvenShare / std::max<size_t>(sack.peer.associations, 1) + (1 - kEvenShare) * used;
   const auto window = static_cast<size_t>(allowance_ * share);
   // A window that has no room for a second chunk is as narrow as any can be.
-  part.uncounted_.back().at_narrowest = window <= std::max(kNarrowestWindow, bytes) && bytes < 2 * kKiB;
+  part.uncounted_.back().at_narrowest = window <= std::max(floor_, bytes) && bytes < 2 * kKiB;
   // Behind a long queue the peer's answer may only be waiting for us, and more room would lengthen that queue.
   if (last_least_wait_ > 2 * kTargetWait) flow.unanswered_sacks = 0;
-  return std::max({window, kNarrowestWindow, RoomToDrawSack(flow, sack)});
+  return std::max({window, FloorOf(sack.association, number_, floor_), RoomToDrawSack(flow, sack)});
 }
 
 // While our window holds it back, usrsctp does not send a SACK that is due at another address than its DATA goes to,

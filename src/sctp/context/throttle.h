@@ -14,8 +14,10 @@ namespace hitless::sctp {
 // target, every peer gets the same *allowance*, which falls until the queue is short and rises as soon as it is. A
 // peer's associations share the allowance as their windows, mostly by what each has lately had served.
 //
-// An association may always have one chunk in flight (RFC 9260, 6.1), so no window slows it further. Where that is
-// still too much, its SACKs are delayed. Nothing that was once offered is ever refused.
+// A processor pays mostly by the packet, so a window under one packet only makes each message cost more. Where one
+// packet of each association is too much, SACKs are therefore delayed first. Only then does the *floor* of the windows
+// sink, to the one chunk that an association may always have in flight (RFC 9260, 6.1). A link pays by the byte, so for
+// that the floor sinks at once. Nothing that was once offered is ever refused.
 class Throttle {
  public:
   // One that we are about to send.
@@ -30,9 +32,10 @@ class Throttle {
 
   static constexpr Duration kTargetWait = 20ms;
   static constexpr size_t kNarrowestWindow = 256;
+  static constexpr size_t kOnePacket = 1500;
 
   // In every turn.
-  void OnWait(Instant now, Duration wait);
+  void OnWait(Instant now, Duration wait, bool is_for_link = false);
   // The most that it may offer. There is no need to ask while the throttle is idle.
   size_t Offer(const Sack& sack, Part& part) const;
   // Counts the SACKs of those calls.
@@ -69,7 +72,8 @@ class Throttle {
     Duration most_wait{};
     size_t bytes = 0;
     size_t bytes_at_narrowest = 0;  // from associations that were then offered no more than that
-    float busiest_peer = 0;         // its Served
+    bool is_for_link = false;
+    float busiest_peer = 0;  // its Served
   };
 
   static size_t RoomToDrawSack(Flow& flow, const Sack& sack);
@@ -79,6 +83,9 @@ class Throttle {
 
   State state_ = State::kIdle;
   double allowance_ = 0;  // bytes, for each peer
+  size_t floor_ = kOnePacket;
+  size_t bytes_when_behind_ = 0;  // that were then served in a period
+  bool is_for_link_ = false;      // the last tightening
   Duration sack_delay_{};
   uint32_t number_ = 0;  // of the period
   Period period_;

@@ -38,6 +38,11 @@ var (
 
 type module struct{ Path, Version string }
 
+type goMod struct {
+	Require []module
+	Replace []struct{ Old, New module }
+}
+
 func runGo(result interface{}, words ...string) error {
 	command := exec.Command("go", words...)
 	command.Stderr = os.Stderr
@@ -51,33 +56,35 @@ func runGo(result interface{}, words ...string) error {
 	return json.Unmarshal(output, result)
 }
 
-// It also drops the `replace` lines of an earlier run.
-func chooseModules(named []string) ([]string, error) {
-	var file struct {
-		Require []module
-		Replace []struct{ Old, New module }
-	}
-	if err := runGo(&file, "mod", "edit", "-json"); err != nil {
-		return nil, err
-	}
-	chosen := named
+func sctpModulesOf(file goMod) (names []string) {
 	for _, each := range file.Require {
-		if len(named) == 0 && path.Base(each.Path) == "sctp" {
-			chosen = append(chosen, each.Path)
+		if path.Base(each.Path) == "sctp" {
+			names = append(names, each.Path)
 		}
 	}
-	if len(chosen) == 0 {
-		return nil, errors.New("go.mod requires no module whose name ends in /sctp; name the one that has the sockets")
-	}
+	return names
+}
+
+// Our line takes the place of any that the program had for that module. So that is noted beside the copy, and a later
+// run puts it back first.
+func undoEarlierRun(file goMod, name string) error {
+	note := copies + name + ".was"
 	for _, each := range file.Replace {
-		if !strings.HasPrefix(each.New.Path, copies) {
+		if each.Old.Path != name {
 			continue
 		}
-		if err := runGo(nil, "mod", "edit", "-dropreplace", each.Old.Path); err != nil {
-			return nil, err
+		if each.New.Path != copies+name {
+			if err := os.MkdirAll(path.Dir(note), 0o777); err != nil {
+				return err
+			}
+			return os.WriteFile(note, []byte(strings.TrimSuffix(each.New.Path+"@"+each.New.Version, "@")), 0o666)
+		}
+		if own, err := os.ReadFile(note); err == nil {
+			return runGo(nil, "mod", "edit", "-replace", name+"="+string(own))
 		}
 	}
-	return chosen, nil
+	os.Remove(note)
+	return runGo(nil, "mod", "edit", "-dropreplace", name)
 }
 
 func redirect(source []byte, standInPath string) ([]byte, error) {
@@ -138,9 +145,21 @@ func replace(name, standInPath string) error {
 
 // A program has one agent, so all copies share the first one's package hitless.
 func run() error {
-	modules, err := chooseModules(os.Args[1:])
-	if err != nil {
+	var file goMod
+	if err := runGo(&file, "mod", "edit", "-json"); err != nil {
 		return err
+	}
+	modules := os.Args[1:]
+	if len(modules) == 0 {
+		modules = sctpModulesOf(file)
+	}
+	if len(modules) == 0 {
+		return errors.New("go.mod requires no module whose name ends in /sctp; name the one that has the sockets")
+	}
+	for _, name := range modules {
+		if err := undoEarlierRun(file, name); err != nil {
+			return err
+		}
 	}
 	for _, name := range modules {
 		if err := replace(name, modules[0]+"/hitless"); err != nil {

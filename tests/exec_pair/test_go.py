@@ -23,7 +23,7 @@ def go(folder, *words):
     return subprocess.run(["go", *words], cwd=folder, env=environment, stderr=subprocess.PIPE, text=True)
 
 
-def built(source, folder, replaced=True):
+def built(source, folder, replaced=1):
     shutil.copytree(source, folder, dirs_exist_ok=True)
     for words in [["run", ROOT / "exec/go/replace.go"]] * replaced + [["build", "-o", "program"]]:
         done = go(folder, *words)
@@ -38,7 +38,7 @@ def amf(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def obedient(tmp_path_factory):
-    return built(Path(__file__).parent / "obedient", tmp_path_factory.mktemp("obedient"))
+    return built(Path(__file__).parent / "obedient", tmp_path_factory.mktemp("obedient"), replaced=2)
 
 
 def test_an_ngap_server_answers_each_message_once_through_restarts_kills_and_takeovers(
@@ -75,7 +75,7 @@ def test_an_ngap_server_answers_each_message_once_through_restarts_kills_and_tak
 
 
 def test_a_program_that_was_built_without_the_line_is_refused_with_the_way_to_get_it(run, tmp_path):
-    program = run(built(AMF, tmp_path, replaced=False))
+    program = run(built(AMF, tmp_path, replaced=0))
     assert program.wait(TIMEOUT_S) == 125
     assert "replace.go" in program.log()
 

@@ -30,6 +30,9 @@ And the latest reads stay held, as many as answers are missing, in case the prog
 
 What is left belongs to [the limit](limits.md#a-program-holds-a-message-and-shows-no-sign-of-it): a thread that first answers at once, then puts messages by up to two at a time, and from then on answers one at random after each read. One that ignores those messages makes the same calls.
 
+A reviewer found a simpler case. A server puts two requests by, and sends the late answer to the first just after it has read the second. If it is killed before its next late answer, the first is set aside and the second is lost.
+Now a server's write to another association than it has read is out of turn. On one association the case remains, and is reported: the successor warns of as many reads as answers were missing. A program that answers everything gets no warning.
+
 ## What each change gained
 
 Single runs of the rig with seed 5, on five cores.
@@ -39,4 +42,6 @@ Single runs of the rig with seed 5, on five cores.
 | before | 12,986 set aside for 383 missing answers | | |
 | answers in turn | 643 for 384, with all 384 among them; no warning | | |
 | and a message of the wrong length is no M3UA | none in 300 s with 86 successions | 1,338 in 11 deaths; never caught up | 6,417 in 10 deaths; never caught up |
-| and a read is finished at the next commit after its thread has come back | | caught up | caught up |
+| and a read is finished at the next commit after its thread has come back | | 359 in 29 deaths | 710 in 24 deaths |
+
+The last change first waited for the look for sleepers, which kept 50 ms of reads. And the rig's wait counted the bytes of what earlier deaths had set aside, so it could never end once 70 were. It now counts unconsumed messages.

@@ -235,6 +235,7 @@ So a design with finite room forgets some message that some program holds.
 
 We forget one only when each sign says that it is finished: the program has rested or has gone on for 100 ms to 1 s, its writes have made up for the read, and no thread has left its idle wait. While it owes other answers, one that has ever answered late must also have had the message for 30 s or 16,384 reads (`reads_presumed_answered`).
 The same holds without the writes once the program has been taken for one that only listens, which is logged. If it is still writing when a restart ends, the association is named, and counted in `answers_maybe_cut`.
+A write that directly follows a read [is taken for its answer](exec-answers-in-turn.md), though it may be the late answer to one that was passed over. The successor reports how many may be lost so.
 A death can name nothing more, since every message that the program ever read is an equal suspect.
 
 **What a design could improve.** It could keep every message for some seconds longer, and list all those at each death, an STP's too. And an image of the process would serve where a machine dies and the same program may go on. We have built neither.

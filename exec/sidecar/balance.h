@@ -44,7 +44,7 @@ class Balance {
 
   Ordinal OnRead(uint64_t serial = 0);
   void OnWritten() { ++writes_; }
-  void OnTurnEnded(const Turn& turn) { turns_.OnWritten(turn); }
+  void OnTurnEnded(const Turn& turn, bool is_relayed = false) { turns_.OnWritten(turn, is_relayed); }
   void OnSleeper(Instant now) { sleeper_at_ = now; }
   void OnIdle() { rested_through_ = closed_through_; }  // The sleepers have gone, and it rests.
   // At a commit that has all those reads and writes. Returns whether earlier batches have ceased to be owed.
@@ -64,6 +64,7 @@ class Balance {
   Standing Of(Ordinal read, size_t threads, bool is_answered_by_its_link = false) const;
   // It is finished as soon as its thread has come back for more.
   bool HasHadItsOnlyAnswer(Ordinal read) const;
+  uint64_t unsure_turns() const { return turns_.unsure(); }
   bool answers_in_turn() const { return turns_.Covers(reads_); }
   bool has_owed() const { return !owed_.empty(); }
   Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing

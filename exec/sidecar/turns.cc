@@ -14,13 +14,17 @@ void Turns::OnRead(Ordinal read, uint64_t serial) {
 }
 
 void Turns::Close() {
-  for (const Turn& turn : written_) {
-    if (turn.serial == 0) {
+  unsure_ = 0;
+  for (const auto& [turn, is_relayed] : written_) {
+    if (turn.serial == 0 || (is_relayed && still_to_show_ == 0 && !relays_)) {
+      relays_ = false;
       still_to_show_ = kToShowItAgain;
       habit_from_ = UINT64_MAX;
     } else if (still_to_show_ != 0) {
       still_to_show_ -= turn.holds_others != 0 ? 0 : 1;
+      relays_ |= is_relayed;
     } else if (const auto read = by_serial_.extract(turn.serial)) {
+      unsure_ += turn.holds_others != 0 && *unanswered_.begin() < read.mapped() ? 1 : 0;
       unanswered_.erase(read.mapped());
     }
   }

@@ -19,8 +19,10 @@ class Turns {
   using Ordinal = uint64_t;
 
   void OnRead(Ordinal read, uint64_t serial);
-  void OnWritten(const Turn& turn) { written_.push_back(turn); }
+  void OnWritten(const Turn& turn, bool is_relayed) { written_.emplace_back(turn, is_relayed); }
   void Close();  // It has been told of each read that came before those writes.
+  // Of the last Close: the writes that may instead have answered a read which their thread had passed over.
+  uint64_t unsure() const { return unsure_; }
   void ForgetReads();
 
   bool Covers(Ordinal read) const { return read >= habit_from_; }
@@ -31,7 +33,9 @@ class Turns {
 
   uint64_t still_to_show_ = kToShowTheHabit;
   Ordinal habit_from_ = UINT64_MAX;
-  std::vector<Turn> written_;
+  bool relays_ = false;  // It has written to another association than it had read, while it showed the habit.
+  uint64_t unsure_ = 0;
+  std::vector<std::pair<Turn, bool>> written_;
   // Both have the reads since then that no write has followed.
   absl::btree_set<Ordinal> unanswered_;
   absl::flat_hash_map<uint64_t, Ordinal> by_serial_;

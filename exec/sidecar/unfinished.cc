@@ -29,7 +29,7 @@ Balance::Ordinal Unfinished::OnRead(Association& association, uint64_t serial) {
 // A thread that takes its messages in turn has read the next before we learn of its answer to the last.
 void Unfinished::OnWritten(Association& association, const Write& write) {
   balance_.OnWritten();
-  balance_.OnTurnEnded(write.turn);
+  balance_.OnTurnEnded(write.turn, /*is_relayed=*/write.turn.association != association.id);
   if (!answers_by_link_) return;
   Socket* const socket = association.socket;
   const bool has_read_since = socket && socket->associations.size() == 1 && socket->slot.last_read_began >= write.step;
@@ -66,6 +66,7 @@ void Unfinished::FinishAnsweredInTurn() {
 
 void Unfinished::BeforeCommit(bool has_rested) {
   const bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
+  maybe_held_ += balance_.unsure_turns();
   NoteMaybeLost();
   if (!has_rested) return;
   for (const AssociationRef& association : read_since_rest_) association->is_read_since_rest = false;

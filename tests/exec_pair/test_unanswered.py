@@ -132,11 +132,12 @@ time.sleep(100)
     passed_over = sent[99::100]
     peer.await_messages(len(sent) - len(passed_over))
     first.stop()
-    run(text)
+    successor = run(text)
     for each in links:
         peer.send(each, b"-2")
     eventually(lambda: peer.got().count(b"-2") == 3 and set(passed_over) <= set(aside.payloads()))
     assert len(aside.payloads()) <= 2 * len(passed_over)
+    assert f": {len(passed_over)} of its predecessor's reads" in successor.log()
 
 
 def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):

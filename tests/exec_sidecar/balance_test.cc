@@ -167,6 +167,24 @@ TEST_F(TurnsTest, ASleeperThatNeverWritesDoesNotHoldTheFirstReadForEver) {
   EXPECT_THAT(Owed(), testing::ElementsAre(last));
 }
 
+TEST_F(TurnsTest, AWriteOfAThreadThatHasPassedAReadOverIsUnsure) {
+  Answer(20);
+  EXPECT_EQ(balance.unsure_turns(), 0U);
+  PassOver();
+  Answer(1, /*holds_others=*/true);
+  EXPECT_EQ(balance.unsure_turns(), 1U);
+}
+
+TEST_F(TurnsTest, AServersWriteToAnotherPeerIsOutOfTurn) {
+  Answer(20);
+  PassOver();
+  const Balance::Ordinal put_by = last;
+  balance.OnTurnEnded({.serial = put_by, .holds_others = 1}, /*is_relayed=*/true);
+  Step(1, 1, Rest::kNone);
+  Answer(5, /*holds_others=*/true);
+  EXPECT_THAT(Owed(), testing::Contains(put_by));
+}
+
 TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
   PassOver();
   Answer(100, /*holds_others=*/true);

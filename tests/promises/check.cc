@@ -375,9 +375,9 @@ std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
   return ids;
 }
 
-// A program that answers in turn leaves little more than the reads of its last 50 ms, and one for each of its threads.
+// A program that answers in turn leaves only the reads of its last few commits.
 // One that always owes answers leaves the 16,384 of docs/exec.md besides.
-constexpr int64_t kMostAsideAtDeath = 1024, kMostAsideOfLateAnswers = 16384 + kMostAsideAtDeath;
+constexpr int64_t kMostAsideAtDeath = 256, kMostAsideOfLateAnswers = 16384 + 1024;
 
 // One life of a socket program after another, held to what docs/exec.md promises. Each message is answered once, or is
 // set aside. A death undoes only reads and sends of which no peer can have learnt, and those reads are made again.

@@ -10,7 +10,7 @@ free5GC and SD-Core are built with `CGO_ENABLED=0`. No library can be preloaded 
 ## Unchanged, through seccomp
 
 The filter could stop each call on an SCTP socket, and the sidecar serve it in the program's memory. An earlier probe had found 9 to 31 µs for a receive and a send, and we expected that to do.
-But both AMFs block in `recvmsg`, so each association keeps a thread waiting in the filter. Linux has those in one list, which it walks for every call that is taken or answered. The probe (in the history as `drill/exec_bench/seccomp_cost.c`), with such threads, on two cores of a busy virtual machine:
+But both AMFs block in `recvmsg`, so each association keeps a thread waiting in the filter. Linux has those in one list, which it walks for every call that is taken or answered. The probe (2d7f8c20), with such threads, on two cores of a busy virtual machine:
 
 | threads that wait | µs for a receive and a send | with the wake-up of Linux 6.6 |
 | --- | --- | --- |

@@ -24,6 +24,7 @@ struct Counters {
   uint64_t messages_set_aside = 0;
   uint64_t messages_fed_back = 0;
   uint64_t requests_repeated = 0;
+  uint64_t answers_superseded = 0;
   uint64_t answers_maybe_cut = 0;
   uint64_t reads_presumed_answered = 0;
   uint64_t reads_written_off = 0;
@@ -53,6 +54,7 @@ struct Counters {
     visit("messages_set_aside", "Messages kept for the operator to decide on", self.messages_set_aside);
     visit("messages_fed_back", "Messages that the operator has had fed back", self.messages_fed_back);
     visit("requests_repeated", "Open Diameter requests of a predecessor given again", self.requests_repeated);
+    visit("answers_superseded", "Answers to the first copies of those, dropped", self.answers_superseded);
     visit("answers_maybe_cut", "Associations that were still written to when a restart ran out of time",
           self.answers_maybe_cut);
     visit("reads_presumed_answered", "Old reads taken as finished while other answers were owed",

@@ -5,6 +5,7 @@ namespace {
 
 // Requests that are never answered must not pile up. One that is forgotten is repeated, with the T flag.
 constexpr size_t kMostForwards = 65536;
+constexpr size_t kMostAlike = 16;  // Some peers give all their requests one end-to-end identifier.
 
 bool Answers(ByteView answer, uint64_t request) { return EndToEndOf(answer) == request >> 32; }
 
@@ -18,6 +19,10 @@ void Forwards::OnRequestRead(ByteView request) {
 void Forwards::OnAnswerWritten(ByteView answer) { unforwarded_.erase(EndToEndOf(answer)); }
 
 bool Forwards::OnRequestWritten(Link link, ByteView request) {
+  if (const auto repeated = repeated_.find(EndToEndOf(request)); repeated != repeated_.end()) {
+    repeated->second.emplace_back(link, HopByHopOf(request));
+    if (repeated->second.size() > kMostAlike) repeated_.erase(repeated);
+  }
   if (unforwarded_.erase(EndToEndOf(request)) == 0) return true;
   if (made_.size() >= kMostForwards) OnEffect();
   Forwarded& forwarded = made_[{link, HopByHopOf(request)}] = {IdentityOfRequest(request), HopByHopOf(request)};
@@ -29,8 +34,16 @@ bool Forwards::OnRequestWritten(Link link, ByteView request) {
   return false;
 }
 
-void Forwards::OnAnswerRead(Link link, ByteView answer) {
-  if (CanLeave(link, answer)) renamed_.erase({link, made_.extract({link, HopByHopOf(answer)}).mapped().hop_by_hop});
+bool Forwards::OnAnswerRead(Link link, ByteView answer) {
+  if (!CanLeave(link, answer)) return false;
+  renamed_.erase({link, made_.extract({link, HopByHopOf(answer)}).mapped().hop_by_hop});
+  return true;
+}
+
+bool Forwards::IsSuperseded(Link link, ByteView answer) const {
+  const Hop hop{link, HopByHopOf(answer)};
+  const auto repeated = repeated_.find(EndToEndOf(answer));
+  return repeated != repeated_.end() && !renamed_.contains(hop) && std::ranges::count(repeated->second, hop) == 0;
 }
 
 void Forwards::OnEffect() {

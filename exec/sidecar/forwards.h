@@ -25,8 +25,8 @@ class Forwards {
   void OnAnswerWritten(ByteView answer);
   // Returns false if the peer has had it from a predecessor.
   bool OnRequestWritten(Link link, ByteView request);
-  void OnAnswerRead(Link link, ByteView answer);
-  void OnEffect();  // The open requests will be set aside, and not given again.
+  bool OnAnswerRead(Link link, ByteView answer);  // Returns whether it is that of a forward.
+  void OnEffect();                                // The open requests will be set aside, and not given again.
 
   void Inherit(Link link, const std::vector<Forwarded>& forwarded);
   // It is the answer to a request that this program has yet to forward again.
@@ -34,6 +34,11 @@ class Forwards {
   void Readdress(Link link, Bytes& answer) const;
   size_t inherited() const { return inherited_.size(); }
   void GiveUpInherited();
+
+  // After a death the forwards are not known, so each is made again and gets an answer of its own. The program would
+  // discard the first one (RFC 6733, 6.2.1), which may cost it far more than to relay it.
+  void OnRequestRepeated(ByteView request) { repeated_.try_emplace(EndToEndOf(request)); }
+  bool IsSuperseded(Link link, ByteView answer) const;
 
   // Whether a successor could take this answer, as the program is given it.
   bool CanLeave(Link link, ByteView answer) const;
@@ -48,6 +53,8 @@ class Forwards {
   absl::flat_hash_map<uint64_t, Hop> inherited_;  // by request
   absl::flat_hash_map<Hop, uint64_t> awaited_;    // the same, the other way round
   absl::flat_hash_map<Hop, uint32_t> renamed_;    // from the identifier that the peer has to the program's
+  absl::flat_hash_map<uint32_t, std::vector<Hop>>
+      repeated_;  // by end-to-end identifier, with all requests that bear it
 };
 
 }  // namespace hitless::exec

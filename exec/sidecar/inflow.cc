@@ -19,6 +19,9 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
     const Protocol protocol =
         association->ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
     association->carries_diameter |= protocol == Protocol::kDiameter;
+    if (association->reads.InheritedFateOf(event.sequence) == ReadMark::Fate::kOpen) {
+      context_.forwards.OnRequestRepeated(message->payload);
+    }
   }
   association->waiting.push_back(std::move(event));
   if (down) context_.lifecycle.OnDown(*association);
@@ -65,8 +68,12 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
 bool Inflow::IsForProgram(Association& association, uint64_t sequence, client::Message& message) {
   if (sequence <= association.transcript.answers_read_through() && IsAnswer(message.payload)) return false;
   switch (association.reads.InheritedFateOf(sequence)) {
-    case ReadMark::Fate::kUnread:
-      return true;
+    case ReadMark::Fate::kUnread: {
+      const bool is_superseded = association.carries_diameter && IsAnswer(message.payload) &&
+                                 context_.forwards.IsSuperseded(association.up.association, message.payload);
+      context_.counters.answers_superseded += is_superseded ? 1 : 0;
+      return !is_superseded;
+    }
     case ReadMark::Fate::kFinished:
       return false;
     case ReadMark::Fate::kOpen:
@@ -255,13 +262,16 @@ void Inflow::OnMessageRead(Record& record) {
     context_.aside.OnLastCopyRead(record.name);
     last_copy_read_ = context_.now;
   }
-  if (errand == Errand::kAnswer) context_.forwards.OnAnswerRead(association.up.association, record.payload);
+  const bool answers_forward =
+      errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
   const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
   if (is_request) context_.forwards.OnRequestRead(record.payload);
   const Balance::Ordinal ordinal =
       IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association, record.header.serial) : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);
+  // Its request stays open until this has been relayed, and would bring another answer.
+  if (answers_forward) association.reads.FinishLast();
 }
 
 // For a message that this program will not read. One that the gateway has lost has been set aside already.

@@ -63,6 +63,7 @@ class Reads {
   // These three take the events in their order.
   void OnPassed(uint64_t sequence);  // It is no message, or one that the program will not act on.
   void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal = 0);
+  void FinishLast() { Finish(entries_.back()); }
   // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
   bool OnBegun(uint64_t sequence);
   // It may read the messages up to that one, and have effects, with no commit between.

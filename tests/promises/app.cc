@@ -1,6 +1,7 @@
 // An application on the public C interface, with open-loop traffic of its own.
 // With mode=twin all that it does goes through hitless_commit, and its schedule is in the checkpoint.
 // With mode=worker it goes through hitless_commit_progress, and each association has a checkpoint.
+// With relays=1 a worker also keeps a table (see relay.h), and sends on the other workers' associations.
 // In every mode it reads and releases spools, and logs each message's name.
 //   app log= control= key= a= b= rate= seed= mode=plain|twin|worker [buffer=] [size=] [unordered=] [connects=PER_SECOND
 //   peers=]
@@ -12,6 +13,9 @@
 #include <vector>
 
 #include "common.h"
+#ifdef HAS_TABLE  // An earlier version has none.
+#include "relay.h"
+#endif
 
 namespace {
 
@@ -27,7 +31,7 @@ struct Checkpoint {
 Log* out;
 Control* control;
 hitless_client* client;
-bool commits, worker, owner, dirty, spool_open, spool_ended;
+bool commits, worker, relays, owner, dirty, spool_open, spool_ended;
 uint8_t spool_flags;
 Checkpoint state;
 uint64_t next_id;
@@ -125,8 +129,56 @@ void PrintNotice(const hitless_event& e) {
   if (notice) printf("%.3f %s %lu\n", Now() / 1e9, notice, e.association), fflush(stdout);
 }
 
+#ifdef HAS_TABLE
+Relay& TheRelay() {
+  static Relay relay(*out);
+  return relay;
+}
+uint32_t seat;
+
+void FollowTable(const hitless_event& e) {
+  if (e.type == HITLESS_RESUMED) TheRelay().Clear(), seat = e.worker;
+  TheRelay().Apply(e.entries);
+  for (size_t i = 0; e.type == HITLESS_RESUMED && i < e.association_count; ++i) {
+    const Checkpoint c = Read(e.progress[i].checkpoint, e.progress[i].checkpoint_size);
+    TheRelay().Expect({e.associations[i].association, c.tenure, c.commit}, ConnOf(e.associations[i]));
+  }
+}
+
+// Half of the sends go to any worker's association. Each worker has streams of its own, so that there is an order.
+void Redirect(Association& to, uint16_t& stream) {
+  constexpr int kMostSeats = 8;  // A worker that was killed keeps its seat for a while.
+  stream = stream % 2 * kMostSeats + seat % kMostSeats;
+  const std::vector<Relay::Target> targets = TheRelay().Targets();
+  if (targets.empty() || lrand48() % 2) return;
+  const Relay::Target& target = targets[lrand48() % targets.size()];
+  to = {target.id, target.conn};
+}
+
+hitless_status CommitWithTable(std::vector<hitless_progress>& all, const std::vector<hitless_message>& sends,
+                               uint64_t* ticket) {
+  std::vector<uint8_t> packed;
+  for (hitless_progress& each : all) {
+    const bool is_up = std::ranges::count(up, each.association, &Association::id) > 0;
+    if (is_up) each.checkpoint = &state, each.checkpoint_size = sizeof state;
+    TheRelay().Restamp({each.association, state.tenure, state.commit}, conns[each.association], is_up, packed);
+  }
+  const hitless_entries changes{packed.data(), packed.size()};
+  all.reserve(1);  // A null pointer would consume everything.
+  const hitless_status status = hitless_commit_changes(client, all.data(), all.size(), sends.data(), sends.size(),
+                                                       nullptr, 0, changes, 0, ticket);
+  if (status == HITLESS_OK) TheRelay().Apply(changes);
+  return status;
+}
+#else
+void FollowTable(const hitless_event&) { abort(); }
+void Redirect(Association&, uint16_t&) { abort(); }
+hitless_status CommitWithTable(auto&&...) { abort(); }
+#endif
+
 void Handle(const hitless_event& e) {
   if (IsHostile(e)) return;
+  if (relays) FollowTable(e);
   PrintNotice(e);
   Record r{.conn = conns[e.association], .flags = uint8_t(e.flags)};
   if (worker && e.sequence && e.association) progress[e.association] = e.sequence;
@@ -266,6 +318,7 @@ hitless_status CommitProgress(const std::vector<hitless_message>& sends, uint64_
   std::vector<hitless_progress> all;
   for (auto [id, through] : progress)
     all.push_back({id, through, id == stamped ? &state : nullptr, id == stamped ? sizeof state : 0});
+  if (relays) return CommitWithTable(all, sends, ticket);
   return hitless_commit_progress(client, all.data(), all.size(), sends.data(), sends.size(), nullptr, 0, 0, ticket);
 }
 
@@ -288,19 +341,16 @@ void Work(double rate) {
   std::deque<std::string> payloads;
   std::vector<hitless_message> sends;
   for (; state.due < now && payloads.size() < 500; state.due += DrawGap(rate)) {
-    const Association* a;
-    do a = &up[DrawZipf(up.size())];
-    while (Spared(a->conn));
+    Association a;
+    do a = up[DrawZipf(up.size())];
+    while (Spared(a.conn));
     const std::string& p = payloads.emplace_back(MakeMessage(++next_id, state.due, DrawSize()));
-    const hitless_message m{a->id,
-                            next_id,
-                            p.data(),
-                            p.size(),
-                            Protocol(next_id),
-                            uint16_t(DrawZipf(kStreams)),
-                            uint16_t(DrawUnordered() != 0)};
+    uint16_t stream = DrawZipf(kStreams);
+    if (relays) Redirect(a, stream);
+    const hitless_message m{
+        a.id, next_id, p.data(), p.size(), Protocol(next_id), stream, uint16_t(DrawUnordered() != 0)};
     const Record r =
-        Describe(kSend, a->conn, m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, p.data(), p.size());
+        Describe(kSend, a.conn, m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, p.data(), p.size());
     if (commits)
       sends.push_back(m), out->Add(r);
     else
@@ -318,7 +368,7 @@ int main(int, char** argv) {
   arguments = argv;
   out = new Log(Option("log"));
   control = static_cast<Control*>(Map(Option("control"), 4096));
-  commits = Option("mode") != "plain", worker = Option("mode") == "worker";
+  commits = Option("mode") != "plain", worker = Option("mode") == "worker", relays = Number("relays");
   srand48(Number("seed"));
   const std::string key = Option("key"), a = Option("a"), b = Option("b");
   const char* endpoints[] = {a.c_str(), b.c_str()};

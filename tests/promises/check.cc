@@ -138,6 +138,8 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
         tenures[r->id].spooled = std::max(tenures[r->id].spooled, r->aux);
       } else if (r->type == kSpoolEnd) {
         if (r->aux != 8) Find("spool_damaged", *r);
+      } else if (r->type == kTableWrong) {
+        Find("table_wrong", *r, "commit " + std::to_string(r->aux));
       } else if (r->type == kLost) {
         losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
       } else if (r->type == kDeposed) {
@@ -574,14 +576,16 @@ int main(int, char** argv) {
       if (r.type == kDown) a.peer_down = &r;
     }
   if (mode == "socket") FollowSocketProgram(applications, peers, folder);
+  // The notice of a relayed send goes to another worker, which may come earlier in the history.
+  for (const auto [r, tenure] : history) {
+    if (r->type != kSend) continue;
+    Sent(kOut, *r);
+    Message& m = messages[kOut][r->id];
+    m.accepted = commits || r->id <= tenure->accepted, m.abandoned = !m.accepted && !tenure->last && !tenure->lost;
+  }
   for (const auto [r, tenure] : history) {
     Association& a = associations[r->conn];
     const bool may_repeat = !commits && r->flags & kMaybeSeen;
-    if (r->type == kSend) {
-      Sent(kOut, *r);
-      Message& m = messages[kOut][r->id];
-      m.accepted = commits || r->id <= tenure->accepted, m.abandoned = !m.accepted && !tenure->last && !tenure->lost;
-    }
     if (r->type == kReceive) Received(kIn, *r, tenure, commits);
     if (r->type == kDial) a.dial = r;
     if (r->type == kDialFailed) a.dial_failed = r;

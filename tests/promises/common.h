@@ -35,6 +35,7 @@ enum Type : uint8_t {
   kDialFailed,     // aux = the gateway's answer
   kOpening,        // an ASP Up or its answer has come
   kEffect,         // a socket program has written to a file; time = when it began to
+  kTableWrong,     // a relay's copy of the table; id and aux = the tenure and commit of the stamp
 };
 enum Ending { kVanished, kCrashed, kStopped };  // of a socket program
 // The flags of its kSend, whose name is what it answers, and whose aux is when it returned.
@@ -66,7 +67,7 @@ struct Record {
 // The runner's knobs, in a file that everybody maps. The order is that of KNOBS in rig.py.
 struct Control {
   volatile int64_t load, app_deaf, app_slow_us, peer_deaf, burst_count, burst_bytes, abort_count, plant, tenures,
-      clock[2], connects, burst_size;
+      clock[2], connects, burst_size, burst_peer;
 };
 
 // The last byte of the hostile peer's address. What it sends and gets is in no record.

@@ -205,7 +205,8 @@ int main(int, char** argv) {
     }
     if (control.burst_count != bursts) {
       ++bursts;
-      for (size_t i = 0; i < steady; ++i)
+      const bool takes_part = !control.burst_peer || control.burst_peer == number;
+      for (size_t i = 0; takes_part && i < steady; ++i)
         for (int64_t bytes = 0; slots[i].up && bytes < control.burst_bytes; bytes += control.burst_size)
           slots[i].queue.push_back({now, size_t(control.burst_size)});
     }

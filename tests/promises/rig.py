@@ -20,7 +20,7 @@ import subprocess
 import threading
 import time
 
-KNOBS = "load app_deaf app_slow_us peer_deaf burst_count burst_bytes abort_count plant tenures clock_a clock_b connects burst_size".split()
+KNOBS = "load app_deaf app_slow_us peer_deaf burst_count burst_bytes abort_count plant tenures clock_a clock_b connects burst_size burst_peer".split()
 NETWORKS = {"peers": 1, "link": 2, "mgmt": 3, "second": 4}
 SIGNALING = ("peers", "second")
 HOSTS = {"a": 1, "b": 2, "c": 3, "arbiter": 9, "app": 10}
@@ -325,6 +325,7 @@ class Site:
                 life=self.starts,
                 key=key,
                 rate=self.s.rate / (3 if self.s.mode == "worker" else 1),
+                relays=int(self.s.application == "relays"),
                 seed=self.seed * 1000 + self.starts,
                 mode=self.s.mode,
                 buffer=self.s.receive_buffer,
@@ -344,6 +345,7 @@ class Site:
             "twins": ["twin-a", "twin-b"],
             "remote twins": ["twin-1", "twin-2"],
             "workers": ["worker-1", "worker-2", "worker-3"],
+            "relays": ["worker-1", "worker-2", "worker-3"],
         }[self.s.application]
 
     def machine(self, node):

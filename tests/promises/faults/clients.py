@@ -95,18 +95,23 @@ class Clients:
     def held(self):
         return self.site.status[self.site.primary() or "a"].get("inbound_bytes", 0) / 1e6
 
-    def backlog(self, megabytes, size="8000"):
+    def backlog(self, megabytes, size="8000", peer=0):
         site = self.site
         self.entry["exempt"] = ["in", None]
         site.knob("app_deaf", 1)
         site.knob("burst_size", int(size))
-        site.knob("burst_bytes", int(float(megabytes) * 1e6 / site.s.associations))
+        site.knob("burst_peer", peer)
+        site.knob("burst_bytes", int(float(megabytes) * 1e6 / site.s.associations * (site.s.peers if peer else 1)))
         site.knob("burst_count", site.knob("burst_count") + 1)
         self.wait_for("the backlog", lambda: self.held() > float(megabytes) * 0.95, 20)
         sleep(0.5)
         site.wait(site.protected, 10)
         self.entry.update(held_mb=round(self.held()), protected_when_full=site.protected())
         self.double_if_unprotected()
+
+    def flood(self, megabytes):
+        """As `backlog`, but the second peer sends it all, in small messages."""
+        self.backlog(megabytes, "250", peer=2)
 
     def read(self, pause_us="0"):
         self.site.knob("app_slow_us", int(pause_us))

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from . import applications, attackers, disks, load, networks, one_failure, operations, two_failures
+from . import applications, attackers, disks, load, networks, one_failure, operations, shards, two_failures
 from .common import ALONE, COLD, MEMORY, Scenario
 
 SCENARIOS = {
@@ -23,6 +23,11 @@ SCENARIOS = {
     **disks.SCENARIOS,
     **operations.SCENARIOS,
     **attackers.SCENARIOS,
+    **shards.SCENARIOS,
+}
+SCENARIOS["relays"] = replace(SCENARIOS["workers"], application="relays")
+SCENARIOS |= {
+    f"{name}-shards": replace(SCENARIOS[name], process=shards.SIDE_BY_SIDE) for name in shards.ALSO_WITH_SHARDS
 }
 # A pair that keeps both copies in memory has other ways to lose them.
 ALSO_IN_MEMORY = """adoption twins spool spool-twins resume last-copy admitted chaos both-stop site-stop long-stop
@@ -41,6 +46,7 @@ SETS = {
         "exec-loop": ["seconds=40"],
         "exec-twins": ["seconds=30"],
         "workers": ["seconds=25"],
+        "relays-shards": ["seconds=25"],
         "cuts": ["seconds=30"],
         "operator": [],
         "spool": [],

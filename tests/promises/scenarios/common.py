@@ -17,7 +17,7 @@ class Scenario:
     rate: int = 8000  # messages a second, each way
     size: int = 0  # 0 is a mix from 16 B to 64 KB; -1 has a few of up to 1 MiB too
     unordered: float = 0.02  # this share of the messages
-    application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; three "workers"
+    application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; 3 "workers" or "relays"
     sockets: str = ""  # it is a program under `hitless exec`, in a style of socket_app.cc
     even: bool = False  # a peer's associations are equally busy
     receive_buffer: int = 0  # the library's; a small one leaves a backlog with the gateway
@@ -53,7 +53,8 @@ class Scenario:
 
     @property
     def mode(self):
-        return "socket" if self.sockets else {"plain": "plain", "workers": "worker"}.get(self.application, "twin")
+        modes = {"plain": "plain", "workers": "worker", "relays": "worker"}
+        return "socket" if self.sockets else modes.get(self.application, "twin")
 
 
 def either(*faults):

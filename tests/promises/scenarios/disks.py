@@ -54,7 +54,10 @@ SCENARIOS = {
             * 2
             + "until wal primary; on standby; read"
             for held in ("", "backlog 10 2000; ")
-            for f, rest, news in (("power", " 0.01", "lineage_ended"), ("kill", " keep 0.01", "Now primary"))
+            for f, rest, news in (
+                ("power", " 0.01", "lineage_ended"),
+                ("kill", " keep 0.01", "resumption from the WAL"),
+            )
             for g, more in (("power", " 0.01"), ("kill", " keep 0.01"))
         ],
         seconds=90,

@@ -551,8 +551,8 @@ bool Server::Deliver() {
 
 Connection* Server::FindAttached(std::string_view application, AssociationId association) const {
   for (const auto& [id, connection] : connections_) {
-    if (connection->attachment && connection->application == application &&
-        connection->attachment->share().Has(association)) {
+    if (connection->attachment && connection->attachment->share().Has(association) &&
+        connection->application == application) {
       return connection.get();
     }
   }

@@ -72,9 +72,19 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   const std::span<const WorkerId> staying = std::span(workers).first(staying_count);
   const std::span<const WorkerId> newcomers = std::span(workers).subspan(staying_count);
   if (staying.size() == position.seats.size() && newcomers.empty()) {
-    regroupings_.erase(application);
+    if (regroupings_.erase(application) == 0) return deadline;
+    // The change is called off, but it has cost the others their work in hand all the same.
+    for (const WorkerId worker : staying) {
+      if (now < SignsOf(application, worker).last_heard + WorkerTimeout::kLeast) worker_timeout_.OnJoined(now, worker);
+    }
     return deadline;
   }
+  const auto note_dismissals = [&] {
+    for (const Seat& seat : position.seats) {
+      if (std::ranges::count(workers, seat.worker) == 0) worker_timeout_.OnDismissed(now, seat.worker);
+    }
+  };
+  if (!regroupings_.contains(application)) note_dismissals();
   const Asking from_now{now + frame::YieldAsked::kPatience};
   Regrouping& regrouping = regroupings_.try_emplace(application, from_now).first->second;
   const std::set<WorkerId> at_work = WorkersAtWork(application, position, staying);
@@ -101,9 +111,7 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
                            application));
     return now;
   }
-  for (const Seat& seat : position.seats) {
-    if (std::ranges::count(workers, seat.worker) == 0) worker_timeout_.OnDismissed(now, seat.worker);
-  }
+  note_dismissals();
   for (const WorkerId newcomer : newcomers) worker_timeout_.OnJoined(now, newcomer);
   Regroup(application, std::move(workers));
   return now;
@@ -147,14 +155,19 @@ Instant Server::ListStayingWorkers(Instant now, const std::string& application, 
                                    std::vector<WorkerId>& staying) const {
   Instant witnessed = kLongAgo;
   bool has_successor = false;
+  size_t attached = 0;
+  Instant all_heard_until = kNever;
   for (const auto& [id, connection] : connections_) {
     if (connection->application != application || !(connection->attachment || connection->candidacy)) continue;
     witnessed = std::max(witnessed, connection->heard_before);
     has_successor = true;
+    if (!connection->attachment) continue;
+    ++attached;
+    all_heard_until = std::min(all_heard_until, connection->last_heard + worker_timeout_.At(now));
   }
-  if (!has_successor) {
+  if (!has_successor || (attached == position.seats.size() && now < all_heard_until)) {
     staying = position.workers();
-    return kNever;
+    return all_heard_until;
   }
 
   // A silence counts only if another worker was heard twice in its second half. Otherwise we were not reading.

@@ -527,6 +527,21 @@ TEST_F(Workers, OneWithNoAssociationNeedNotCommitAnAnswerThatItHasActedOn) {
   EXPECT_THAT(asker.Drain(), ElementsAre("deposed", StartsWith("resumed"), "answered 7 0 (seen?)"));
 }
 
+TEST_F(PlainWorker, OneWhoseSilenceHasAlmostChangedTheSharesIsGivenLonger) {
+  Application& starved = *workers.back().application;
+  const auto fall_silent = [&] {
+    starved.silent = true;
+    Run(WorkerTimeout::kLeast * 3 / 2);
+    starved.silent = false;
+    Run(20ms);
+  };
+  const uint64_t generation = workers.back().generation;
+  fall_silent();
+  Finish();
+  fall_silent();
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").generation, generation);
+}
+
 TEST_F(PlainWorker, AndTheOthersGoOnIfTheNewcomerLeavesAgain) {
   Counter& newcomer = Hire();
   Run();

@@ -21,6 +21,15 @@ inline void PrefetchLine(const void* address) {
   asm volatile("");
 }
 
+// The same, for a line that will be written. One that another core has would otherwise have to be asked for twice.
+inline void PrefetchForWriting(const void* address) {
+#ifdef __x86_64__
+  asm volatile("prefetchw (%0)" : : "r"(address));  // Every such processor takes it, which the compiler does not know.
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
 inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
 
 // Makes `bytes` longer, and returns where the new ones are.

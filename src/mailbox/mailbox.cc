@@ -287,11 +287,7 @@ void Mailbox::Enter(const Delivery& delivery) {
 }
 
 void Mailbox::Expect(const Delivery& delivery) const {
-  const auto expect = [&](const Received& received) {
-    if (const sctp::Tcb* const tcb = associations_->table().Find(received.association)) {
-      PrefetchLine(&tcb->unread);
-    }
-  };
+  const auto expect = [&](const Received& received) { associations_->ExpectRefund(received.association); };
   delivery.Visit(Overloaded{expect, [](const auto&) {}});
 }
 

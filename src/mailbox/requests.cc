@@ -17,10 +17,7 @@ using frame::Refusal;
 constexpr size_t kSendMemorySlack = 64 * kMiB;
 
 using Sending = std::optional<sctp::Store::Sending>;
-
-bool Takes(const Sending& sending, std::string_view application, const frame::Outgoing& outgoing) {
-  return sending && sending->open && sending->application == application && outgoing.stream < sending->streams;
-}
+using Taking = sctp::Store::Taking;
 
 Refusal NotInShare() { return {Fault::kMalformed, "a worker's request reaches beyond its share"}; }
 
@@ -171,14 +168,15 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   if (size == 0 || size > sctp::kMaxMessageSize) {
     return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
   }
-  const Sending sending = service_.associations.SendingOf(outgoing.association);
-  const bool taken = Takes(sending, application_, outgoing);
+  const Taking taking = service_.associations.TakingOf(outgoing.association, application_, outgoing.stream);
+  const Sending sending =
+      taking == Taking::kBeyondBuffer ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
   // Where workers relay, no one library knows all that is in a queue.
-  if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
+  if (sending && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
       !(mailbox_.position().generation > 0 && (relays_ || service_.store.FindTable(application_)))) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
-  if (IsSendMemoryFull(taken)) return Refusal{Fault::kOverrun, "the send memory is full"};
+  if (IsSendMemoryFull(taking != Taking::kNo)) return Refusal{Fault::kOverrun, "the send memory is full"};
   return {};
 }
 
@@ -202,7 +200,7 @@ void Requests::Queue(const frame::Outgoing& outgoing, Payload&& payload) {
   sctp::Send send{relays_ && !share_.Has(outgoing.association) ? sctp::RelayedNumber(share_.seat, last_) : last_,
                   outgoing.context,
                   {std::move(payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
-  if (Takes(service_.associations.SendingOf(outgoing.association), application_, outgoing)) {
+  if (service_.associations.TakingOf(outgoing.association, application_, outgoing.stream) != Taking::kNo) {
     service_.engine.Send(outgoing.association, std::move(send));
   } else {
     ++counters_.sends_returned;

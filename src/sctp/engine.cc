@@ -107,15 +107,12 @@ void Engine::AbortInDoubt(AssociationId id) {
 }
 
 bool Engine::has_narrow_windows() const {
-  return absl::c_any_of(parts_->association_table.shards(),
-                        [](const auto& shard) { return shard->context().narrow_windows > 0; });
+  return !deals() && absl::c_any_of(parts_->association_table.shards(),
+                                    [](const auto& shard) { return shard->context().narrow_windows > 0; });
 }
 
 void Engine::OnWindowOpened(AssociationId id) {
-  if (!has_narrow_windows()) return;
-  // One that has not been resumed yet will tell its window when it is.
-  const Association* const association = parts_->association_table.Find(id);
-  if (association && association->window_update_due()) parts_->association_table.Attend(association->tcb());
+  if (!deals()) parts_->association_table.OnWindowOpened(id);
 }
 
 Instant Engine::Flush(Instant now, Duration linger) {

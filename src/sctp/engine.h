@@ -47,14 +47,15 @@ class Engine {
   void Abort(AssociationId id);
   void AbortInDoubt(AssociationId id);  // Its application says that it knows of more than the store holds.
   void OnWindowOpened(AssociationId id);
-  bool has_narrow_windows() const;  // Otherwise that call does nothing.
+  bool has_narrow_windows() const;  // Otherwise that call does nothing. Shards that are dealt refunds need none.
 
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
   // An association's output waits for `linger`, so that more of it shares a packet.
   Instant Flush(Instant now, Duration linger = {});
 
-  // While it deals, OnPacket and Send only leave their work with the shards, which do it side by side in the next Flush
-  // or Settle. Until then the store does not show it. A turn must not end before one of those.
+  // While it deals, OnPacket, Send and the store's RefundUnread only leave their work with the shards, which do it side
+  // by side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of
+  // those.
   void SetDealing(bool deals);
   bool deals() const;  // never with one shard
   bool has_dealt() const;

@@ -141,6 +141,7 @@ class Machine final : node::Environment {
       for (size_t i = 0; i < count; ++i) {
         batch[i] = from_peers[at + i];
         batch[i].checksum_verified = true;  // by the host's packet threads
+        batch[i].lasts = true;
       }
       node_.OnPackets(now, std::span(batch).first(count));
     }

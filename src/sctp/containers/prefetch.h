@@ -37,4 +37,18 @@ class LookAhead {
   PrefetchLine(bytes + size - 1);
 }
 
+// For a list that another thread reads, and whose memory is used again: that thread's cache has what lies ahead.
+template <typename T>
+void PushForOtherThread(std::vector<T>& list, std::type_identity_t<T> element) {
+  constexpr size_t kAhead = 16 * kCacheLine;
+  list.push_back(std::move(element));
+  const auto end = reinterpret_cast<uintptr_t>(list.data() + list.size());
+  for (size_t at = 0; at < sizeof(T); at += kCacheLine) PrefetchForWriting(reinterpret_cast<void*>(end + kAhead + at));
+}
+
+// For the thread that reads it.
+void PrefetchAll(const auto& list) {
+  if (!list.empty()) PrefetchMembers(list.data(), list.data() + list.size());
+}
+
 }  // namespace hitless::sctp

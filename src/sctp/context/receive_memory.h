@@ -87,6 +87,7 @@ class ReceiveMemory {
     bool defaulted = false;
   };
   Laggard FindLaggard(Instant now);
+  bool has_borrowers() const { return !borrowers_.empty(); }  // with those that wait
   bool has_queue() const { return !turns_.empty(); }
 
  private:

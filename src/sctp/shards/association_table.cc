@@ -28,7 +28,7 @@ std::string Explain(const Ending& ending) {
 }  // namespace
 
 AssociationTable::AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed)
-    : common_(common), host_(outlets.host), on_closed_(std::move(on_closed)) {
+    : common_(common), store_(outlets.store), host_(outlets.host), on_closed_(std::move(on_closed)) {
   Shard::Owner& owner = *this;
   for (size_t index = 0; index < outlets.shards(); ++index)
     shards_.push_back(std::make_unique<Shard>(common, outlets, index, owner));
@@ -94,7 +94,7 @@ void AssociationTable::ExpectSends(std::span<const AssociationId> ids) const {
   const TcbTable& table = common_.store.table();
   for (const AssociationId id : ids) table.ExpectId(id);
   for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = table.Find(id)) tcb->PrefetchForSend();
+    if (const Tcb* const tcb = table.Find(id)) tcb->PrefetchForTaking();
   }
   if (deals_) return;
   for (size_t index = 0; index < shards_.size(); ++index) {

@@ -11,6 +11,7 @@ namespace hitless::sctp {
 class AssociationTable final : private Shard::Owner {
  public:
   AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed);
+  ~AssociationTable() override;
 
   // For all that belongs to no living association. It is the first shard's.
   Context& context() const { return shards_.front()->context(); }
@@ -27,6 +28,7 @@ class AssociationTable final : private Shard::Owner {
   void OnPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnPacket(tcb, incoming); }
   void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnRestOfPacket(tcb, incoming); }
   void Send(AssociationId id, sctp::Send send);
+  void OnWindowOpened(AssociationId id) { ShardFor(id).OnWindowOpened(id); }
   void OnCookieAcknowledged(const Tcb& tcb) { ShardFor(tcb.id).OnCookieAcknowledged(tcb); }
   const Association* Find(AssociationId id) const { return ShardFor(id).Find(id); }
   // Ends an association, up or not, to which nothing has been dealt. The TCB is gone afterwards.
@@ -53,7 +55,7 @@ class AssociationTable final : private Shard::Owner {
 
  private:
   struct Dealt {
-    size_t count = 0;  // of packets and sends
+    size_t count = 0;  // of packets, sends and refunds
     size_t packet_bytes = 0;
     std::bitset<32768> ids;  // by their low bits
   };
@@ -68,6 +70,7 @@ class AssociationTable final : private Shard::Owner {
   void RunForked(std::optional<Duration> linger);
 
   Common& common_;
+  Store& store_;
   ShardHost* const host_;
   std::function<void(AssociationId)> on_closed_;
   std::vector<std::unique_ptr<Shard>> shards_;

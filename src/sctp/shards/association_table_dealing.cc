@@ -39,16 +39,27 @@ std::optional<Duration> PriceToDeal(const Tcb& tcb, const wire::Chunks& chunks) 
 
 }  // namespace
 
+AssociationTable::~AssociationTable() {
+  if (deals_) store_.DeferRefunds(nullptr);
+}
+
 void AssociationTable::SetDealing(bool deals) {
-  if (!deals) Settle();
-  deals_ = deals && shards_.size() > 1;
+  if (deals == deals_ || shards_.size() == 1) return;
+  Settle();
+  deals_ = deals;
+  if (!deals) return store_.DeferRefunds(nullptr);
+  store_.DeferRefunds([this](AssociationId id, size_t bytes) {
+    ++dealt_.count;
+    ShardFor(id).DealRefund(id, bytes);
+  });
 }
 
 bool AssociationTable::Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming) {
   if (tcb.account->held_bytes > kMostHeldToDeal && tcb.held.bytes() > kMostHeldToDeal) return false;
   const std::optional<Duration> price = PriceToDeal(tcb, incoming.chunks);
   if (!price || datagram.packet.size() > UINT16_MAX) return false;
-  context().work += *price + std::exchange(tcb.account->unpaid_work, {});
+  context().work += *price;
+  if (tcb.account->unpaid_work > 0s) context().work += std::exchange(tcb.account->unpaid_work, {});
   DealTo(tcb.id).Deal(tcb, datagram, incoming.arrival, *price);
   dealt_.packet_bytes += datagram.packet.size();
   if (dealt_.packet_bytes + UINT16_MAX > Shard::kMostBytesDealt) Settle();

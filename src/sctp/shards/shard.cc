@@ -101,6 +101,12 @@ void Shard::Send(const Tcb& tcb, sctp::Send send) {
   Wake(tcb);
 }
 
+// One that has not been resumed yet will tell its window when it is.
+void Shard::OnWindowOpened(AssociationId id) {
+  const Association* const association = context_.narrow_windows > 0 ? Find(id) : nullptr;
+  if (association && association->window_update_due()) Attend(association->tcb(), Association::Wakening::kByTraffic);
+}
+
 const Association* Shard::Find(AssociationId id) const {
   const Entry* const entry = entries_.Find(id);
   return entry ? &entry->association : nullptr;
@@ -113,6 +119,7 @@ void Shard::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
     table.ExpectId(tcb->id);
     if (!context_.is_forked()) table.ExpectTouch(*tcb);
     tcb->outbound.PrefetchEnds();
+    PrefetchLine(tcb->account.account.get());
   }
   LookAhead<const Entry> entries;
   for (const Tcb* tcb : tcbs) {
@@ -130,7 +137,7 @@ void Shard::ExpectSends(std::span<const AssociationId> ids) const {
   }
   LookAhead<const Tcb> tcbs;
   for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForSend();
+    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
     PrefetchLine(entries_.Find(id));
   }
   for (const Tcb* tcb : tcbs) {
@@ -151,7 +158,10 @@ void Shard::ExpectQueued() const {
     if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
     if (const Tcb* const tcb = table.Find(queue_[i].id)) tcb->PrefetchForPacket();
   }
-  for (const Entry* entry : entries) entry->association.sender().PrefetchQueues();
+  for (const Entry* entry : entries) {
+    entry->association.sender().PrefetchQueues();
+    PrefetchLine(entry->association.tcb().account.account.get());
+  }
   for (const Entry* entry : entries) entry->association.sender().PrefetchUnsent();
 }
 

@@ -38,6 +38,7 @@ class alignas(kCacheLine) Shard {
   void OnRestOfPacket(const Tcb& tcb, const Incoming& incoming);
   void OnCookieAcknowledged(const Tcb& tcb) { CookieAckTurnOf(tcb) = context_.sink.MarkTurn(); }
   void Send(const Tcb& tcb, sctp::Send send);
+  void OnWindowOpened(AssociationId id);
   const Association* Find(AssociationId id) const;
   void Erase(AssociationId id) { entries_.Erase(id); }
   void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
@@ -50,6 +51,7 @@ class alignas(kCacheLine) Shard {
   // shard_forked.cc. The peer has been charged `paid` for the packet's work, and will owe the rest.
   void Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid);
   void Deal(AssociationId id, sctp::Send send);
+  void DealRefund(AssociationId id, size_t bytes) { PushForOtherThread(dealt_refunds_, {id, bytes}); }
   // In packets, sends and associations to flush; it counts only so far.
   size_t CountWork(std::optional<Duration> linger, size_t most) const;
   void Fork() { context_.part = &output_.Fork(); }
@@ -61,7 +63,8 @@ class alignas(kCacheLine) Shard {
 
  private:
   struct Entry {
-    Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
+    Entry(Context& context, const Tcb& tcb)
+        : began_in_doubt(tcb.doubts_inbound()), timer(tcb.id.value), association(context, tcb) {}
 
     void Prefetch() const {
       PrefetchLine(this);
@@ -69,6 +72,7 @@ class alignas(kCacheLine) Shard {
     }
 
     bool queued = false;
+    const bool began_in_doubt;
     Instant sack_listed_for = kNever;  // in `delayed_sacks_`
     TimerWheel::Timer timer;
     Association association;
@@ -106,6 +110,7 @@ class alignas(kCacheLine) Shard {
   void Schedule(Entry& entry, bool lingering);
 
   bool NeedsLoop(const Tcb& tcb) const;
+  void TakeDealtRefunds();
   void TakeDealtSends();
   void TakeDealtPackets();
   void Take(const DealtPacket& packet);
@@ -129,6 +134,7 @@ class alignas(kCacheLine) Shard {
   // side.
   std::vector<GateMark> cookie_ack_turns_ = std::vector<GateMark>(4096);
 
+  alignas(kCacheLine) std::vector<std::pair<AssociationId, size_t>> dealt_refunds_;
   std::vector<AssociationId> dealt_ids_;  // one for each of the sends
   std::vector<sctp::Send> dealt_sends_;
   std::vector<DealtPacket> dealt_packets_;

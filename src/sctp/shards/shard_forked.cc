@@ -12,12 +12,12 @@ void Shard::Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Dura
     Append(dealt_bytes_, bytes);
     bytes = ByteView(dealt_bytes_).last(bytes.size());
   }
-  dealt_packets_.push_back({&tcb, datagram.route, arrival, bytes, paid});
+  PushForOtherThread(dealt_packets_, {&tcb, datagram.route, arrival, bytes, paid});
 }
 
 void Shard::Deal(AssociationId id, sctp::Send send) {
-  dealt_ids_.push_back(id);
-  dealt_sends_.push_back(std::move(send));
+  PushForOtherThread(dealt_ids_, id);
+  PushForOtherThread(dealt_sends_, std::move(send));
 }
 
 size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
@@ -27,6 +27,11 @@ size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
 
 // The sends go first. They have been accepted, and a packet may end their association.
 void Shard::Work(std::optional<Duration> linger) {
+  PrefetchAll(dealt_refunds_);
+  PrefetchAll(dealt_ids_);
+  PrefetchAll(dealt_sends_);
+  PrefetchAll(dealt_packets_);
+  TakeDealtRefunds();
   TakeDealtSends();
   TakeDealtPackets();
   if (linger) Flush(*linger);
@@ -40,6 +45,7 @@ void Shard::Join() {
 
 void Shard::DoReferred() {
   context_.referrals.Run([this](AssociationId id) { return context_.store.table().Find(id) != nullptr; });
+  dealt_refunds_.clear();
   dealt_ids_.clear();
   dealt_sends_.clear();
   dealt_packets_.clear();
@@ -48,8 +54,21 @@ void Shard::DoReferred() {
 
 bool Shard::NeedsLoop(const Tcb& tcb) const {
   const Entry* const entry = entries_.Find(tcb.id);
-  const bool is_tied = entry ? entry->association.is_tied_to_others() : tcb.doubts_inbound();
+  const bool may_be_tied = entry && (entry->began_in_doubt || context_.common.memory.has_borrowers());
+  const bool is_tied = entry ? may_be_tied && entry->association.is_tied_to_others() : tcb.doubts_inbound();
   return is_tied || tcb.probation.outbound || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
+}
+
+void Shard::TakeDealtRefunds() {
+  const TcbTable& table = context_.store.table();
+  for (const auto& [id, bytes] : dealt_refunds_) table.ExpectId(id);
+  for (const auto& [id, bytes] : dealt_refunds_) {
+    if (const Tcb* const tcb = table.Find(id)) PrefetchLine(&tcb->unread);
+  }
+  for (const auto& [id, bytes] : dealt_refunds_) {
+    output_.Refund(id, bytes);
+    OnWindowOpened(id);
+  }
 }
 
 void Shard::TakeDealtSends() {

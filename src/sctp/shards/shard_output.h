@@ -28,6 +28,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   // The first two are for the loop.
   StorePart& Fork();
   void Join();
+  void Refund(AssociationId id, size_t bytes) { outlets_.store.Refund(id, bytes, &part_); }
   bool IsAwaitedBySnapshot(const Tcb& tcb) const { return outlets_.host->IsAwaitedBySnapshot(tcb); }
 
   void Record(const Fact& fact) override;

@@ -91,7 +91,7 @@ void PeerAccounts::RefundBequest(AssociationId closed, size_t bytes) {
 }
 
 // A snapshot may have restated a delivery before the association that it came from, and then it was never charged.
-void PeerAccounts::Refund(Unread& part, PeerAccount& account, size_t bytes) {
+void PeerAccounts::Refund(Unread& part, PeerUsage& account, size_t bytes) {
   const Unread refund = bytes >= part.bytes ? part : Unread{bytes, std::min<size_t>(part.messages, 1)};
   for (Unread* unread : {&part, &account.unread}) {
     unread->bytes -= refund.bytes;

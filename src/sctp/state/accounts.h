@@ -86,10 +86,10 @@ struct Unread {
 
 // What all of one peer's associations hold, and have done.
 struct PeerUsage {
+  Duration unpaid_work{};  // of packets that were dealt to a shard, beyond what they seemed to need
   size_t held_bytes = 0;
   Unread unread;
   PeerCounters counters;
-  Duration unpaid_work{};  // of packets that were dealt to a shard, beyond what they seemed to need
 
   void operator+=(const PeerUsage& more);
 };
@@ -137,7 +137,7 @@ class PeerAccounts {
   void RefundBequest(AssociationId closed, size_t bytes);
 
   // Takes one message of `bytes` off `part`, and off the account that it is part of.
-  static void Refund(Unread& part, PeerAccount& account, size_t bytes);
+  static void Refund(Unread& part, PeerUsage& account, size_t bytes);
 
  private:
   struct Bequest {

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <functional>
+
 #include "sctp/state/facts.h"
 #include "sctp/state/orphans.h"
 #include "sctp/state/store_part.h"
@@ -39,7 +41,11 @@ class Store {
 
   // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
-  void RefundUnread(AssociationId id, size_t bytes);
+  void RefundUnread(AssociationId id, size_t bytes) { defer_refund_ ? defer_refund_(id, bytes) : Refund(id, bytes); }
+  void ExpectRefund(AssociationId id) const;
+  // While it is set, `defer` gets each refund, and must see to it that Refund follows in the same turn.
+  void DeferRefunds(std::function<void(AssociationId, size_t)> defer) { defer_refund_ = std::move(defer); }
+  void Refund(AssociationId id, size_t bytes, StorePart* part = nullptr);
   // For a copy that is being taken apart, in which only the total still matters.
   void DisownUnread(size_t bytes) { totals_.unread_bytes -= bytes; }
 
@@ -53,6 +59,15 @@ class Store {
     RequestNumber last_queued;
     RequestNumber last_confirmed;
   };
+
+  // Whether an association takes such a send. It reads less than SendingOf, and nothing that each message changes.
+  enum class Taking : uint8_t { kNo, kYes, kBeyondBuffer };
+  Taking TakingOf(AssociationId id, std::string_view application, uint16_t stream) const {
+    const Tcb* const tcb = table_.Find(id);
+    if (!tcb || tcb->state != State::kEstablished || tcb->application != application || stream >= tcb->outbound_streams)
+      return Taking::kNo;
+    return tcb->has_full_send_buffer ? Taking::kBeyondBuffer : Taking::kYes;
+  }
 
   // These three know only associations that the user has been told are up.
   std::optional<Sending> SendingOf(AssociationId id) const;
@@ -130,13 +145,14 @@ class Store {
   bool ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part = nullptr);
   void Tell(const Tcb& tcb, auto event, StorePart* part) {
     if (!part) return Tell(tcb.application, tcb.id, std::move(event));
-    part->events_.push_back({part->totals_.PlaceOf(tcb.application), tcb.id, std::move(event)});
+    PushForOtherThread(part->events_, {part->totals_.PlaceOf(tcb.application), tcb.id, std::move(event)});
   }
   void Tell(const std::string& application, AssociationId id, StorePart::Received&& event);
   void Tell(const std::string& application, AssociationId id, StorePart::Confirmed event);
   void Tell(const std::string& application, AssociationId id, StorePart::PathChanged event);
 
   User& user_;
+  std::function<void(AssociationId, size_t)> defer_refund_;
   Secret secret_{};
   AssociationId next_id_;
   AssociationId first_since_wal_;
@@ -149,7 +165,7 @@ class Store {
   StandingOrders orders_;
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
-  Totals totals_;
+  alignas(kCacheLine) Totals totals_;
   size_t charged_ahead_ = 0;  // of the messages that Join has yet to hand over
   size_t queues_lacking_ = 0;
 };

@@ -24,19 +24,30 @@ void AddUnread(Tcb& tcb, PeerUsage& peer, size_t bytes) {
 }  // namespace
 
 void Store::Join(StorePart& part) {
+  PrefetchAll(part.peers_);
+  PrefetchAll(part.touched_);
+  for (const StorePart::Event& event : part.events_) PrefetchForWriting(&event);
+  for (const auto& [account, usage] : part.peers_) PrefetchForWriting(account);
+  for (const StorePart::Event& event : part.events_) {
+    if (const auto* const received = std::get_if<StorePart::Received>(&event.what))
+      received->message.payload.Prefetch();
+  }
+
   for (const auto& [account, usage] : part.peers_) *account += usage;
-  part.peers_.erase(part.peers_.begin(), part.peers_.end());  // This keeps its memory.
+  part.peers_.clear();
   for (const size_t place : part.touched_) table_.TouchAt(place);
   part.touched_.clear();
 
   Totals& added = part.totals_;
-  charged_ahead_ = std::exchange(added.unread_bytes, 0);
-  totals_.unread_bytes += charged_ahead_;
+  totals_.unread_bytes += std::exchange(added.unread_bytes, 0);
   totals_.held_bytes += std::exchange(added.held_bytes, 0);
   totals_.outbound_bytes += std::exchange(added.outbound_bytes, 0);
   for (auto& [name, outbound_bytes] : added.applications)
     totals_.applications[totals_.PlaceOf(name)].outbound_bytes += std::exchange(outbound_bytes, 0);
 
+  for (const auto& [id, bytes] : std::exchange(part.refunds_of_closed_, {})) Refund(id, bytes);
+
+  charged_ahead_ = std::exchange(part.received_bytes_, 0);
   for (StorePart::Event& event : part.events_) {
     const std::string& application = added.applications[event.application].name;
     std::visit([&](auto& what) { Tell(application, event.id, std::move(what)); }, event.what);
@@ -60,7 +71,7 @@ void Store::Tell(const std::string& application, AssociationId id, StorePart::Pa
 Tcb* Store::TouchIfUp(AssociationId id, StorePart* part) {
   Tcb* const tcb = table_.Find(id);
   if (!tcb || !tcb->is_up()) return nullptr;
-  part ? part->touched_.push_back(TcbTable::PlaceOf(*tcb)) : table_.TouchAt(TcbTable::PlaceOf(*tcb));
+  part ? PushForOtherThread(part->touched_, TcbTable::PlaceOf(*tcb)) : table_.TouchAt(TcbTable::PlaceOf(*tcb));
   return tcb;
 }
 
@@ -74,6 +85,7 @@ void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
   peer.counters.bytes_received += message.payload.size();
   if (part) {  // The next SACK may be made before the user hears of the message, and must not offer its room.
     part->totals_.unread_bytes += Charge(message.payload.size());
+    part->received_bytes_ += Charge(message.payload.size());
     AddUnread(tcb, peer, Charge(message.payload.size()));
   }
   Tell(tcb, StorePart::Received{std::move(message), tsns}, part);
@@ -139,6 +151,8 @@ bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
     Totals& totals = TotalsIn(part);
     totals.outbound_bytes += added;
     totals.applications[totals.PlaceOf(tcb->application)].outbound_bytes += added;
+    const bool is_full = tcb->outbound.bytes() >= tcb->send_buffer;
+    if (tcb->has_full_send_buffer != is_full) tcb->has_full_send_buffer = is_full;
   }
   return fits;
 }
@@ -215,11 +229,16 @@ void Store::ChargeUnread(AssociationId id, size_t bytes) {
   if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, *tcb->account.account, bytes);
 }
 
-void Store::RefundUnread(AssociationId id, size_t bytes) {
-  HITLESS_ASSERT(bytes <= totals_.unread_bytes);
-  totals_.unread_bytes -= bytes;
+void Store::ExpectRefund(AssociationId id) const {
+  if (const Tcb* const tcb = defer_refund_ ? nullptr : table_.Find(id)) PrefetchLine(&tcb->unread);
+}
+
+void Store::Refund(AssociationId id, size_t bytes, StorePart* part) {
   Tcb* const tcb = table_.Find(id);
-  tcb ? PeerAccounts::Refund(tcb->unread, *tcb->account.account, bytes) : accounts_.RefundBequest(id, bytes);
+  if (!tcb && part) return part->refunds_of_closed_.push_back({id, bytes});
+  HITLESS_ASSERT(bytes <= totals_.unread_bytes);
+  TotalsIn(part).unread_bytes -= bytes;
+  tcb ? PeerAccounts::Refund(tcb->unread, UsageOf(*tcb, part), bytes) : accounts_.RefundBequest(id, bytes);
 }
 
 }  // namespace hitless::sctp

@@ -34,7 +34,15 @@ class Totals {
 // All that some facts do beyond their own associations, kept for Store::Join. Sizes are differences here, and may wrap.
 class StorePart {
  public:
-  PeerUsage& UsageOf(const Tcb& tcb) { return peers_[tcb.account.account.get()]; }
+  PeerUsage& UsageOf(const Tcb& tcb) {
+    PeerAccount* const account = tcb.account.account.get();
+    uint32_t& place = places_[absl::HashOf(account) % places_.size()];
+    if (place >= peers_.size() || peers_[place].first != account) {
+      place = peers_.size();
+      peers_.emplace_back(account, PeerUsage{});
+    }
+    return peers_[place].second;
+  }
 
  private:
   friend class Store;
@@ -58,9 +66,12 @@ class StorePart {
   };
 
   Totals totals_;
-  absl::flat_hash_map<PeerAccount*, PeerUsage> peers_;
-  std::vector<size_t> touched_;  // places in the TcbTable
+  std::vector<std::pair<PeerAccount*, PeerUsage>> peers_;       // A peer may be here more than once.
+  std::vector<uint32_t> places_ = std::vector<uint32_t>(4096);  // where there it may be, by its hash
+  std::vector<size_t> touched_;                                 // places in the TcbTable
   std::vector<Event> events_;
+  size_t received_bytes_ = 0;  // by those events
+  std::vector<std::pair<AssociationId, size_t>> refunds_of_closed_;
 };
 
 }  // namespace hitless::sctp

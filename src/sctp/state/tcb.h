@@ -54,6 +54,7 @@ struct Image {
 struct Tcb : Control {
   explicit Tcb(const Image& image)
       : Control(image.control),
+        outbound_streams(static_cast<uint16_t>(image.outbound.next_ssn.size())),
         probation(image.probation),
         inbound(image.inbound),
         outbound(image.outbound, max_fragment_size()) {}
@@ -69,24 +70,22 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for the fields that are read to apply a fact, to accept a send, and to deal or take a packet.
+  // These ask the cache for what it takes to accept a send, to deal a packet, to apply a fact and to take a packet.
+  void PrefetchForTaking() const { PrefetchMembers(&state, &held); }
+  void PrefetchForDealing() const { PrefetchMembers(&identity, &held); }
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
-  void PrefetchForSend() const {
-    PrefetchLine(&group.send_buffer);
-    PrefetchForFact();
-  }
-  void PrefetchForDealing() const {
-    PrefetchMembers(&identity, &application);
-    PrefetchLine(&account);
-  }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 
+  // The loop reads the first four for every message, and a shard writes the last four. So `held` keeps them apart.
+  AccountTie account;
+  uint32_t send_buffer = group.send_buffer;
+  uint16_t outbound_streams;
+  bool has_full_send_buffer = false;
+  ReassemblyQueue held;
   Probation probation;
   InboundPosition inbound;
   SendQueue outbound;
   Unread unread;
-  AccountTie account;
-  ReassemblyQueue held;
 };
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.

@@ -23,7 +23,7 @@ namespace hitless::host {
 namespace {
 
 constexpr int kMaxIoThreads = 16;
-constexpr unsigned kMostShardsByDefault = 1;
+constexpr unsigned kMostShardsByDefault = 4;  // With more, the loop's own work is nearly all that is left.
 constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
 
 unsigned CountCores() {

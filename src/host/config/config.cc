@@ -24,7 +24,7 @@ namespace {
 
 constexpr int kMaxIoThreads = 16;
 constexpr unsigned kMostShardsByDefault = 4;  // With more, the loop's own work is nearly all that is left.
-constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
+constexpr Duration kRouteConvergence = 1s;    // from a change of our announcements until the routers follow it
 
 unsigned CountCores() {
   cpu_set_t cores;

@@ -13,9 +13,11 @@ void Inbox::OnUp(const std::string& application, const AssociationInfo& info) {
 }
 
 void Inbox::OnMessage(const std::string&, AssociationId id, Message message, Extent) {
-  if (!reading) {
+  store->ChargeUnread(id, Charge(message.payload.size()));
+  if (reading) {
+    store->Refund(id, Charge(message.payload.size()));
+  } else {
     unread[id] += Charge(message.payload.size());
-    store->ChargeUnread(id, Charge(message.payload.size()));
   }
   messages.push_back(std::move(message));
 }
@@ -55,9 +57,15 @@ void Replica::Record(const Fact& fact) {
   HITLESS_ASSERT(decoded && store.Apply(*decoded));
 }
 
-Gateway::Gateway(Config initial_config, uint64_t seed) : config(std::move(initial_config)), generator_(seed) {
+Gateway::Gateway(Config initial_config, uint64_t seed, size_t shards)
+    : config(std::move(initial_config)), shards_(shards), generator_(seed) {
   Record(BeginLineage(*this));
   StartEngine({});
+}
+
+size_t Gateway::DefaultShards() {
+  const char* const shards = std::getenv("HITLESS_TEST_SHARDS");
+  return shards ? std::stoul(shards) : 1;
 }
 
 void Gateway::StartEngine(const Startup& startup) {
@@ -66,7 +74,9 @@ void Gateway::StartEngine(const Startup& startup) {
   PacketSink& sink = *this;
   Random& random = *this;
   EventLog& log = *this;
-  engine_.emplace(config, epoch_, primary_->store, recorder, sink, random, log, counters, now_, startup);
+  engine_.emplace(config, epoch_, primary_->store, recorder, sink, random, log, counters, now_, startup,
+                  static_cast<ShardHost*>(this));
+  engine_->SetDealing(true);
   deadline_ = now_;
 }
 
@@ -74,6 +84,15 @@ void Gateway::Record(const Fact& fact) {
   if (before_fact) before_fact(fact);
   standby_->Record(fact);
   HITLESS_ASSERT(primary_->store.Apply(fact));
+}
+
+void Gateway::Join(size_t, const SharedBytes& facts) {
+  const Bytes flat = facts.Flat();
+  for (ByteView rest = flat; const auto raw = TakeRecord(rest);) {
+    const Fact fact = DecodeRecord<Fact>(*raw).value();
+    if (before_fact) before_fact(fact);
+    standby_->Record(fact);
+  }
 }
 
 void Gateway::Send(const Datagram& datagram) {
@@ -118,6 +137,7 @@ void Gateway::Advance(Duration duration) {
 }
 
 void Gateway::HandOver(const Startup& startup) {
+  engine_->Settle();
   HITLESS_ASSERT(primary_->store == standby_->store);
   config.side = Other(config.side);
   now_ += config.side == Side::kB ? -40min : 100min;
@@ -140,6 +160,7 @@ void Gateway::Promote(const Startup& startup) {
 }
 
 void Gateway::ResumeFromWal(const Startup& startup) {
+  engine_->Settle();
   standby_->store.PutOnProbation();
   standby_->store.SkipForgottenIds(*this);
   Promote(startup);

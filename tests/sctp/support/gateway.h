@@ -69,9 +69,11 @@ struct SentPacket {
 };
 
 // A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.
-class Gateway : Recorder, PacketSink, Random, EventLog {
+// If HITLESS_TEST_SHARDS is set, the engine has so many shards, and forks them in every turn.
+class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
  public:
-  explicit Gateway(Config initial_config, uint64_t seed = 1);
+  explicit Gateway(Config initial_config, uint64_t seed = 1, size_t shards = DefaultShards());
+  static size_t DefaultShards();
 
   Evidence Receive(const Route& route, ByteView packet, Arrival arrival = Arrival::kDirect);
   void Send(AssociationId id, Message message);
@@ -103,6 +105,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   Counters counters;
   Duration linger{};
   GateMark turn;  // what the engine is told of the present one
+  AssociationId awaited_by_snapshot;
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
@@ -119,9 +122,17 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
     before_event();
     events.emplace_back(event);
   }
+  size_t shards() const override { return shards_; }
+  void Run(bool, absl::FunctionRef<void(size_t)> step) override {
+    for (size_t left = shards_; left > 0; --left) step(left - 1);
+  }
+  PacketSink& SinkOf(size_t) override { return *this; }
+  bool IsAwaitedBySnapshot(const Tcb& tcb) const override { return tcb.id == awaited_by_snapshot; }
+  void Join(size_t, const SharedBytes& facts) override;
   void Promote(const Startup& startup);
   void StartEngine(const Startup& startup);
 
+  const size_t shards_;
   std::mt19937_64 generator_;
   Instant now_{1h};
   Instant deadline_ = now_;

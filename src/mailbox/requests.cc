@@ -170,7 +170,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   }
   const Taking taking = service_.associations.TakingOf(outgoing.association, application_, outgoing.stream);
   const Sending sending =
-      taking == Taking::kBeyondBuffer ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
+      taking == Taking::kMayBeFull ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
   // Where workers relay, no one library knows all that is in a queue.
   if (sending && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
       !(mailbox_.position().generation > 0 && (relays_ || service_.store.FindTable(application_)))) {

@@ -33,6 +33,7 @@ const char* Explain(pair::Reason reason) {
 }  // namespace
 
 void Node::ChangeRole(Role former) {
+  if (primary()) primary()->engine().SetDealing(false);
   const Instant now = context_.watch.now();
   if (role() != former) AnnounceRole(former);
   const Side standbys = role() == Role::kPrimary ? Other(context_.config.pair.side) : context_.config.pair.side;

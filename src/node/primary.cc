@@ -160,6 +160,7 @@ Instant Primary::FlushEngine() {
   engine_->OnInputWait(context_.watch.now(), InputWait(), context_.load.bottleneck() != Bottleneck::kProcessor);
   engine_->SetDealing(shards_.ShouldFork());
   const Pace& pace = context_.load.pace();
+  dealt_request_bytes_ = 0;
   const bool is_long_shut = gate_.shut_for(context_.watch.now()) >= kLongShut;
   if (is_long_shut || !pace.runs_engine) engine_->Settle();
   if (is_long_shut) return context_.watch.now() + kLongShut / 100;
@@ -167,7 +168,10 @@ Instant Primary::FlushEngine() {
   overload_.Note(context_.watch.awake(), holds_back ? std::optional(context_.load.bottleneck()) : std::nullopt,
                  context_.environment);
   engine_->ExtendSackDelay(pace.extra_sack_delay);
-  return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
+  if (!pace.runs_engine) return kNever;
+  if (engine_->deals() && !engine_->has_dealt() && context_.watch.now() < shards_.next_flush())
+    return shards_.next_flush();
+  return engine_->Flush(context_.watch.now(), pace.linger);
 }
 
 Instant Primary::EndTurn() {
@@ -285,13 +289,14 @@ Duration Primary::InputWait() const {
   return for_link + std::max(ingress_->PacketsWait(), context_.load.work_wait());
 }
 
+// What has been dealt to the shards is not in the log yet, but will be in this turn's batch.
 void Primary::ReportLoad() {
-  context_.load.OnCommitLoad(
-      {.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(mate_->backlog()),
-       .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
-       .link_full = durability_.mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog()),
-       .wal_bytes = durability_.unsynced_bytes(),
-       .gate_bytes = gate_.bytes()});
+  const size_t backlog = mate_ ? mate_->backlog() + dealt_request_bytes_ + engine_->dealt_packet_bytes() : 0;
+  context_.load.OnCommitLoad({.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(backlog),
+                              .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(backlog),
+                              .link_full = durability_.mate_gates() && mate_->back_pressure().HoldsPackets(backlog),
+                              .wal_bytes = durability_.unsynced_bytes(),
+                              .gate_bytes = gate_.bytes()});
 }
 
 }  // namespace hitless::node

@@ -37,6 +37,7 @@ class Primary final : private sctp::PacketSink {
   void OnRequestsRead(size_t bytes) {
     context_.load.OnRequestsRead(bytes);
     if (mate_) mate_->back_pressure().OnRequestsRead(bytes);
+    if (engine_->deals()) dealt_request_bytes_ += bytes;
     ReportLoad();
   }
   // Returns false for a message that breaks the protocol.
@@ -116,6 +117,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   OverloadLog overload_;
+  size_t dealt_request_bytes_ = 0;  // in this turn
   bool leased_ = false;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output

@@ -12,6 +12,7 @@ bool Shards::ShouldFork() const {
 }
 
 void Shards::Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) {
+  ran_at_ = context_.watch.now();
   if (is_worth_threads || context_.config.always_forks) return context_.environment.RunTogether(shards(), step);
   for (size_t shard = 0; shard < shards(); ++shard) step(shard);
 }

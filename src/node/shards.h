@@ -17,6 +17,9 @@ class Shards final : public sctp::ShardHost {
 
   // Whether the load is so heavy that the shards gain more than their threads cost.
   bool ShouldFork() const;
+  // Until then they are flushed only in a turn that brings them input. Otherwise what falls due would come in portions
+  // too small for threads, and be left to the loop.
+  Instant next_flush() const { return ran_at_ + 1ms; }
 
   size_t shards() const override { return sinks_.size(); }
   void Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) override;
@@ -51,6 +54,7 @@ class Shards final : public sctp::ShardHost {
   Context& context_;
   Log& log_;
   std::deque<Sink> sinks_;
+  Instant ran_at_ = kLongAgo;
 };
 
 }  // namespace hitless::node

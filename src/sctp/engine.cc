@@ -131,7 +131,12 @@ bool Engine::deals() const { return parts_->association_table.deals(); }
 
 bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
 
-void Engine::Settle() { parts_->association_table.Settle(); }
+size_t Engine::dealt_packet_bytes() const { return parts_->association_table.dealt_packet_bytes(); }
+
+void Engine::Settle() {
+  parts_->association_table.Settle();
+  for (const auto& shard : parts_->association_table.shards()) shard->HandInCounters();
+}
 
 void Engine::OnInputWait(Instant now, Duration wait, bool is_for_link) {
   parts_->common.throttle.OnWait(now, wait, is_for_link);

@@ -56,9 +56,11 @@ class Engine {
   // While it deals, OnPacket, Send and the store's RefundUnread only leave their work with the shards, which do it side
   // by side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of
   // those.
+  // And it must stop dealing before the store is used without it.
   void SetDealing(bool deals);
   bool deals() const;  // never with one shard
   bool has_dealt() const;
+  size_t dealt_packet_bytes() const;
   void Settle();
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.

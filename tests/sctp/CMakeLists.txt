@@ -11,6 +11,12 @@ target_include_directories(hostile_peers PRIVATE ../sim)
 target_link_libraries(hostile_peers PRIVATE sctp_test_support)
 add_test(NAME sctp.hostile_peers COMMAND hostile_peers 1 2000)
 
+# Both again with forked shards. Two cases expect one order among all associations, or work to be charged at once.
+add_test(NAME sctp.sharded COMMAND sctp_tests --gtest_brief=1
+         --gtest_filter=-*.KnownBug*:*.SweepIsPacedAndBeginsWithTheBusy:*.PacketBuysOneWalk*)
+add_test(NAME sctp.sharded_hostile_peers COMMAND hostile_peers 1 1000)
+set_tests_properties(sctp.sharded sctp.sharded_hostile_peers PROPERTIES ENVIRONMENT HITLESS_TEST_SHARDS=3)
+
 add_executable(engine_speed speed/engine_speed.cc)
 set_target_properties(engine_speed PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(engine_speed PRIVATE hitless_sctp)

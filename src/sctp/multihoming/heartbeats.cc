@@ -152,7 +152,8 @@ bool Heartbeats::RecordProof(const Path& path) {
   PeerAddresses addresses = tcb_.addresses;
   addresses.list[path.destination].confirmed = true;
   addresses.list[path.destination].reached_from |= 1 << path.local;
-  if (!context_.store.table().IsFree(tcb_.id, tcb_.identity, addresses)) return false;
+  if (!paths_.IsConfirmed(path) && !context_.exclusive().store.table().IsFree(tcb_.id, tcb_.identity, addresses))
+    return false;
   context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
   return true;
 }

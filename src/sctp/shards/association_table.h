@@ -11,7 +11,6 @@ namespace hitless::sctp {
 class AssociationTable final : private Shard::Owner {
  public:
   AssociationTable(Common& common, const Outlets& outlets, std::function<void(AssociationId)> on_closed);
-  ~AssociationTable() override;
 
   // For all that belongs to no living association. It is the first shard's.
   Context& context() const { return shards_.front()->context(); }
@@ -22,7 +21,7 @@ class AssociationTable final : private Shard::Owner {
   const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
   Association& Attend(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic) {
-    return ShardFor(tcb.id).Attend(tcb, wakening);
+    return ShardFor(tcb.id).Attend(tcb, MayHaveDealt(tcb.id) ? Association::Wakening::kByTraffic : wakening);
   }
   // These do the same, but a steady association may stay so. The second is for what follows a chunk of the handshake.
   void OnPacket(const Tcb& tcb, const Incoming& incoming) { ShardFor(tcb.id).OnPacket(tcb, incoming); }
@@ -50,6 +49,7 @@ class AssociationTable final : private Shard::Owner {
   bool Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming);
   bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
   bool has_dealt() const { return dealt_.count > 0; }
+  size_t dealt_packet_bytes() const { return dealt_.packet_bytes; }
   // Has the shards take all that has been dealt. Any association may end.
   void Settle();
 

@@ -39,10 +39,6 @@ std::optional<Duration> PriceToDeal(const Tcb& tcb, const wire::Chunks& chunks) 
 
 }  // namespace
 
-AssociationTable::~AssociationTable() {
-  if (deals_) store_.DeferRefunds(nullptr);
-}
-
 void AssociationTable::SetDealing(bool deals) {
   if (deals == deals_ || shards_.size() == 1) return;
   Settle();

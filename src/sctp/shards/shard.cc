@@ -226,7 +226,7 @@ void Shard::FlushOne(Entry& entry, bool lingering) {
 }
 
 Instant Shard::EndTurn(Duration linger) {
-  AddCounters(all_counters_, std::exchange(own_counters_, {}));
+  HandInCounters();
   // Those with more to send may overtake the associations that are lingering, but none that is overdue.
   output_wait_ = queue_.empty() ? 0s : std::max<Duration>(context_.now - queue_.front().since - linger, 0s);
   for (const AssociationId id : again_) {

@@ -46,6 +46,7 @@ class alignas(kCacheLine) Shard {
   void Flush(Duration linger);
   // When to be flushed again. It is for the loop, after each Flush.
   Instant EndTurn(Duration linger);
+  void HandInCounters() { AddCounters(all_counters_, std::exchange(own_counters_, {})); }
   Duration output_wait() const { return output_wait_; }
 
   // shard_forked.cc. The peer has been charged `paid` for the packet's work, and will owe the rest.

@@ -61,12 +61,12 @@ class Store {
   };
 
   // Whether an association takes such a send. It reads less than SendingOf, and nothing that each message changes.
-  enum class Taking : uint8_t { kNo, kYes, kBeyondBuffer };
+  enum class Taking : uint8_t { kNo, kYes, kMayBeFull };
   Taking TakingOf(AssociationId id, std::string_view application, uint16_t stream) const {
     const Tcb* const tcb = table_.Find(id);
     if (!tcb || tcb->state != State::kEstablished || tcb->application != application || stream >= tcb->outbound_streams)
       return Taking::kNo;
-    return tcb->has_full_send_buffer ? Taking::kBeyondBuffer : Taking::kYes;
+    return tcb->has_long_send_queue ? Taking::kMayBeFull : Taking::kYes;
   }
 
   // These three know only associations that the user has been told are up.

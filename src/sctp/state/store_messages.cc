@@ -151,8 +151,8 @@ bool Store::ChangeSendQueue(Tcb* tcb, auto&& change, StorePart* part) {
     Totals& totals = TotalsIn(part);
     totals.outbound_bytes += added;
     totals.applications[totals.PlaceOf(tcb->application)].outbound_bytes += added;
-    const bool is_full = tcb->outbound.bytes() >= tcb->send_buffer;
-    if (tcb->has_full_send_buffer != is_full) tcb->has_full_send_buffer = is_full;
+    const bool is_long = tcb->outbound.bytes() >> tcb->half_buffer_bits != 0;
+    if (tcb->has_long_send_queue != is_long) tcb->has_long_send_queue = is_long;
   }
   return fits;
 }

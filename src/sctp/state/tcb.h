@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "base/codec.h"
 #include "sctp/containers/prefetch.h"
 #include "sctp/state/accounts.h"
@@ -49,6 +51,12 @@ struct Image {
   }
 };
 
+// Where a TCB stands among its table's touches. That need not be the same in every copy of the state.
+struct TablePlace {
+  uint32_t value = 0;
+  friend bool operator==(TablePlace, TablePlace) { return true; }
+};
+
 // The transmission control block (RFC 9260, 14.2), less all that a successor can measure again: timers, round-trip
 // times, congestion windows and error counts.
 struct Tcb : Control {
@@ -76,11 +84,12 @@ struct Tcb : Control {
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 
-  // The loop reads the first four for every message, and a shard writes the last four. So `held` keeps them apart.
+  // The loop reads the first few for every message, and a shard writes the last four. So `held` keeps them apart.
   AccountTie account;
-  uint32_t send_buffer = group.send_buffer;
+  TablePlace place;
   uint16_t outbound_streams;
-  bool has_full_send_buffer = false;
+  uint8_t half_buffer_bits = std::bit_width(group.send_buffer / 2);
+  bool has_long_send_queue = false;  // Its size needs more bits than that.
   ReassemblyQueue held;
   Probation probation;
   InboundPosition inbound;

@@ -56,9 +56,10 @@ Tcb& TcbTable::Put(const Image& image) {
   Tcb* tcb = Find(image.control.id);
   if (tcb) {
     Unindex(*tcb);
-    *tcb = Tcb(image);
+    tcb->place = std::exchange(*tcb, Tcb(image)).place;
   } else {
-    tcb = &by_id_.Add(image.control.id, std::make_unique<Slot>(Slot{Tcb(image), touches_.size()}));
+    tcb = &by_id_.Add(image.control.id, std::make_unique<Tcb>(image));
+    tcb->place.value = touches_.size();
     touches_.push_back({0, tcb->id});
     ids_.insert(tcb->id);
   }
@@ -73,11 +74,11 @@ void TcbTable::SetAddresses(Tcb& tcb, const PeerAddresses& addresses) {
 }
 
 void TcbTable::Erase(AssociationId id) {
-  const Slot& slot = *by_id_.Find(id);
-  touches_[slot.place] = touches_.back();
-  by_id_.Find(touches_.back().id)->place = slot.place;
+  const Tcb& tcb = *by_id_.Find(id);
+  touches_[PlaceOf(tcb)] = touches_.back();
+  by_id_.Find(touches_.back().id)->place = tcb.place;
   touches_.pop_back();
-  Unindex(slot);
+  Unindex(tcb);
   ids_.erase(id);
   by_id_.Erase(id);
 }

@@ -65,15 +65,12 @@ class TcbTable {
   // Notes that the association is carrying traffic, so that a successor knows whom to attend to first.
   void Touch(AssociationId id) { TouchAt(PlaceOf(*Find(id))); }
   void TouchAt(size_t place) { touches_[place].count = ++touch_count_; }
-  static size_t PlaceOf(const Tcb& tcb) { return static_cast<const Slot&>(tcb).place; }
+  static size_t PlaceOf(const Tcb& tcb) { return tcb.place.value; }
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
   size_t CountTouchedAfter(uint64_t touch_count) const;
 
  private:
-  struct Slot : Tcb {
-    size_t place;  // in `touches_`
-  };
   struct LastTouch {
     uint64_t count;
     AssociationId id;
@@ -105,7 +102,7 @@ class TcbTable {
   void Index(const Tcb& tcb);
   void Unindex(const Tcb& tcb);
 
-  IdMap<Slot> by_id_;
+  IdMap<Tcb> by_id_;
   std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;

@@ -80,6 +80,8 @@ Config DrawConfig(sim::Dice& dice) {
 class Game {
  public:
   Game() {
+    gateway_.settles_at_once = false;
+    gateway_.is_awaited_by_snapshot = [this](const Tcb& tcb) { return snapshot_ && snapshot_->Awaits(tcb); };
     gateway_.Flush();
     const std::vector<SentPacket> dials = std::exchange(gateway_.sent, {});
     bystander_.route = {gateway_.config.addresses[0][0], kBystander, 9899};
@@ -99,6 +101,7 @@ class Game {
       Collect();
       if (dice_.Percent(60)) std::ranges::for_each(peers_, &HostilePeer::AnswerHeartbeats);
     }
+    gateway_.engine().Settle();
     StopFollowing();
     HITLESS_ASSERT(gateway_.store() == gateway_.standby_store());
     HITLESS_ASSERT(gateway_.store().table().Find(bystanders_));

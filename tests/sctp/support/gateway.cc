@@ -115,7 +115,9 @@ void Gateway::SendWith(GateMark with, const Datagram& datagram) {
 }
 
 Evidence Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
-  return engine_->OnPacket(now_, {route, packet}, arrival);
+  const Evidence evidence = engine_->OnPacket(now_, {route, packet}, arrival);
+  if (settles_at_once) engine_->Settle();
+  return evidence;
 }
 
 void Gateway::Send(AssociationId id, Message message) {
@@ -184,6 +186,7 @@ void Gateway::ResumeReading() {
     replica->inbox.reading = true;
   }
   for (const auto& [id, bytes] : unread) engine_->OnWindowOpened(id);
+  if (settles_at_once) engine_->Settle();
 }
 
 }  // namespace hitless::sctp::testing

@@ -104,8 +104,9 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
   Config config;
   Counters counters;
   Duration linger{};
-  GateMark turn;  // what the engine is told of the present one
-  AssociationId awaited_by_snapshot;
+  GateMark turn;                // what the engine is told of the present one
+  bool settles_at_once = true;  // what has been dealt to shards, so that the store shows it
+  std::function<bool(const Tcb&)> is_awaited_by_snapshot = [](const Tcb&) { return false; };
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
@@ -127,7 +128,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
     for (size_t left = shards_; left > 0; --left) step(left - 1);
   }
   PacketSink& SinkOf(size_t) override { return *this; }
-  bool IsAwaitedBySnapshot(const Tcb& tcb) const override { return tcb.id == awaited_by_snapshot; }
+  bool IsAwaitedBySnapshot(const Tcb& tcb) const override { return is_awaited_by_snapshot(tcb); }
   void Join(size_t, const SharedBytes& facts) override;
   void Promote(const Startup& startup);
   void StartEngine(const Startup& startup);

@@ -62,6 +62,7 @@ class Association {
   bool CanSkipFlush();
   // Asks the cache for all of it that a steady association uses.
   void Prefetch() const { PrefetchMembers(this, &heartbeats_); }
+  void PrefetchWindow() const { receiver_.PrefetchWindow(); }
 
   const Tcb& tcb() const { return tcb_; }
   const Paths& paths() const { return paths_; }

@@ -6,6 +6,7 @@ namespace {
 // Each association may hold this much even when others have used up the node's memory.
 constexpr size_t kGuaranteedRoom = 4 * kKiB;
 constexpr size_t kMaxHeldChunks = 2 * ReceivedTsns::kMaxAhead;
+constexpr size_t kAmpleSharedRoom = 32 * kKiB;
 constexpr size_t kTypicalPacket = 1500;
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
@@ -77,7 +78,9 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
       advertised_ == 0 && IsStarved() ? std::min(credit_ends_at_, context_.now + kCreditWhenStarved) : kNever;
   credit_ = credit_ends_at_ <= context_.now ? 0 : std::max(credit_, advertised_);
   context_.narrow_windows -= narrow_;
-  narrow_ = advertised_ < tcb_.group.receive_window / 2;
+  // A peer with a backlog shares less than half a window among all its associations, but that holds few of them back.
+  const size_t half = tcb_.group.receive_window / 2;
+  narrow_ = advertised_ < half && (advertised_ < kAmpleSharedRoom || OwnRoom() < half || !tcb_.held.empty());
   context_.narrow_windows += narrow_;
   const size_t least = RoomToLeaveDeadAddress(bytes);
   const size_t limit =

@@ -37,6 +37,7 @@ class Receiver {
     if (owes_repeat()) RequestSack();
   }
   bool window_update_due() const { return window_.DeservesUpdate(); }
+  void PrefetchWindow() const { PrefetchMembers(&window_, &window_ + 1); }
   bool borrows() const { return window_.borrows(); }
   void GiveUpLoan() { window_.GiveUpLoan(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.

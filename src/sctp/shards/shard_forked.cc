@@ -65,10 +65,16 @@ void Shard::TakeDealtRefunds() {
   for (const auto& [id, bytes] : dealt_refunds_) {
     if (const Tcb* const tcb = table.Find(id)) PrefetchLine(&tcb->unread);
   }
+  for (const auto& [id, bytes] : dealt_refunds_) output_.Refund(id, bytes);
+  if (context_.narrow_windows == 0) return;
+  for (const auto& [id, bytes] : dealt_refunds_) entries_.Prefetch(id);
   for (const auto& [id, bytes] : dealt_refunds_) {
-    output_.Refund(id, bytes);
-    OnWindowOpened(id);
+    const Entry* const entry = entries_.Find(id);
+    if (!entry) continue;
+    entry->association.PrefetchWindow();
+    table.Find(id)->PrefetchForWindow();
   }
+  for (const auto& [id, bytes] : dealt_refunds_) OnWindowOpened(id);
 }
 
 void Shard::TakeDealtSends() {

@@ -3,6 +3,8 @@
 **Decision.** A busy connection is lent to one thread, which does its encryption and its system calls in both directions. A quiet one stays with the loop, because waking a thread would cost
 more than the work. In the client library it is the other way round: a busy application decodes on its own thread, so that a message stays on one core.
 
+Since [the mailbox was made cheap](cheap-mailbox.md), applications have a thread of their own, which also decodes, and their rates count together.
+
 ## The problem
 
 A message crosses two encrypted streams: the link, with about 300 bytes of log, and the application's connection. The loop used to read both, and to write both unless 192 KB were waiting.

@@ -65,3 +65,13 @@ The claims were those at 185ebb59. An item was refuted if a design could remove 
 | K58, what is left: a stopping machine loses an unsaved spool | refuted | The spool has somewhere to go: it can stay in the process, or in the run folder for the next one. To exit after 30 s is a choice that frees the last copy, and only a power cut or a forced kill before it has been handed on stands, as in K10. |
 | R127, what is left: loss under 2%, and a machine that a peer has never answered | refuted | The 2% follow from the window and the rate of probes, and more samples find any fixed excess over the mate's loss; only the time that this takes is a limit. A NAT is told from a broken port if the primary probes from the standby's address, as [one-verdict.md](one-verdict.md) notes. |
 | N9, what is left: whether a peer gave up its close | stands | A repeated SHUTDOWN ACK, a HEARTBEAT and an INIT all draw the same answer from a peer that has forgotten the association, however it ended. Its timers do not tell either, since the one packet that differs is lost in each history, and `unconfirmed` says all that can be known. |
+
+## The last claims
+
+| claim | verdict | why |
+| --- | --- | --- |
+| N7, what is left: [a WAL of version 1 that is copied back within one boot](resumption.md) | stands | |
+| R118 a, what is left: [a release is forgotten](releases-are-kept.md) | stands | With spares, the lineage of the machine that was lost last is forgotten first. The repeats are flagged. |
+| K221, what is left: [a change of shares waits for a worker](yielding-workers.md) | stands for one association | That all shares wait is our choice. The challenge also found that the library could consume a refusal that nobody had acted on, which was mended. |
+| R127, what is left: a filter behind an address that a hook moves | stands | No packet meets that filter. `status` and `doctor` now name the untested way beside the verdict. |
+| [A shut window hides the standby's way](bug-shared-faults.md) | refuted | A full store can advertise one packet for one round trip, and drop what comes, or keep that much in reserve. Borrowing the first address shows a whole cut. |

@@ -283,8 +283,3 @@ Only to cut every message for the smallest MTU of all would avoid this, and a pa
 ## A worker that leaves a notice holds up a change of shares
 
 [Its own entry](yielding-workers.md) has the proof.
-
-## A shut window hides the standby's way
-
-All of a usrsctp peer's windows are shut and idle, so it [holds back its answers](bug-shared-faults.md) to every address of ours but its first. In one history the standby's way is sound. In the other, a filter drops that association's packets to it.
-If a firewall stops stateless probes, the second history may also be a whole cut. The machines receive the same in both, and a crash would be hitless only in the first. Only a window of a packet would draw an answer, and a store that is full has none to give.

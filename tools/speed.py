@@ -110,6 +110,7 @@ def carried(report):
     return (
         f" carried {ways} of {report['messages'] / report['duration_s'] / 2000:.0f}"
         f" unprotected {report['unprotected_s']:.1f} rig {report.get('generator_cores_busy', 0):.0%}"
+        f" rss {report['peak_rss_mb']:.0f}"
     )
 
 

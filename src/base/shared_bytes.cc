@@ -30,7 +30,10 @@ uint8_t* SharedBytes::AddPiece(size_t size) {
     piece.bytes = own;
     return own.data();
   }
-  if (size > room_.size()) room_ = AllocateBlock(kSharedBlockSize, block_);
+  if (size > room_.size()) {
+    room_ = AllocateBlock(kSharedBlockSize, block_);
+    ClaimLines(0, kClaimedAhead);
+  }
   piece = {block_, room_.first(size)};
   return TakeRoom(size);
 }

@@ -58,13 +58,22 @@ class SharedBytes {
   void swap(SharedBytes& other) noexcept;
 
  private:
+  static constexpr size_t kClaimedAhead = kKiB;
+
   uint8_t* AddPiece(size_t size);
   void LengthenLastPiece(size_t more) {
     ByteView& last = pieces_.back().bytes;
     last = {last.data(), last.size() + more};
     size_ += more;
   }
-  uint8_t* TakeRoom(size_t size) { return std::exchange(room_, room_.subspan(size)).data(); }
+  uint8_t* TakeRoom(size_t size) {
+    ClaimLines(kClaimedAhead, kClaimedAhead + size);
+    return std::exchange(room_, room_.subspan(size)).data();
+  }
+  // Other cores have read a block that is used again, and each store would wait for them to give up its line.
+  void ClaimLines(size_t from, size_t end) const {
+    for (size_t at = from; at < std::min(end, room_.size()); at += kCacheLine) PrefetchForWriting(room_.data() + at);
+  }
 
   std::vector<Piece> pieces_;
   size_t popped_ = 0;  // of those

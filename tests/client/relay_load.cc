@@ -3,10 +3,12 @@
 //   relay_load SOCKET CLIENTS SERVERS REQUESTS_PER_SECOND OPEN SEED
 //
 // The servers answer only while over OPEN requests wait, and then any of those. It prints "holding" when so many do.
-// When its input ends, the clients stop and the servers answer the rest. It then prints its findings as JSON.
-#include <fmt/core.h>
+// Each byte of input begins a period with a worst delay of its own.
+// When the input ends, the clients stop and the servers answer the rest. It then prints its findings as JSON.
+#include <fmt/ranges.h>
 #include <hitless/client.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -52,7 +54,7 @@ class Load {
   void Run(double rate, size_t open) {
     const auto start = Clock::now();
     bool is_holding = false;
-    for (pollfd input{0, POLLIN, 0}; poll(&input, 1, 0) == 0; Receive()) {
+    for (; ReadInput(); Receive()) {
       seconds_ = std::chrono::duration<double>(Clock::now() - start).count();
       while (static_cast<double>(requests_.size()) < seconds_ * rate) Ask();
       if (held_.size() > open && !std::exchange(is_holding, true)) fmt::print("holding\n");
@@ -68,10 +70,11 @@ class Load {
   void Report() {
     std::ranges::sort(delays_ms_);
     fmt::print(R"({{"requests": {}, "per_second": {:.0f}, "answered": {}, "repeated": {}, "wrong": {}, "downs": {}, )"
-               R"("p50_ms": {:.1f}, "p99_ms": {:.1f}, "worst_ms": {:.1f}}})"
+               R"("p50_ms": {:.1f}, "p99_ms": {:.1f}, "worst_ms": [{:.0f}]}})"
                "\n",
                requests_.size(), static_cast<double>(requests_.size()) / seconds_, answered_, repeated_, wrong_, downs_,
-               delays_ms_.at(delays_ms_.size() / 2), delays_ms_.at(delays_ms_.size() * 99 / 100), delays_ms_.back());
+               delays_ms_.at(delays_ms_.size() / 2), delays_ms_.at(delays_ms_.size() * 99 / 100),
+               fmt::join(worst_ms_, ", "));
   }
 
  private:
@@ -82,6 +85,14 @@ class Load {
     Clock::time_point sent_at;  // on its present leg
     Stage stage = Stage::kAsked;
   };
+
+  bool ReadInput() {
+    pollfd input{0, POLLIN, 0};
+    if (poll(&input, 1, 0) == 0) return true;
+    worst_ms_.push_back(0);
+    char byte = 0;
+    return read(0, &byte, 1) == 1;
+  }
 
   void Dial(uint16_t port) { std::ignore = client_.Connect({{"192.0.2.1"}, port}, /*context=*/port); }
 
@@ -130,6 +141,7 @@ class Load {
     } else {
       request->stage = is_answer ? Stage::kAnswered : Stage::kAtServer;
       delays_ms_.push_back(std::chrono::duration<float, std::milli>(Clock::now() - request->sent_at).count());
+      worst_ms_.back() = std::max(worst_ms_.back(), delays_ms_.back());
       answered_ += is_answer ? 1 : 0;
       if (!is_answer) held_.emplace_back(message.association, header);
     }
@@ -145,6 +157,7 @@ class Load {
   std::vector<Request> requests_;  // by serial number
   std::vector<std::pair<Association, Header>> held_;
   std::vector<float> delays_ms_;  // of each leg through the relay
+  std::vector<float> worst_ms_{0};
   double seconds_ = 0;
   size_t answered_ = 0;
   size_t repeated_ = 0;

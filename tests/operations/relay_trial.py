@@ -47,13 +47,14 @@ def _table_entries(site: Any) -> int:
     return int(_primary(site).status()["applications"][0]["table_entries"])
 
 
-def _strike(site: Any, workers: list[Any], dice: random.Random, pause: float) -> int:
+def _strike(site: Any, workers: list[Any], load: Any, dice: random.Random, pause: float) -> int:
     """Returns the fewest entries that the table had between the faults."""
     fewest = _table_entries(site)
     for killed_workers, killed_gateways in (1, 0), (0, 1), (2, 1), (_WORKERS, 0), (1, 2):
         primary = _primary(site)
         gateways = [primary, site.b if primary is site.a else site.a][:killed_gateways]
         victims = dice.sample(range(_WORKERS), killed_workers)
+        print(file=load.stdin, flush=True)
         for victim in [workers[index] for index in victims] + gateways:
             victim.kill()
         time.sleep(dice.uniform(0, 0.3))
@@ -80,7 +81,7 @@ def run(site: Any, clients: int, rate: int, held: int, seed: int, pause: float) 
     arguments = site.folder / "far/application.sock", clients, _SERVERS, rate, held, seed
     load = far.start(BIN.parent / "test-bin/relay_load", *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert load.stdout.readline() == "holding\n"
-    fewest = _strike(site, workers, random.Random(seed), pause)
+    fewest = _strike(site, workers, load, random.Random(seed), pause)
     findings: dict[str, float] = json.loads(load.communicate()[0])
     return findings | {"fewest_open": fewest - _SERVERS, "left_open": _table_entries(site) - _SERVERS}
 

@@ -66,4 +66,6 @@ What is left of a deletion is probably cache misses in the tree of versions; we 
 ## What we got wrong
 
 - The gateway took credit for changes, and the library did not count that. So a worker with a small buffer stopped for good. The simulator's class `relays` found it in its first run. 2,500 seeds then passed.
+- A spool left out the messages that its reader had committed as the lineage ended, but gave the table without those commits' changes. The library now adds them.
+- One C call served both kinds of commit, and a null `progress` consumed everything. An empty array is often null, so there are two calls.
 - Changes first shared the commit's 4 MiB with the sends. A relay that forwarded a full batch could then never have committed it.

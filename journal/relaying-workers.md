@@ -41,4 +41,11 @@ All of that shared five cores. The WALs were in memory, and the pair had the tes
 | 12 | 15,000 | 200,000 | 469,565 | 5.5 ms | 789 ms |
 | 13 | 30,000 | 1,000,000 | 1,635,484 | 8.6 ms | 3,528 ms |
 
-No association ended. Seed 11 ran before the table's [gaps](keyed-table.md#measured) were mended.
+No association ended. Seed 11 ran before the table's [gaps](keyed-table.md#measured) were mended. Two further runs, also exact, gave the worst delay of each fault in milliseconds.
+
+| seed, open | no fault | a worker | the primary | it and two workers | all workers | both gateways and a worker |
+| --- | --- | --- | --- | --- | --- | --- |
+| 14, 200,000 | 13 | 116 | 306 | 470 | 326 | 737 |
+| 13, a million | 28 | 722 | 311 | 1,126 | 1,405 | 3,571 |
+
+A takeover does not depend on the table. A change of workers does, because each loads its part anew, twice for a restart. So does a restart from the WAL.

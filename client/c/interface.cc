@@ -52,6 +52,11 @@ std::vector<Progress> ToProgress(const hitless_progress* progress, size_t count)
   return entries;
 }
 
+Entries ToEntries(hitless_entries entries) {
+  const std::span<const uint8_t> packed = ToBytes(entries.packed, entries.size);
+  return Entries({packed.begin(), packed.end()});
+}
+
 Options ToOptions(const hitless_options& given) {
   const auto text = [](const char* string) { return std::string(string ? string : ""); };
   Options options{.application = text(given.application),
@@ -117,30 +122,31 @@ hitless_status hitless_send(hitless_client* client, const hitless_message* messa
 
 hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
-  return Report(client->client->Commit(ToOutgoing(sends, send_count), ToCheckpoint(checkpoint, checkpoint_size),
-                                       ToTimeout(timeout_ms)),
-                ticket);
+  return hitless_commit_changes(client, sends, send_count, checkpoint, checkpoint_size, {}, timeout_ms, ticket);
 }
 
 hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
                                        const hitless_message* sends, size_t send_count, const void* checkpoint,
                                        size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
-  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), ToOutgoing(sends, send_count),
-                                               ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms)),
+  return hitless_commit_progress_changes(client, progress, progress_count, sends, send_count, checkpoint,
+                                         checkpoint_size, {}, timeout_ms, ticket);
+}
+
+hitless_status hitless_commit_changes(hitless_client* client, const hitless_message* sends, size_t send_count,
+                                      const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
+                                      int timeout_ms, uint64_t* ticket) {
+  return Report(client->client->Commit(ToOutgoing(sends, send_count), ToCheckpoint(checkpoint, checkpoint_size),
+                                       ToTimeout(timeout_ms), ToEntries(changes)),
                 ticket);
 }
 
-hitless_status hitless_commit_changes(hitless_client* client, const hitless_progress* progress, size_t progress_count,
-                                      const hitless_message* sends, size_t send_count, const void* checkpoint,
-                                      size_t checkpoint_size, hitless_entries changes, int timeout_ms,
-                                      uint64_t* ticket) {
-  const std::vector<Outgoing> outgoing = ToOutgoing(sends, send_count);
-  const auto state = ToCheckpoint(checkpoint, checkpoint_size);
-  const std::span<const uint8_t> packed = ToBytes(changes.packed, changes.size);
-  const Entries entries({packed.begin(), packed.end()});
-  const auto timeout = ToTimeout(timeout_ms);
-  if (!progress) return Report(client->client->Commit(outgoing, state, timeout, entries), ticket);
-  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), outgoing, state, timeout, entries),
+hitless_status hitless_commit_progress_changes(hitless_client* client, const hitless_progress* progress,
+                                               size_t progress_count, const hitless_message* sends, size_t send_count,
+                                               const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
+                                               int timeout_ms, uint64_t* ticket) {
+  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), ToOutgoing(sends, send_count),
+                                               ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms),
+                                               ToEntries(changes)),
                 ticket);
 }
 

@@ -64,8 +64,8 @@ class ThroughC {
     size_ += hitless_pack_entry(&packed_[size_], packed_.size() - size_, &flat);
   }
   void Commit() {
-    Demand(hitless_commit_changes(client_.get(), nullptr, 0, nullptr, 0, nullptr, 0, {packed_.data(), size_}, -1,
-                                  nullptr) == HITLESS_OK);
+    Demand(hitless_commit_changes(client_.get(), nullptr, 0, nullptr, 0, {packed_.data(), size_}, -1, nullptr) ==
+           HITLESS_OK);
     size_ = 0;
   }
   void Finish() { Demand(hitless_finish(client_.get(), -1) == HITLESS_OK); }

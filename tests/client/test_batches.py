@@ -258,7 +258,7 @@ def test_progress_may_be_committed_inside_the_loop_and_leaves_the_rest(near, pee
 @pytest.mark.parametrize("error", [hitless.NotOwner, hitless.StateLost, hitless.InvalidRequest])
 def test_a_refused_commit_costs_no_event(peer, application, monkeypatch, error):
     [status] = [status for status, each in hitless.client._ERRORS.items() if each is error]
-    monkeypatch.setattr(hitless.native, "commit_changes", lambda *_: status)
+    monkeypatch.setattr(hitless.native, "commit_progress", lambda *_: status)
     peer.send(b"first")
     with pytest.raises(error):
         print(application.client.receive(TIMEOUT_S), application.client.commit_progress([]))

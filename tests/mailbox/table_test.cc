@@ -165,7 +165,7 @@ class SpooledTables : public Spools {
     Run();
   }
   Copy ReadTable(size_t limit = SIZE_MAX) {
-    Succeed();
+    if (reader_is_new) Succeed();
     application->Receive();
     std::vector<client::Event> events;
     for (status = Status::kOk; events.size() < limit && (status == Status::kOk || status == Status::kTimedOut);
@@ -179,6 +179,7 @@ class SpooledTables : public Spools {
   }
 
   Copy written;
+  bool reader_is_new = true;
 };
 
 TEST_F(SpooledTables, IsTheLatestCopysAndComesAgainOnlyAsFarAsItIsNotReleased) {
@@ -197,6 +198,20 @@ TEST_F(SpooledTables, IsTheLatestCopysAndComesAgainOnlyAsFarAsItIsNotReleased) {
   EXPECT_TRUE(all == written);
   Release();
   EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST_F(SpooledTables, LastOwnerIsAlsoGivenTheChangesThatOnlyItsLibraryHad) {
+  Write(PutMany(id, 0, 3, 1));
+  const Bytes wal = a().replica->log;
+  machines[0].silent = true;
+  Write(Delete(id, "0"));
+  ColdStart();
+  Run(600ms);
+  Write(Put(id, "1", "after the end"));
+  application->Drain();
+  ComeBack(wal, /*exact=*/true);
+  reader_is_new = false;
+  EXPECT_EQ(ReadTable(), written);
 }
 
 TEST_F(SpooledTables, PartialCopyAddsToTheWholeOneBeforeIt) {

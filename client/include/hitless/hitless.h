@@ -268,11 +268,14 @@ const hitless_error* hitless_last_error(void);
 hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
                                        const hitless_message* sends, size_t send_count, const void* checkpoint,
                                        size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
-/* Either commit, with changes of the table. A NULL `progress` consumes all that has been received. */
-hitless_status hitless_commit_changes(hitless_client* client, const hitless_progress* progress, size_t progress_count,
-                                      const hitless_message* sends, size_t send_count, const void* checkpoint,
-                                      size_t checkpoint_size, hitless_entries changes, int timeout_ms,
-                                      uint64_t* ticket);
+/* The same two commits, with changes of the table. */
+hitless_status hitless_commit_changes(hitless_client* client, const hitless_message* sends, size_t send_count,
+                                      const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
+                                      int timeout_ms, uint64_t* ticket);
+hitless_status hitless_commit_progress_changes(hitless_client* client, const hitless_progress* progress,
+                                               size_t progress_count, const hitless_message* sends, size_t send_count,
+                                               const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
+                                               int timeout_ms, uint64_t* ticket);
 /* Returns the entry's packed size. It writes the entry only if that is no more than `room`. */
 size_t hitless_pack_entry(void* to, size_t room, const hitless_entry* entry);
 /* Takes the first entry off `entries`, and returns zero if there is none. */

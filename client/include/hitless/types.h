@@ -299,8 +299,9 @@ struct Resumed {
 // Other workers have changed entries that this one sees. It comes ahead of any message that arrived after the change,
 // and needs no commit. It leaves out a change that a commit which this instance has made by now will override.
 //
-// From a spool, it has some entries of the lost lineage's table, as the gateway last had it. A later one overrides an
-// earlier one, and unless the spool is exact, some may have been deleted.
+// From a spool, it has some entries of the lost lineage's table, as the gateway last had it. The spool's last event
+// then has the changes of this instance's own commits that were not accepted. Unless the spool is exact, its table may
+// be older than your own copy, or have entries that were deleted.
 struct TableChanged {
   Entries changes;
 };

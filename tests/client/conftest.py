@@ -29,6 +29,12 @@ def near(folder):
 
 
 @pytest.fixture
+def table():
+    """What the fixture `received` commits before its lineage ends."""
+    return {}
+
+
+@pytest.fixture
 def far_has_wal():
     return True
 

@@ -53,11 +53,6 @@ def _await(condition):
 
 
 @pytest.fixture
-def table():
-    return {}
-
-
-@pytest.fixture
 def received(folder, near, peer, attach, table):
     """Messages that were received and not committed when their lineage ended. The gateway is then restarted."""
     application = attach(near.socket, auto_commit=False)

@@ -83,7 +83,7 @@ struct Counters {
     visit("packets_over_share", "Packets dropped because too many were waiting so", self.packets_over_share);
     visit("standby_packets_rejected", "Packets dropped as standby for their checksum or form", self.packets_rejected);
     visit("standby_heartbeats_answered", "Peers' heartbeats answered as standby", self.heartbeats_answered);
-    visit("heartbeats_answered_by_mate", "Peers' heartbeats that the standby answered for this primary",
+    visit("heartbeats_answered_by_mate", "Heartbeats with news that the standby answered and relayed",
           self.heartbeats_answered_by_mate);
     visit("signs_of_life", "Answers to peers that did not wait while output was held up", self.signs_of_life);
     visit("probes_sent", "Heartbeats sent to peers to test this machine's way to them", self.probes_sent);

@@ -43,7 +43,7 @@ void ReadProcess(Section& file, Config& config) {
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
-  config.io_threads = std::min(CountCores(), 4U);
+  config.io_threads = std::min(CountCores(), 6U);
   config.io_threads_given = file.Read("io_threads", config.io_threads, 1, kMaxIoThreads);
   file.Read("packet_rings", config.packet_rings);
   config.node.shards = std::clamp(CountCores() / 2, 1U, kMostShardsByDefault);

@@ -55,14 +55,14 @@ void WarmUpHugePage() {
   munmap(area, 2 * kHugePage);
 }
 
+}  // namespace
+
 // The kernel would make a move even if the operator has said "never".
-bool AreAllowed() {
+bool HugePages::AreAllowed() {
   std::string setting;
   std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);
   return !setting.empty() && setting.find("[never]") == std::string::npos;
 }
-
-}  // namespace
 
 Instant HugePages::Step(Instant now) {
   if (!wanted_) return now + kBetweenLooks;

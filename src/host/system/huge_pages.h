@@ -14,6 +14,7 @@ namespace hitless::host {
 // sparse memory. See journal/packet-path.md.
 class HugePages {
  public:
+  static bool AreAllowed();
   // From any thread. A move holds up whoever touches that memory, so it is made only where it pays.
   void set_wanted(bool wanted) { wanted_.store(wanted, std::memory_order_relaxed); }
 

@@ -42,3 +42,8 @@ An operator who protects signaling with IPsec, or filters it with the host's fir
 - An interface's tap also sees the frames of the VLANs that it carries. The filter now refuses those.
 - An interface that had been down left an error on the ring's socket, and the loop spun on it. A check with real faults found that.
 - There is one ring for each address, and not one for each of the card's queues. The card's queues still run on their own cores, and share only the ring's lock. We did not build or measure more rings.
+
+## At 20,000 associations
+
+We meant to remove rings if they gained nothing there. Directly over IP at 300,000 messages a second, with one state thread, they carry no more: the loop is the limit.
+But the packet threads took 112 to 134% of a core, against 137 to 167% with sockets (`tools/speed.py ten=300,ip,packet_rings=true`, three runs each). So they stay, and stay off by default.

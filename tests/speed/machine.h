@@ -35,6 +35,11 @@ class Machine final : node::Environment {
  public:
   enum Phase { kLink, kPackets, kApplication, kTurn, kPhases };
 
+  struct Pipe {
+    Bytes from;
+    Bytes to;
+  };
+
   struct Surroundings {
     bool spread = false;  // each thread has a core
     unsigned shards = 1;
@@ -57,13 +62,17 @@ class Machine final : node::Environment {
                .pair_name = "bench"},
               *this, surroundings.now) {
     surroundings.machines[Index(side)] = this;
-    node_.OnApplicationOpened(kApplicationConnection, "bench");
     pthread_setname_np(thread_.native_handle(), name);
   }
 
   ~Machine() override {
     stopping_ = true;
     go_.release();
+  }
+
+  void AddApplication() {
+    node_.OnApplicationOpened(kFirstApplication + applications.size(), "bench");
+    applications.emplace_back();
   }
 
   void Step() {
@@ -74,13 +83,12 @@ class Machine final : node::Environment {
   const node::Node& node() const { return node_; }
 
   Wire from_peers;
-  Bytes from_application;
-  Bytes to_application;
+  std::vector<Pipe> applications;
   std::array<Duration, kPhases> spent{};
   uint64_t link_bytes = 0;  // that it has received
 
  private:
-  static constexpr ConnectionId kApplicationConnection{uint64_t{1} << 32};
+  static constexpr ConnectionId kFirstApplication{uint64_t{1} << 32};
   static constexpr ConnectionId kLinkConnection{1};
   static constexpr size_t kPacketsPerRead = 32;
   static constexpr size_t kBytesPerRead = 64 * kKiB;
@@ -120,7 +128,8 @@ class Machine final : node::Environment {
     end(kLink);
     ReadPackets(now);
     end(kPackets);
-    Read(from_application, [&](ByteView bytes) { node_.OnApplicationBytes(now, kApplicationConnection, bytes); });
+    for (size_t i = 0; i < applications.size(); ++i)
+      Read(applications[i].from, [&](ByteView bytes) { node_.OnApplicationBytes(now, kFirstApplication + i, bytes); });
     end(kApplication);
     node_.OnHostLoad(load_);
     node_.Turn(now);
@@ -172,7 +181,7 @@ class Machine final : node::Environment {
     return kLinkConnection;
   }
   void Send(ConnectionId id, ByteView bytes) override {
-    Append(id == kApplicationConnection ? to_application : mate().from_mate_, bytes);
+    Append(id >= kFirstApplication ? applications[id - kFirstApplication].to : mate().from_mate_, bytes);
   }
   void SendShared(ConnectionId id, const SharedBytes& bytes) override {
     for (const SharedBytes::Piece& piece : bytes.pieces()) Send(id, piece.bytes);

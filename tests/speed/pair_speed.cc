@@ -17,6 +17,7 @@ namespace {
 
 struct Settings {
   size_t associations = 2000;
+  size_t workers = 0;
   double rate = 600'000;
   double skew = 0.8;
   double seconds = 1;
@@ -28,15 +29,21 @@ struct Settings {
 
 class Bench {
  public:
-  explicit Bench(const Settings& settings) : settings_(settings) {}
+  explicit Bench(const Settings& settings) : settings_(settings) {
+    while (applications_.size() < std::max<size_t>(settings.workers, 1)) {
+      applications_.emplace_back(settings.associations, inbound_, settings.workers > 0, applications_.size());
+      for (Machine* machine : surroundings_.machines) machine->AddApplication();
+    }
+  }
 
   void Run() {
     while (!primary_.node().status().is_protected) Step(false);
+    RunFor(500ms, false);  // The workers take their seats.
     for (size_t index = 0; index < settings_.associations; ++index) {
       peers_.Dial(index);
       Step(false);
     }
-    while (!application_.ready()) Step(false);
+    while (CountAssociations() < settings_.associations) Step(false);
     RunFor(500ms, true);
 
     primary_.spent = standby_.spent = {};
@@ -51,6 +58,18 @@ class Bench {
   }
 
  private:
+  size_t CountAssociations() const {
+    size_t count = 0;
+    for (const Application& each : applications_) count += each.associations();
+    return count;
+  }
+
+  void OfferOutbound(const Traffic::Message& message) {
+    for (Application& each : applications_) {
+      if (each.Has(message)) each.Offer(message);
+    }
+  }
+
   void RunFor(Duration duration, bool loaded) {
     for (const Instant end = surroundings_.now + duration; surroundings_.now < end;) Step(loaded);
   }
@@ -60,7 +79,7 @@ class Bench {
     const Instant now = surroundings_.now += turn;
     if (loaded) {
       inbound_.Draw(turn, [&](const Traffic::Message& message) { peers_.Offer(message); });
-      outbound_.Draw(turn, [&](const Traffic::Message& message) { application_.Offer(message); });
+      outbound_.Draw(turn, [&](const Traffic::Message& message) { OfferOutbound(message); });
     }
     Wire& to_peers = surroundings_.to_peers;
     for (size_t i = 0; i < to_peers.size(); ++i) peers_.OnPacket(now, to_peers[i]);
@@ -74,12 +93,14 @@ class Bench {
     to_peers.clear();
     from_peers_.clear();
 
-    application_.Work(now);
+    for (Application& each : applications_) each.Work(now);
     for (const Side side : kSides) {
       Machine& machine = *surroundings_.machines[Index(side)];
-      std::swap(machine.from_application, application_.to_gateway[Index(side)]);
+      for (size_t i = 0; i < applications_.size(); ++i)
+        std::swap(machine.applications[i].from, applications_[i].to_gateway[Index(side)]);
       machine.Step();
-      std::swap(machine.to_application, application_.from_gateway[Index(side)]);
+      for (size_t i = 0; i < applications_.size(); ++i)
+        std::swap(machine.applications[i].to, applications_[i].from_gateway[Index(side)]);
     }
   }
 
@@ -103,7 +124,7 @@ class Bench {
   Traffic outbound_{settings_.associations, settings_.rate / 2, settings_.skew, ~settings_.seed};
   Wire from_peers_;
   Peers peers_{settings_.associations, address_, outbound_, from_peers_};
-  Application application_{settings_.associations, inbound_};
+  std::deque<Application> applications_;
   Machine::Surroundings surroundings_{settings_.spread, settings_.shards};
   Machine primary_{Side::kA, "primary", surroundings_};
   Machine standby_{Side::kB, "standby", surroundings_};
@@ -118,6 +139,7 @@ int main(int argc, char** argv) {
   hitless::speed::Settings settings;
   CLI::App app("Times the primary and the standby, in one process. Every message is checked.");
   app.add_option("--associations", settings.associations)->check(CLI::Range(1, 60'000));
+  app.add_option("--workers", settings.workers, "With none, one instance owns the mailbox");
   app.add_option("--rate", settings.rate, "Messages a second, both directions added");
   app.add_option("--skew", settings.skew, "The Zipf exponent over the associations");
   app.add_option("--seconds", settings.seconds, "Of simulated time");

@@ -75,7 +75,7 @@ class Payload {
   }
   // These ask the cache for its size and count, and for its bytes, of which the caller expects `size`.
   void Prefetch() const { PrefetchLine(block_); }
-  void PrefetchCount() const { PrefetchLine(block_); }
+  void PrefetchCount() const { PrefetchForWriting(block_); }
   void PrefetchBytes(size_t size = 250) const { PrefetchBlock(block_, size); }
 
   // How many flipped bits this process has put right.

@@ -148,13 +148,12 @@ bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
 bool Mailbox::Commit(const Committed& commit, Removed& removed) {
   const auto& [application, through, checkpoint, selection, unreplicated_before] = commit;
   if (!Fits(through, selection) || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
-  const auto consume = [&](Delivery& delivery) { Expect(removed.deliveries.emplace_back(std::move(delivery))); };
   const size_t passed = std::max(through, before_first()) - before_first();
   auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
   std::vector<Delivery>& consumed = removed.deliveries;
   consumed.reserve(selection.released.size() + passed - (selection.set_aside.end() - stays));
   for (const DeliveryNumber number : selection.released) {
-    if (auto released = aside_.Take(number)) consume(*released);
+    if (auto released = aside_.Take(number)) consumed.push_back(*std::move(released));
   }
   const auto end = deliveries_.begin() + static_cast<ptrdiff_t>(passed);
   DeliveryNumber number = before_first();
@@ -163,10 +162,11 @@ bool Mailbox::Commit(const Committed& commit, Removed& removed) {
     if (stays != selection.set_aside.end() && *stays == number) {
       aside_.Add(*stays++, std::move(*delivery));
     } else {
-      consume(*delivery);
+      consumed.push_back(std::move(*delivery));
     }
   }
   deliveries_.erase(deliveries_.begin(), end);
+  for (const Delivery& delivery : consumed) Expect(delivery);  // In a loop of their own, the searches overlap.
   position_.aside += selection.set_aside.size() - selection.released.size();
   position_.committed = std::max(position_.committed, through);
   if (checkpoint) removed.checkpoint = std::exchange(position_.checkpoint, *checkpoint);

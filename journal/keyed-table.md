@@ -63,6 +63,9 @@ The first version, 8af22926, had these gaps. They were mended together, but each
 
 What is left of a deletion is probably cache misses in the tree of versions; we did not profile it. Python spends 0.6 to 1 µs on each entry's objects.
 
+Traffic that uses neither the table nor relaying pays for some tests in each send and each turn. By cachegrind, `pair_speed --associations 2000 --rate 60000 --seconds 4` ran 4,274 million instructions before 8af22926, and 4,284 million with it.
+That is 0.23%, of both gateways, the library and the peers together.
+
 ## What we got wrong
 
 - The gateway took credit for changes, and the library did not count that. So a worker with a small buffer stopped for good. The simulator's class `relays` found it in its first run. 2,500 seeds then passed.

@@ -164,9 +164,8 @@ hitless_status CommitWithTable(std::vector<hitless_progress>& all, const std::ve
     TheRelay().Restamp({each.association, state.tenure, state.commit}, conns[each.association], is_up, packed);
   }
   const hitless_entries changes{packed.data(), packed.size()};
-  all.reserve(1);  // A null pointer would consume everything.
-  const hitless_status status = hitless_commit_changes(client, all.data(), all.size(), sends.data(), sends.size(),
-                                                       nullptr, 0, changes, 0, ticket);
+  const hitless_status status = hitless_commit_progress_changes(client, all.data(), all.size(), sends.data(),
+                                                                sends.size(), nullptr, 0, changes, 0, ticket);
   if (status == HITLESS_OK) TheRelay().Apply(changes);
   return status;
 }

@@ -1,6 +1,35 @@
 # Tests that changed with the redesigns
 
-A changed fault test must be as strict as the old one, and somebody who did not write the change must check that. There have been two such reviews.
+A changed fault test must be as strict as the old one, and somebody who did not write the change must check that. There have been three such reviews.
+
+## The third review: since 8a109ad1
+
+A model that wrote none of the code read every change to an existing test, check, rig or mutant. It built and ran nothing.
+The lean peers, `reference-peer/` and the workloads have not changed, and no seed was dropped.
+
+### Looser
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `ReassemblyMemory.KnownBugQuietPeer*` | It demanded a place among the first 1,000 of 5,000. `BehindAFlood.*` demands the first place, but allows 4,096 if the application is attached and reads nothing. | A raised limit for the stopped reader, which was the old test's case. The threat model states that wait. |
+| simulator, `verdicts` | It asks for the operator's trials after every fault, and does not wait out the 123 s of `way-in`. | Only `BehindAWall.*WithinTheStatedAge` shows that the pair finds such a filter unasked. In return the exclusion of inbound cuts is gone. |
+| `BehindAWall.MachinesNeedNotReachEachOtherIf*` | The mates are cut apart after 3 s, not at once. A new test demands "protected" if they never reached each other. | The earlier history now has the opposite verdict. That is sound only because the loan of the address tests the port. |
+| `Workers.OneThatNeverConsumesANotice*` | A worker that had greeted an `Up` held up a change of shares until it received again. Now it does until it commits. | The old test demanded the repeat. The price is a wait without bound, which the changelog must name. |
+
+### As strict, or stricter
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| the judge, and the rig's checker | A deposed worker of the last generation counts only its confirmed or inherited commits. | The rule of every earlier generation. A committed repeat is still found, and a test shows it. |
+| the drill's `Host.run` | Commands get the drill's priority, after a starved one had failed a drill. | A change of timing, but it makes the faults come as scheduled. No limit has changed. |
+| the drill's application | It keeps more queues, and a worker rests less between commits. | It offers more. Compare builds only under the same application. |
+| `ForgetfulDisks` | The arbiter is away for the 30 ms that the disks forget. | The set-up still asserts that they forgot unseen. `VerdictOnDisk.PairAtRest*` tests the new mark. |
+| `VerdictOnDisk.ThatIsOptional*` | A slow optional disk must now be a flaw. | Stricter. |
+| `Vouchers.OfALaterGeneration*`, `Workers.CommitThatNamesAnothers*`, `test_wal_that_the_record_names*` | Their set-ups follow new rules. | The assertions stand, and each former history has a new test. |
+| `Releases.AreForgottenOnly*` | `Forgetting.*` replaces it. | It has the same bound on memory, and also says what must be kept. |
+| the rig | It bounds what is set aside. `lone-power` awaits a line that the gateway does write. | Stricter. |
+| nine pinned seeds; `test_known_bugs.py` | Each seed begins a range and has a `--reach`. Open bugs are run, and must fail in their own way. | Stricter. |
+| `black-hole-linux`, `*narrows_under_them[linux]`, the router that takes 7 s | They were disabled, and now run unchanged. | Stricter. |
 
 ## The second review: since b1e299d2
 

@@ -27,7 +27,7 @@ The lean peers, `reference-peer/` and the workloads have not changed, and no see
 | `VerdictOnDisk.ThatIsOptional*` | A slow optional disk must now be a flaw. | Stricter. |
 | `Vouchers.OfALaterGeneration*`, `Workers.CommitThatNamesAnothers*`, `test_wal_that_the_record_names*` | Their set-ups follow new rules. | The assertions stand, and each former history has a new test. |
 | `Releases.AreForgottenOnly*` | `Forgetting.*` replaces it. | It has the same bound on memory, and also says what must be kept. |
-| the rig | It bounds what is set aside. `lone-power` awaits a line that the gateway does write. | Stricter. |
+| the rig | It bounds what is set aside. `lone-power` awaits other words of the same log line, since the former ones never matched. | Stricter. |
 | nine pinned seeds; `test_known_bugs.py` | Each seed begins a range and has a `--reach`. Open bugs are run, and must fail in their own way. | Stricter. |
 | `black-hole-linux`, `*narrows_under_them[linux]`, the router that takes 7 s | They were disabled, and now run unchanged. | Stricter. |
 

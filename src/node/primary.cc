@@ -290,11 +290,21 @@ Duration Primary::InputWait() const {
 }
 
 // What has been dealt to the shards is not in the log yet, but will be in this turn's batch.
+// Even the narrowest windows may let in more than a thin link carries, and a mate would then never catch up. So the
+// peers' packets wait for it too, though never for as long as their timeouts.
+bool Primary::PacketsYieldToMate() const {
+  constexpr Duration kFarBehind = 60ms;
+  constexpr Duration kLongestWait = 60ms;
+  if (durability_.mate_gates()) return true;
+  return YieldsToMate() && mate_->follower().feed().Delay(context_.watch.awake()) >= kFarBehind &&
+         ingress_->PacketsWait() < kLongestWait;
+}
+
 void Primary::ReportLoad() {
   const size_t backlog = mate_ ? mate_->backlog() + dealt_request_bytes_ + engine_->dealt_packet_bytes() : 0;
   context_.load.OnCommitLoad({.link_half_full = YieldsToMate() && mate_->back_pressure().IsHalfFull(backlog),
                               .link_holds_requests = YieldsToMate() && mate_->back_pressure().HoldsRequests(backlog),
-                              .link_full = durability_.mate_gates() && mate_->back_pressure().HoldsPackets(backlog),
+                              .link_full = PacketsYieldToMate() && mate_->back_pressure().HoldsPackets(backlog),
                               .wal_bytes = durability_.unsynced_bytes(),
                               .gate_bytes = gate_.bytes()});
 }

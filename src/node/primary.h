@@ -90,6 +90,7 @@ class Primary final : private sctp::PacketSink {
   bool YieldsToMate() const {
     return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
   }
+  bool PacketsYieldToMate() const;
   bool MateAloneIsStarved() const;
   // How much longer than on an idle node a message from a peer takes.
   Duration InputWait() const;

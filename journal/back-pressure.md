@@ -59,3 +59,8 @@ It now runs the real transport, over a link with a rate, a queue, loss and dista
 At first that check could not fail: with the old limit of 8 MiB put back, 8,000 seeds still passed, because no run had enough load. Some runs now have surges of 700 KB on a link of 8 Mbit/s.
 With the old limit 15 of 5,000 `noisy` seeds fail, and with the new none. When each surge was a single commit, 9 still failed. One batch then takes the link 700 ms, in which the peers hear nothing, and
 the standby has to go. That is a real limit, and is in the known issues.
+
+## Packets wait for a mate that is catching up
+
+For such a mate only requests were held back, and windows narrowed. But a peer may always send one packet, and in a simulated storm on a link of 8 Mbit/s that alone filled the link.
+The mate stayed 240 to 700 ms behind for 90 s, and was never admitted. We first blamed its own relaying. Now the peers' packets wait too, for at most 60 ms, and that seed's two rejoins take 1.2 and 0.9 s.

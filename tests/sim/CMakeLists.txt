@@ -78,6 +78,8 @@ add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --c
          "load: packets waited" "event: starved" "event: overloaded")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
+add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036
+         --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")
 foreach(class rejoin rollback relays surges)
   add_test(NAME sim.${class}_with_shards COMMAND hitless-sim --shards --class ${class} --seeds 40)

@@ -34,6 +34,7 @@ So 56% is one association's own work, and 44% is not.
 | the log and the gate | A shard encodes into buffers of its own. |
 | a snapshot under way | An association that a follower still lacks is left to the loop. |
 | loans of memory, and the verdict on a WAL | An association that has a loan, or is on probation, is left to the loop. |
+| path MTUs | A shard reads them. It leaves a search, and a probe's answer, to the loop. |
 | the throttle | A shard reads the allowance, and keeps what it has served for the join. |
 | timers, the queue of associations to flush, the packet being built, counters, jitter, complaints | Each shard has its own. |
 | payloads' reference counts | A payload belongs to one association until the join, and to the mailbox afterwards. |
@@ -57,3 +58,55 @@ can go wrong, so they were chosen.
 
 Six cores at 600,000 messages/s must also hold 1.7 cores of packet threads, one of streams, and 0.2 for the WAL. The state's 1.3 makes
 4.2. That leaves no room for threads that spin, or for more than three shards.
+
+That was the plan. The loop's work beside the shards was not built, because the copies that it was to hide [left the loop](shared-bytes.md) in another way.
+
+## What each step gained
+
+`pair_speed --associations 20000 --spread --skew 0.75`, in ns of the primary's loop for a message. These are single runs beside compilers, and one build varied from 1,137 to 1,818.
+
+| | one shard | three |
+| --- | --- | --- |
+| as first built (efa45598) | 1,137 | 1,499 |
+| the loop keeps off the lines that shards write; now with a WAL | 1,362 | 1,277 |
+| the same, in turns of 1.5 ms | 1,451 | 1,314 |
+
+**The first version lost.** The sum above had left out what it costs to cross cores. On this virtual EPYC a line that another core has written takes 230 to 390 ns to fetch,
+`sem_post` takes 10 µs, and a thread wakes after 30 to 45 µs. The loop read each send queue's size and wrote each refund, so those lines went back and forth for every message.
+Refunds are now dealt too, a send is checked against fields that seldom change, and every list between the threads is prefetched by its reader and by its writer.
+These changes were measured only together. They cut the loop's time for input from 430 ns to 330.
+
+The whole gateway, in alternating runs of `tools/speed.py --seed 7 ten=600,cut` on a quiet machine, without whole-program optimisation. It was offered 258,000 messages/s each way on average.
+
+| | carried in and out, thousands a second | worst stall, s | loop | `shards` threads |
+| --- | --- | --- | --- | --- |
+| one shard | 110, 31 · 139, 34 · 143, 37 | 18.6 · 15.1 · 13.7 | 94 to 99% | |
+| three | 183, 43 · 197, 59 · 218, 116 | 11.1 · 9.9 · 7.8 | 95 to 97% | 23% each |
+
+So three shards carry 1.5 times as much, as the sum had said, and nothing was lost. But that is far from the target.
+
+## The roofline, and what is left
+
+Six cores give 10 µs for each of 600,000 messages, and those runs used under three of the cores. The loop alone may spend 1.1 µs, and spent about 3:
+
+| the loop, with three shards at its limit | % |
+| --- | --- |
+| its own shard | 22 |
+| the kernel: wake-ups, `epoll`, heartbeats and interrupts | 9 |
+| the allocator, and the clock while it waits for the others | 10 |
+| the mailbox, dealing, joining, the log and the gate, with no function above 5 | 59 |
+
+We had taken the study's 2 µs for the cost at the limit. But under overload each message gets a packet and a checkpoint of its own, so it costs half as much again, and the pair does not recover.
+One such feedback was found and removed: once a peer had a backlog, all its windows counted as narrow, and none of its SACKs was delayed. Its gain has not been measured by itself.
+
+The next step is to let the shards work while the loop reads the next turn's input. That takes the first row and the waiting off the loop. The loop would have to log each send itself,
+so that a commit stays in one batch, and join before anything else reads a TCB.
+
+## What went wrong
+
+- **Back-pressure did not see what had been dealt.** A thin link was given half a megabyte in one batch, and the standby was dropped for it (`surges` with `--shards`, two seeds of 360).
+- **The takeover's sweep** resumed associations as quiet while their packets lay dealt. The engine's own tests showed it, once they ran with shards.
+- **ThreadSanitizer found two races** that no simulator could: a lookup that is `const` wrote the cache of recent tags, and a former primary's engine touched the store as another thread freed it.
+- **The engine's tests at first applied every fact directly,** because a shard told that it was forked by comparing two sinks, which are one there. A mutant that survived showed it.
+
+With three busy loops on each of four cores, three shards forked in every turn for 30 s caused no takeover, and the worst wait was 39 ms.

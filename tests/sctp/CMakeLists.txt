@@ -11,9 +11,10 @@ target_include_directories(hostile_peers PRIVATE ../sim)
 target_link_libraries(hostile_peers PRIVATE sctp_test_support)
 add_test(NAME sctp.hostile_peers COMMAND hostile_peers 1 2000)
 
-# Both again with forked shards. Two cases expect one order among all associations, or work to be charged at once.
+# Both again with forked shards. Three cases expect one order among all associations, work to be charged at once, or a
+# message to be read before its own SACK is made.
 add_test(NAME sctp.sharded COMMAND sctp_tests --gtest_brief=1
-         --gtest_filter=-*.KnownBug*:*.SweepIsPacedAndBeginsWithTheBusy:*.PacketBuysOneWalk*)
+         --gtest_filter=-*.KnownBug*:*.SweepIsPacedAndBeginsWithTheBusy:*.PacketBuysOneWalk*:*.ClosesForASlowReader*/Undisturbed)
 add_test(NAME sctp.sharded_hostile_peers COMMAND hostile_peers 1 1000)
 set_tests_properties(sctp.sharded sctp.sharded_hostile_peers PROPERTIES ENVIRONMENT HITLESS_TEST_SHARDS=3)
 

@@ -32,12 +32,14 @@ class Snapshots : public ::testing::TestWithParam<uint64_t> {
       snapshot.Before(fact);
       follower.Record(fact);
     };
+    primary.is_awaited_by_snapshot = [&](const Tcb& tcb) { return snapshot.Awaits(tcb); };
     bool finished = false;
     for (; steps > 0 && !finished; --steps) {
       Step();
       finished = network.Draw(4) == 0 && !snapshot.StepControl() && !snapshot.StepPayloads();
     }
     primary.before_fact = nullptr;
+    primary.is_awaited_by_snapshot = [](const Tcb&) { return false; };
     return finished;
   }
 
@@ -81,6 +83,7 @@ TEST_P(Snapshots, OneThatIsCutOffIsStillAValidStore) {
 
 TEST_P(Snapshots, CorruptFactsAreRefusedWithoutAnyChange) {
   ASSERT_TRUE(Follow(follower, 10'000));
+  primary.is_awaited_by_snapshot = [](const Tcb&) { return true; };  // It must see each fact before the store does.
   bool diverged = false;
   primary.before_fact = [&](const Fact& fact) {
     if (diverged) return;

@@ -4,11 +4,13 @@ namespace hitless::sctp {
 
 StorePart& ShardOutput::Fork() {
   if (!jitter_) jitter_ = std::make_unique<std::mt19937_64>(outlets_.random.Next());
+  is_forked_ = true;
   sink_ = &outlets_.host->SinkOf(shard_);
   return part_;
 }
 
 void ShardOutput::Join() {
+  is_forked_ = false;
   sink_ = &outlets_.sink;
   outlets_.host->Join(shard_, facts_.Take());
   outlets_.store.Join(part_);
@@ -18,13 +20,13 @@ void ShardOutput::Join() {
 // The store and the log are everybody's, so no fault in them can be contained.
 void ShardOutput::Record(const Fact& fact) {
   const AssertionsThrow never(false);
-  if (!is_forked()) return outlets_.recorder.Record(fact);
+  if (!is_forked_) return outlets_.recorder.Record(fact);
   AppendRecord(facts_, fact);
   HITLESS_ASSERT(outlets_.store.Apply(fact, part_));
 }
 
 void ShardOutput::Write(Severity severity, std::string_view event, std::string_view message) {
-  if (!is_forked()) return outlets_.log.Write(severity, event, message);
+  if (!is_forked_) return outlets_.log.Write(severity, event, message);
   lines_.push_back({severity, std::string(event), std::string(message)});
 }
 

@@ -36,7 +36,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
   GateMark MarkTurn() override { return sink_->MarkTurn(); }
   void SendWith(GateMark turn, const Datagram& datagram) override { sink_->SendWith(turn, datagram); }
-  uint64_t Next() override { return is_forked() ? (*jitter_)() : outlets_.random.Next(); }
+  uint64_t Next() override { return is_forked_ ? (*jitter_)() : outlets_.random.Next(); }
   void Write(Severity severity, std::string_view event, std::string_view message) override;
 
  private:
@@ -46,10 +46,9 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
     std::string message;
   };
 
-  bool is_forked() const { return sink_ != &outlets_.sink; }
-
   const Outlets outlets_;
   const size_t shard_;
+  bool is_forked_ = false;
   PacketSink* sink_;
   SharedBytes facts_;
   StorePart part_;

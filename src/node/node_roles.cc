@@ -102,7 +102,13 @@ std::unique_ptr<Replica> Node::ReplaceCopy(std::unique_ptr<Replica> next) {
   return std::exchange(replica_, std::move(next));
 }
 
-Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }
+Node::Work Node::TakeWork() {
+  if (primary()) {
+    context_.load.OnCommitLoad({});
+    context_.load.OnEngineWait(0s);
+  }
+  return std::exchange(work_, Joining{});
+}
 
 void Node::StopWork() {
   PacketQueue missed = standby() ? standby()->TakeMissed() : PacketQueue{};

@@ -20,10 +20,7 @@ class Primary final : private sctp::PacketSink {
  public:
   Primary(Context& context, LocalLog& local, Standby::Legacy legacy);
   Primary(const Primary&) = delete;
-  ~Primary() override {
-    context_.load.OnCommitLoad({});
-    context_.load.OnEngineWait(0s);
-  }
+  ~Primary() override = default;  // It may run on another thread, and so must touch nothing of the node's.
 
   mailbox::Service service();
   Log& log() { return log_; }

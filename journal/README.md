@@ -2,7 +2,7 @@
 
 There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong. The most important
 come first. Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
-Older entries say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
+Entries before [shards](shards.md) say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
@@ -14,6 +14,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [baseline](baseline.md): The commit that speed work is measured against.
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [changed-tests](changed-tests.md): Tests that changed with the redesigns.
+- [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox.
 - [client-library](client-library.md): The client library's threads.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
@@ -26,17 +27,23 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
 - [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
+- [exec-answers-in-turn](exec-answers-in-turn.md): Which read a write answers.
 - [exec-at-the-rated-load](exec-at-the-rated-load.md): `hitless exec`: the roofline, writes through shared memory, and a selective poll.
 - [exec-diameter-forwards](exec-diameter-forwards.md): A relay's forwards pass to its successor.
 - [exec-fence](exec-fence.md): Keeping a program's effects behind its sends.
+- [exec-frequent-deaths](exec-frequent-deaths.md): A program that is killed every second.
+- [exec-go](exec-go.md): Two ways to serve Go programs.
 - [exec-output-commit](exec-output-commit.md): `hitless exec`: commit when the whole program rests.
 - [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped.
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
 - [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer.
 - [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
+- [fair-order](fair-order.md): Quiet peers overtake a flood.
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [files-and-settings](files-and-settings.md): What `check` calls good must work.
+- [first-packets](first-packets.md): What a successor sends first, and why the rated p99 stays.
+- [fleet-from-one-place](fleet-from-one-place.md): Keys, sites, and sampled queue ages.
 - [floor-of-a-commit](floor-of-a-commit.md): The disks' floor, a dozen variants, and where the CPU went.
 - [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
 - [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.
@@ -47,11 +54,13 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
 - [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
 - [judge](judge.md): Judging 100 million messages in seconds.
+- [keyed-table](keyed-table.md): An application's replicated table.
 - [late-bids](late-bids.md): Each bid for a mailbox has its own name, because a late one revived an ownership; and what else workers met in several faults.
 - [late-standby](late-standby.md): Why the log was late on separate machines, and how long a standby is waited for.
 - [late-wal](late-wal.md): A late WAL catches up, and a new one first writes what no disk has.
 - [latency-and-cpu](latency-and-cpu.md): The p99 against processor time at the rated load, spinning, and what an idle pair spends.
 - [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.
+- [lending-the-dialled-address](lending-the-dialled-address.md): Testing the way in from a peer that takes one address.
 - [limits-challenged](limits-challenged.md): The claimed limits, challenged.
 - [limits](limits.md): What no design can remove.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
@@ -70,7 +79,9 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [own-lateness](own-lateness.md): Timers that allow for the gateway's own lateness.
 - [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
+- [packet-path](packet-path.md): Huge pages, packets by reference, and heartbeats.
 - [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default.
+- [pair-at-rest](pair-at-rest.md): What an idle pair costs etcd.
 - [pair-holds-set-aside](pair-holds-set-aside.md): A second mailbox holds what is set aside.
 - [pair-owns-its-spools](pair-owns-its-spools.md): The pair owns its spools.
 - [paths](paths.md): Two signaling networks, and paths that run through the standby: what has a timer, which way a SACK goes, and how the judge still knows a stale primary.
@@ -83,11 +94,16 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [recycled-wal-files](recycled-wal-files.md): The WAL lies in recycled files.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.
+- [relaying-workers](relaying-workers.md): Sends on another worker's associations.
+- [releases-are-kept](releases-are-kept.md): Every released name is kept until no machine can hold its lineage.
 - [request-window](request-window.md): Few sends wait ahead of a commit.
 - [resumption](resumption.md): Which log may be resumed.
 - [revealed](revealed.md): A machine remembers how much it has revealed.
+- [routed-probes](routed-probes.md): Why no trial of a route moves the role.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [shards](shards.md): Dividing the associations among threads, and what limits them.
+- [shared-bytes](shared-bytes.md): The log's bytes are written once, and what compaction costs.
 - [sharing-a-slow-link](sharing-a-slow-link.md): On a slow link, sends yield first.
 - [signs-of-life](signs-of-life.md): Signs of life while output is held.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
@@ -109,6 +125,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [two-disks](two-disks.md): Two disks, one log.
 - [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
+- [windows-of-one-packet](windows-of-one-packet.md): Goodput and sends in overload.
 - [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
 - [workers](workers.md): Sharing the associations among several instances, a generation at a time.
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
@@ -156,6 +173,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
+- [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 
 ### Mended
 
@@ -346,3 +364,4 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
+- [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.

@@ -46,7 +46,9 @@ Commits::Commits(Context& context)
 Commits::Mark Commits::Await(Urgency urgency) {
   is_effect_due_ |= urgency == Urgency::kEffect;
   if (urgency == Urgency::kEffect) {
-    const bool waits_for_reads_alone = has_had_effect_ && sees_effects_ && !HasOpenSends();
+    const bool has_open_sends = HasOpenSends();
+    const bool has_answered = std::exchange(written_at_effect_, written_) != written_;
+    const bool waits_for_reads_alone = has_had_effect_ && !has_answered && sees_effects_ && !has_open_sends;
     const Mark mark = Hurry();
     if (waits_for_reads_alone && context_.succession.Is<Serving>()) context_.inflow.MarkUnread();
     return mark;

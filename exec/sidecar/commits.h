@@ -99,6 +99,7 @@ class Commits {
   Mark exposed_;  // The program may have any effect up to here without asking.
   Mark awaited_ = 0;
   Mark written_ = 0;  // stands for all writes that have been collected
+  Mark written_at_effect_ = 0;
   // Marks after the first and up to the second are void. That is open-ended while the program holds such work.
   std::pair<Mark, Mark> void_{0, 0};
   std::deque<Mark> waits_;  // one for each thread whose mark is not safe yet

@@ -174,8 +174,7 @@ class Backlog {
   void Reset(uint64_t cookie) { word_ = cookie << 32; }
   void Add() { ++word_; }     // before it is written
   void Remove() { --word_; }  // after it has been read
-  bool IsEmpty(uint64_t cookie) const { return Is(cookie, 0); }
-  bool Is(uint64_t cookie, uint32_t records) const { return word_ == (cookie << 32 | records); }
+  bool IsEmpty(uint64_t cookie) const { return word_ == cookie << 32; }
 
  private:
   std::atomic<uint64_t> word_;

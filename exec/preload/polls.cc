@@ -1,5 +1,5 @@
 // The kernel's poll costs 0.1 to 0.3 µs for each descriptor, and an event loop polls a few times in each step. Shared
-// memory says how most of our sockets stand, so the kernel is asked only about the other descriptors. To sleep, a
+// memory says which of our sockets are empty, so the kernel is asked only about the other descriptors. To sleep, a
 // thread adds a connection to the sidecar, which closes that when it next writes to any socket.
 #include "preload/polls.h"
 
@@ -25,27 +25,16 @@ std::array<std::atomic<Polled>, 1 << 20> polled;
 thread_local size_t next_checked = 0;
 thread_local uint64_t steps_at_last_sleep = 0;
 
-// Nothing if only the kernel can tell.
-std::optional<short> KnownEvents(const Commons& commons, const pollfd& watch) {
+bool IsSurelyIdle(const Commons& commons, const pollfd& watch) {
   constexpr short kOfInput = POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP | POLLHUP | POLLERR;
-  if (watch.fd < 0) return 0;
-  if (static_cast<size_t>(watch.fd) >= polled.size()) return std::nullopt;
+  if (static_cast<size_t>(watch.fd) >= polled.size() || (watch.events & ~kOfInput) != 0) return watch.fd < 0;
   Polled known = polled[watch.fd];
   if (known.cookie == 0) {
     const std::optional<Handle> handle = Find(watch.fd);
-    if (!handle) return std::nullopt;
+    if (!handle) return false;
     polled[watch.fd] = known = {handle->index, static_cast<uint32_t>(handle->cookie)};
   }
-  const bool is_empty = commons.backlogs[known.index].IsEmpty(known.cookie);
-  if (is_empty && (watch.events & ~kOfInput) == 0) return 0;
-  const SocketSlot& slot = commons.sockets[known.index];
-  const bool is_open = !slot.idle && !slot.full && slot.writes_in_socket == 0 && slot.only != 0 &&
-                       !commons.associations[slot.only % Commons::kSlots].connecting;
-  // An end is in the backlog, and is no record.
-  const int32_t records = slot.records;
-  const bool is_plain = is_empty || (records > 0 && commons.backlogs[known.index].Is(known.cookie, records));
-  if (!is_open || !is_plain || (watch.events & ~(kOfInput | POLLOUT)) != 0) return std::nullopt;
-  return watch.events & (is_empty ? POLLOUT : POLLOUT | POLLIN | POLLRDNORM);
+  return commons.backlogs[known.index].IsEmpty(known.cookie);
 }
 
 // Those of the caller's watches that the kernel must be asked about.
@@ -58,15 +47,12 @@ class Selection {
     const Commons& commons = TheCommons();
     const size_t first_checked = (next_checked += kCheckedAtOnce) % watches_.size();
     count_ = 0;
-    known_ready_ = 0;
     for (size_t place = 0; place < watches_.size(); ++place) {
       pollfd& watch = watches_[place];
       watch.revents = 0;
       if (place - first_checked < kCheckedAtOnce) {
         ForgetPolled(watch.fd);
-      } else if (const std::optional<short> events = KnownEvents(commons, watch)) {
-        watch.revents = *events;
-        known_ready_ += *events != 0 ? 1 : 0;
+      } else if (IsSurelyIdle(commons, watch)) {
         continue;
       }
       if (count_ == kMost) return false;
@@ -79,10 +65,10 @@ class Selection {
   // It also returns, with zero, when the sidecar closes that connection.
   int Poll(int timeout_ms, int connection = -1) {
     chosen_[count_] = {connection, POLLIN};
-    const int ready = HITLESS_NEXT(poll)(chosen_.data(), count_ + 1, known_ready_ != 0 ? 0 : timeout_ms);
-    if (ready < 0) return ready;
+    const int ready = HITLESS_NEXT(poll)(chosen_.data(), count_ + 1, timeout_ms);
+    if (ready <= 0) return ready;
     for (size_t i = 0; i < count_; ++i) watches_[places_[i]].revents = chosen_[i].revents;
-    return known_ready_ + ready - (chosen_[count_].revents != 0 ? 1 : 0);
+    return ready - (chosen_[count_].revents != 0 ? 1 : 0);
   }
 
  private:
@@ -92,7 +78,6 @@ class Selection {
   std::array<pollfd, kMost + 1> chosen_;
   std::array<uint32_t, kMost> places_;
   size_t count_ = 0;
-  int known_ready_ = 0;
 };
 
 // Returns zero if it has found nothing, or cannot tell.

@@ -38,6 +38,20 @@ The primary did nothing with an answered heartbeat but note that the peer uses t
 - **A standby that answers each heartbeat of its primary at once,** so that both wake less. It broke two tests of the pair's timing, and the idle primary still took 21% of a shared core. It was five lines, and was not committed.
 - **Every routine SACK waits 25 ms.** At the rated load it saved nothing; see below.
 
+These were tried on c5325af5 with three state threads, over UDP and without whole-program optimisation, by switches of a line or two. No run lost, repeated or reordered a message.
+
+| three runs each | `ten=400`: p99, ms | `ten=600`: thousands carried a second, of 480 |
+| --- | --- | --- |
+| as it is | 3,263; 84; 133 | 322, 301, 363 |
+| without huge pages | 1,661; 101; 1,086 | |
+| four times as many packets may wait to be sent before the engine pauses | | 299, 325, 354 |
+| that, and packets gather for 2 ms, for longer GSO batches | 169; 109; 111 | |
+| every routine SACK waits 25 ms | 2,265; 110; 175 | |
+| the last three together | | 307, 314, 307 |
+
+**Our wrong guess** was that the pause left the sending threads idle, and so set the limit. None of these changed the threads' load. In the whole gateway even huge pages show only in the standby's loop, which was 2 to 4 points less busy.
+Six I/O threads were not compared with four over UDP.
+
 ## The figures that are missed
 
 | `tools/speed.py`, three runs | | must reach |

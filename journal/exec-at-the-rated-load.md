@@ -44,3 +44,6 @@ Each figure is one run on seven or eight cores of a busy machine, with the WALs 
 - Linux 6.6's synchronous wake-up was not tried. A stopped call is 50 µs of a round trip of 1,000.
 - A run that killed osmo-stp 3 to 4.5 s after each succession, on six cores, never caught up. After 52 kills 9 million messages waited, and the next successor did not serve within a minute. It must first receive the whole backlog.
 - freeDiameterd, killed every second at 3,000 to 4,500 messages a second, stalled for 15 s, before these changes too. Its backlog had become suspect, and a successor got through only 100 of those, one in each step.
+- Both have since been [taken up](exec-frequent-deaths.md).
+- The kernel's `poll` took a tenth of osmo-stp's time with 2,000 associations, so 4eef28aa answered for ready sockets from shared memory too. In three alternating runs a message took 26.2, 24.1 and 23.1 µs without that, and 24.2, 25.0 and 25.0 with it. It was removed.
+- A ledger on two cores had 1.7 messages listed at a kill, but up to 9. A program that is held up until its send is safe looked like a collector, which is the likely cause. One that has written since its last effect no longer does. That run has not been repeated.

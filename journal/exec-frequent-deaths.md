@@ -24,3 +24,9 @@ The gateway's answers to `listen` and `connect` come behind all that is in the m
 After 16,384 events, a listener is now offered its associations at once, and a `connect` its peer's only one. With several it still waits, since the choice depends on which have ended. Replays get nine tenths of the time, and the backlog is queued in parts.
 The sidecar still takes the whole backlog into its memory: to stop reading would hold every association up behind one that the program does not read.
 
+It gained less than we had hoped. These are single runs of osmo-stp with 2,000 associations, from its start until it served, on four cores that the pair and the peers shared. We did not repeat the 9 million messages that had taken over a minute.
+
+| backlog | before | after |
+| --- | --- | --- |
+| 1 million | 2.5 s | 2.6 s |
+| 2.7 to 3.0 million | 5.6 s | 5.6 and 4.4 s |

@@ -21,7 +21,22 @@ With shadowing at the rated load, a power cut stalled messages for 33 to 47 ms, 
 | The turn after a sync replays nothing, unless the one before did not either. | |
 | Under a heavy load, packets through the standby go in batches. | After a rejoin, peers without ASCONF that had no timeout still write to its address. That was about 30% of the DATA at 100,000/s. |
 
-We did not measure these one by one.
+## Measured
+
+We did not measure these one by one, and the two commits did not take turns. Much else changed between them, and the second's host kept its cores waiting for 15 to 117 s in each run. No message was wrong. Figures are worst stalls, in ms.
+
+| | 118297ab | 0cf8d46d | target |
+| --- | --- | --- | --- |
+| `faults`: power cuts; their median | 33 to 47; 41 | 33 to 39, and 30 to 42; 36 | 35 |
+| kills | 14 to 18 | 15 to 22, and 22 to 26 | 15 |
+| switchovers | 13 to 46 | 11 to 12, and 18 to 19 | 10 |
+| `struck=600` | 2,050 | 1,674 | 100 |
+| `struck=400` | 132 | 1,557 | |
+| 20,000 associations at 300,000/s: the first DATA after a cut | 262 | 26, and 30 over IP | |
+| the same: any message | 9,249 | 4,811, and 4,780 over IP | 500 |
+
+All the targets are missed. Kills got worse. Their slowest messages are now outbound ones that fell due 36 to 54 ms after the kill, when the heartbeats and the sweep have stopped yielding. That was not traced.
+Each of the `struck` runs but that of 132 ms was far behind before its cut, and the long waits at 300,000/s come without a fault too.
 
 ## The p99 at the rated load
 

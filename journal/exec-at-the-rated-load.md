@@ -46,4 +46,4 @@ Each figure is one run on seven or eight cores of a busy machine, with the WALs 
 - freeDiameterd, killed every second at 3,000 to 4,500 messages a second, stalled for 15 s, before these changes too. Its backlog had become suspect, and a successor got through only 100 of those, one in each step.
 - Both have since been [taken up](exec-frequent-deaths.md).
 - The kernel's `poll` took a tenth of osmo-stp's time with 2,000 associations, so 4eef28aa answered for ready sockets from shared memory too. In three alternating runs a message took 26.2, 24.1 and 23.1 µs without that, and 24.2, 25.0 and 25.0 with it. It was removed.
-- A ledger on two cores had 1.7 messages listed at a kill, but up to 9. A program that is held up until its send is safe looked like a collector, which is the likely cause. One that has written since its last effect no longer does. That run has not been repeated.
+- A ledger on two cores had 1.7 messages listed at a kill, but up to 9. A program that is held up until its send is safe looked like a collector, which is the likely cause. One that has written since its last effect no longer does. On another machine, 100 kills at 500 a second then listed at most 2 by `write`, 2 by stdio and 4 by TCP.

@@ -52,8 +52,9 @@ def test_each_message_is_answered_once_through_a_takeover_and_a_restart(run, pee
     assert peer.await_last(sent[-1]) == sent
     peer.send(association, b"the end", stream=1)
     assert peer.await_last(b"the end")[:-1] == sent
-    # A timer of the runtime's own looks like one that holds a message. That keeps one batch, of at most 96 here.
+    # A timer of Erlang's own looks like one that holds a message. That keeps one batch, of at most 96 here.
     listed = sorted(map(int, aside.payloads()))
+    assert not listed or runtime == "erlang"
     assert not listed or listed == list(range(listed[0], listed[0] + len(listed))) and len(listed) <= 96
     assert {each.stream for each in peer.of(hitless.Message)} == {1}
     assert "waits for the pair" not in program.log() and not peer.of(hitless.Down)

@@ -185,6 +185,15 @@ TEST_F(TurnsTest, AServersWriteToAnotherPeerIsOutOfTurn) {
   EXPECT_THAT(Owed(), testing::Contains(put_by));
 }
 
+// Fails with: the request that is still held
+TEST_F(TurnsTest, KnownBugAFirstLateAnswerFinishesTheReadThatItFollows) {
+  Answer(40);
+  PassOver();
+  const Balance::Ordinal still_held = last;
+  Answer(4, /*holds_others=*/true);
+  EXPECT_THAT(Owed(), testing::Contains(still_held)) << "the request that is still held";
+}
+
 TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
   PassOver();
   Answer(100, /*holds_others=*/true);

@@ -88,18 +88,22 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   const Asking from_now{now + frame::YieldAsked::kPatience};
   Regrouping& regrouping = regroupings_.try_emplace(application, from_now).first->second;
   const std::set<WorkerId> at_work = WorkersAtWork(application, position, staying);
+  const auto ask_to_yield = [&](const std::set<WorkerId>& those) {
+    for (const auto& [id, connection] : connections_) {
+      if (connection->attachment && connection->application == application && those.contains(connection->instance))
+        connection->attachment->AskToYield();
+    }
+  };
   if (auto* const postponed = std::get_if<Postponed>(&regrouping)) {
     std::erase_if(postponed->slow, [&](WorkerId worker) { return !at_work.contains(worker); });
     if (!postponed->slow.empty()) {
+      ask_to_yield(postponed->slow);  // One may have attached only since it was to be asked.
       FillVacantSeats(application, position, staying, newcomers);
       return deadline;
     }
     regrouping = from_now;
   }
-  for (const auto& [id, connection] : connections_) {
-    if (connection->attachment && connection->application == application && at_work.contains(connection->instance))
-      connection->attachment->AskToYield();
-  }
+  ask_to_yield(at_work);
   const Instant due = std::get<Asking>(regrouping).until;
   if (!at_work.empty() && now < due) return std::min(deadline, due);
   if (!at_work.empty()) {

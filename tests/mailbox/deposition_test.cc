@@ -97,6 +97,21 @@ TEST_F(NewWorker, SendThatIsCarriedOutInTheTurnOfTheDepositionDoesNotComeBack) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("in time"));
 }
 
+TEST_F(NewWorker, GetsItsShareThoughASlowOneHasConnectedAgainSinceItWasAsked) {
+  a().replica->Arrive(id, "cause");
+  Run();
+  first->Drain();
+  ASSERT_EQ(first->Send(id, "plain"), Status::kOk);
+  Application& second = Start({.worker = true});
+  Run(frame::YieldAsked::kPatience + 200ms);
+  first->core.OnClosed(now, 0);
+  Run(500ms);
+  ASSERT_THAT(second.Drain(), IsEmpty());
+  ASSERT_EQ(first->Commit({}, ""), Status::kOk);
+  Run(100ms);
+  EXPECT_THAT(second.Drain(), ElementsAre(::testing::StartsWith("resumed")));
+}
+
 TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent) {
   const AssociationId id = a().replica->Open();
   Application& owner = StartOwner();

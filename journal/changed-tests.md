@@ -4,7 +4,7 @@ A changed fault test must be as strict as the old one, and somebody who did not 
 
 ## The third review: since 8a109ad1
 
-A model that wrote none of the code read every change to an existing test, check, rig or mutant. It built and ran nothing.
+A model that wrote none of the code read every change to an existing test, check, rig or mutant. That was up to b74d8b9d. It built and ran nothing.
 The lean peers, `reference-peer/` and the workloads have not changed, and no seed was dropped.
 
 ### Looser
@@ -14,6 +14,9 @@ The lean peers, `reference-peer/` and the workloads have not changed, and no see
 | `ReassemblyMemory.KnownBugQuietPeer*` | It demanded a place among the first 1,000 of 5,000. `BehindAFlood.*` demands the first place, but allows 4,096 if the application is attached and reads nothing. | A raised limit for the stopped reader, which was the old test's case. The threat model states that wait. |
 | simulator, `verdicts` | It asks for the operator's trials after every fault, and does not wait out the 123 s of `way-in`. | Only `BehindAWall.*WithinTheStatedAge` shows that the pair finds such a filter unasked. In return the exclusion of inbound cuts is gone. |
 | `BehindAWall.MachinesNeedNotReachEachOtherIf*` | The mates are cut apart after 3 s, not at once. A new test demands "protected" if they never reached each other. | The earlier history now has the opposite verdict. That is sound only because the loan of the address tests the port. |
+| `test_runtimes.py` (new) | After a failure, Erlang may have one batch of up to 96 answered messages set aside, where none was allowed. | A raised limit in place of a fix, which the manual now states. Each must still be answered once. Java's limit of none has been restored. |
+| the rig's `caught_up` | It leaves out what is set aside. The checker allows 256 for each death, or 17,408 if the program answers late. | The old wait allowed about 65 in all, by accident. A planned restart now allows none. |
+| the rig's order of notices | All sends are entered before any notice, for relays. | In every scenario, a notice that precedes its send is no longer a finding. Its id and hash must still match. |
 | `Workers.OneThatNeverConsumesANotice*` | A worker that had greeted an `Up` held up a change of shares until it received again. Now it does until it commits. | The old test demanded the repeat. The price is a wait without bound, which the changelog must name. |
 
 ### As strict, or stricter
@@ -27,7 +30,8 @@ The lean peers, `reference-peer/` and the workloads have not changed, and no see
 | `VerdictOnDisk.ThatIsOptional*` | A slow optional disk must now be a flaw. | Stricter. |
 | `Vouchers.OfALaterGeneration*`, `Workers.CommitThatNamesAnothers*`, `test_wal_that_the_record_names*` | Their set-ups follow new rules. | The assertions stand, and each former history has a new test. |
 | `Releases.AreForgottenOnly*` | `Forgetting.*` replaces it. | It has the same bound on memory, and also says what must be kept. |
-| the rig | It bounds what is set aside. `lone-power` awaits other words of the same log line, since the former ones never matched. | Stricter. |
+| the rig's `lone-power` | It awaits other words of the same log line, since the former ones never matched. | Stricter. |
+| `sctp.sharded` (new), `threads` | The first leaves out three cases, which still run with one shard. The second instruments more, and runs three shards. | No case was lost. |
 | nine pinned seeds; `test_known_bugs.py` | Each seed begins a range and has a `--reach`. Open bugs are run, and must fail in their own way. | Stricter. |
 | `black-hole-linux`, `*narrows_under_them[linux]`, the router that takes 7 s | They were disabled, and now run unchanged. | Stricter. |
 

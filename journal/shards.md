@@ -99,8 +99,23 @@ Six cores give 10 µs for each of 600,000 messages, and those runs used under th
 We had taken the study's 2 µs for the cost at the limit. But under overload each message gets a packet and a checkpoint of its own, so it costs half as much again, and the pair does not recover.
 One such feedback was found and removed: once a peer had a backlog, all its windows counted as narrow, and none of its SACKs was delayed. Its gain has not been measured by itself.
 
-The next step is to let the shards work while the loop reads the next turn's input. That takes the first row and the waiting off the loop. The loop would have to log each send itself,
+A further step is to let the shards work while the loop reads the next turn's input. That takes the first row and the waiting off the loop. The loop would have to log each send itself,
 so that a commit stays in one batch, and join before anything else reads a TCB.
+
+## With the rest of the data path improved
+
+Six runs of a78cc1a1 with seed 21, without whole-program optimisation. Both WALs were kept in memory, because we had guessed that the disk was the limit. It was not.
+In three runs the hypervisor withheld the cores for 196 to 383 s in all, and in the others for under 20. Rates add both directions, in thousands a second, and include the slow start. No run lost a message, and none kept within 500 ms.
+
+| | the quieter runs | the disturbed ones |
+| --- | --- | --- |
+| `ten=600`, three shards: carried of 480 | 426 · 379 · 401 | 211 · 201 · 293 |
+| the same with five | 434 · 399 · 435 | 199 · 185 · 288 |
+| the loop's load with three, and with five | 86%, 76% | |
+| `ten=400,cut`: worst stall, s | 2.3 · 3.9 · 2.0 | 7.8 · 7.6 · 6.6 |
+
+Five shards gain 5% on quiet cores and lose as much on others, so the default stays at half of the cores. With five no thread is full, and the load is still not carried.
+So the next limit is probably the throttle, or the window that a busy association gets in one round trip. That has not been tested, and comes before any further work on the loop.
 
 ## What went wrong
 

@@ -110,7 +110,7 @@ void Throttle::Join(Part& part) {
 }
 
 size_t Throttle::Offer(const Sack& sack, Part& part) const {
-  if (is_idle()) return SIZE_MAX;
+  if (is_idle() || !is_for_link_) return SIZE_MAX;
   if (std::exchange(part.spell_, spell_) != spell_ || part.associations_.size() >= kMostRemembered)
     part.associations_.clear();
   const size_t bytes = sack.bytes;

@@ -125,3 +125,18 @@ So the next limit is probably the throttle, or the window that a busy associatio
 - **The engine's tests at first applied every fact directly,** because a shard told that it was forked by comparing two sinks, which are one there. A mutant that survived showed it.
 
 With three busy loops on each of four cores, three shards forked in every turn for 30 s caused no takeover, and the worst wait was 39 ms.
+
+## Is the throttle the limit?
+
+No thread is full at 600,000/s, so we suspected the narrowed windows. 70de0625 narrows none for the processor's sake. It took turns with 805d5968, both optimised as a whole. Figures are worst stalls in ms, and no message was wrong.
+
+| | with the throttle | without |
+| --- | --- | --- |
+| seconds that the cores waited for their host | 24, 79, 10 | 84, 26, 4 |
+| `ten=300,cut,ip` | 1,979, 2,493, 2,272 | 2,162, 582, 730 |
+| `ten=400,cut` | 1,138, 1,800, 1,832 | 2,096, 919, 870 |
+| `ten=600` | 5,485, 6,494, 5,164 | 6,690, 5,262, 4,942 |
+| the same: thousands carried a second, of 480 | 359, 297, 385 | 283, 371, 369 |
+
+So the guess was wrong for the capacity, which is the same without it. But in the quieter runs the throttle made the stall after a takeover up to three times as long. It seems to take that backlog for overload.
+The trial was not kept, since real overload needs those windows. A takeover's backlog should be exempt from them for as long as it shrinks.

@@ -69,3 +69,5 @@ An idle primary still sends 4,000 packets a second, since each heartbeat of an i
 With peers that send no heartbeats, the changes took it from 20 to 14% (shared; one run each). That rest is about 900 cold turns a second, of 110 µs each, mostly for the pair's own heartbeats every 4 ms.
 
 Duplicates and window probes were not made cheaper. They already leave an association steady, and their cost is the kernel's, for the packet and its SACK.
+
+The switches for the trials that gained nothing are in 91e3f2ab.

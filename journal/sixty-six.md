@@ -1,9 +1,15 @@
 # The 66 items that lost data or answered wrongly
 
-At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **47 are mended, 19 are limits, and none is open.**
+At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **47 are mended, 18 are limits, and one is open.**
 An item counts as a limit only if its proof has [withstood a challenge](limits-challenged.md), and as open if any of it is left that a design could remove. Most limits are the narrow rest of an item that is otherwise mended.
 
 `R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither. Bugs that were found since are in [the known issues](../docs/known-issues.md).
+
+## Open
+
+| id | what | where it stands |
+| --- | --- | --- |
+| R106 | exec: a message that a program holds dies with it | It is a limit if the program shows no sign. But [after a late answer](exec-answers-in-turn.md) there is a sign, and the wrong message is set aside. |
 
 ## Limits
 
@@ -15,7 +21,6 @@ An item counts as a limit only if its proof has [withstood a challenge](limits-c
 | K226 | a spool repeats what another worker committed |
 | K10 | two failures destroy every copy |
 | R124 | exec: a successor's links are swapped (now reported) |
-| R106 | exec: a program holds a message and shows no sign of it (not reported if its own heartbeat makes up for the answer) |
 | R118 b | a stale copy's spool repeats its last commits, if the arbiter's record is lost too |
 | R112 | a forgotten send takes a new send's TSN, after both machines boot with disks that have forgotten |
 | K65 | what those disks forgot |

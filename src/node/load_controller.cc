@@ -15,13 +15,14 @@ constexpr double kRateOfLongestWaits = 2.5 * kHeavyRate;
 // Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
 // The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
 constexpr double kRateWorthGathering = 4000;
-constexpr Duration kLightGather = 250us;
+long Knob(const char* n, long d) { return getenv(n) ? atol(getenv(n)) : d; }
+const Duration kLightGather = Knob("X_GATHER", 250) * 1us;
 constexpr Duration kHeavyGather = 500us;
 constexpr Duration kLingerAtHighRates = 3500us;
 constexpr Duration kExtraSackDelayAtHighRates = 15ms;
 // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under heavy
 // load every peer has company for its packets anyway.
-constexpr Duration kWaitForCompany = 4ms;
+const Duration kWaitForCompany = Knob("X_COMPANY", 4) * 1ms;
 
 // By how long input waits. The further behind the loop falls, the faster it gets. The limit stays well under any peer's
 // timeout. Past that timeout the busiest peers lose their congestion windows, and then bear the whole overload.

@@ -65,6 +65,10 @@ void PacketSender::StopWaiting(unsigned number) {
 
 Instant PacketSender::Flush(Instant now) {
   const Instant deadline = StopWaitsThatAreOver(now);
+  static const Duration hold = getenv("X_HOLD") ? atol(getenv("X_HOLD")) * 1us : 0us;
+  static Instant held;
+  if (wait_for_company_ == 0s && now < held + hold) return held + hold;
+  held = now;
   for (unsigned number = 0; number < threads_.queue_count(); ++number) threads_.queue(number).Submit();
   const bool done = threads_.Dispatch();
   most_backlog_ = backlog();

@@ -65,7 +65,7 @@ bool HugePages::AreAllowed() {
 }
 
 Instant HugePages::Step(Instant now) {
-  if (!wanted_) return now + kBetweenLooks;
+  if (!wanted_ || getenv("X_NOHUGE")) return now + kBetweenLooks;
   if (unvisited_.empty() && AreAllowed()) unvisited_ = PlacesForHugePages();
   while (!unvisited_.empty()) {
     const uintptr_t place = unvisited_.back();

@@ -147,3 +147,5 @@ No file of `reference-peer/` and no earlier file of `workloads/` has changed.
 | the drill's application | It waits when it has no room at all. | Its schedule and the judge's limits are unchanged. The wait is counted as the gateway's, as a refusal was. |
 | the judge, the simulator | A standby that is dropped with no fault fails the run. | Stricter. |
 | `RUN_SERIAL` | Replaced by counts of cores. | No limit has changed, so the tests face more noise. |
+
+Nobody has checked this one. The fleet tests' etcd now keeps its data in memory. In one full run it gave no answer for half a second, probably behind other tests' syncs, and a roll's switchover became a takeover. No assertion or timer has changed.

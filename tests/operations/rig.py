@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -73,7 +74,10 @@ def start_etcd(host, url):
     peer = "http://127.0.0.1:2380"  # Its defaults need the name localhost, which a minimal system does not know.
     urls = ("--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peer)
     urls += ("--initial-advertise-peer-urls", peer, "--initial-cluster", f"default={peer}")
-    host.start("etcd", *urls, "--bcrypt-cost", 4, "--heartbeat-interval", 20, "--election-timeout", 200)
+    # An arbiter has a disk of its own. On the one that all tests share, their syncs would be an outage of it.
+    host.etcd_data = tempfile.TemporaryDirectory(dir="/dev/shm")
+    timers = ("--heartbeat-interval", 20, "--election-timeout", 200)
+    host.start("etcd", *urls, *timers, "--bcrypt-cost", 4, "--data-dir", host.etcd_data.name)
     eventually(lambda: host.run("etcdctl", "--endpoints", url, "user", "add", "root:secret").returncode == 0)
     host.shell(f"etcdctl --endpoints {url} auth enable; echo secret >root.password")
 

@@ -129,7 +129,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
   HITLESS_RULE(PlaceIsGoodOnlyInItsEpoch, hello.epoch == term_.epoch);
   const Session offered{id, hello.network};
   if (mate_ && mate_->incarnation() == hello.follower) {
-    if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
+    if (!mate_->Resume(offered, hello)) return Dismiss(id, "The log no longer reaches back that far.");
   } else if (!hello.empty || rules().Dismisses(hello.follower)) {
     return Dismiss(id, "The primary has gone on without this node.");
   } else if (rules().accepts_follower()) {
@@ -274,7 +274,10 @@ void Primary::NoteCatchUp() {
 void Primary::HandOverIfStarved() {
   const pair::NodeStatus& mate = context_.mate.node_status();
   if (!context_.load.ShouldHandOverTo(mate.processor) || mate.in_maintenance) return;
-  if (!context_.verdict.is_protected() || rules().RequestSwitchover()) return;
+  // Only the standby's flaws count. Starvation gives the primary flaws of its own, as when messages wait.
+  const pair::Verdict& verdict = context_.verdict;
+  if (!verdict.in_sync() || verdict.LackOf(verdict.standby()) != pair::Lack::kNothing) return;
+  if (rules().RequestSwitchover()) return;
   if (!context_.load.OnHandingOver(context_.watch.now())) return;
   context_.environment.Write(Severity::kAlarm, "starved",
                              "Other programs fill this machine's cores, and the standby's are free. Switching over.");

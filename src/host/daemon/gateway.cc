@@ -171,6 +171,7 @@ void Gateway::FollowHost(Instant now) {
        .bfd = kernel_->lacks_bfd(),
        .route = kernel_->lacks_route(),
        .diverts = kernel_->diverts(),
+       .steers_late = kernel_->IsLate(now),
        .route_proven_at = kernel_->route_proven_at(),
        .between_route_trials = kernel_->route_proven_at() == kLongAgo ? 0s : config_.bgp->trial_interval});
 }

@@ -132,17 +132,20 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
 }
 
 void Association::FollowClosingPeer(Reading& reading) {
-  const auto source = tcb_.addresses.IndexOf(reading.incoming.route.remote);
-  const Path* const way = source && source != paths_.Best().destination ? paths_.BestTo(*source) : nullptr;
+  const Route& came = reading.incoming.route;
+  const auto source = tcb_.addresses.IndexOf(came.remote);
+  const Path* const way = source ? paths_.BestTo(*source) : nullptr;
   if (!way || !paths_.IsUsable(*way) || !paths_.IsConfirmed(*way) || reading.incoming.replayed()) return;
+  const bool is_elsewhere = source != paths_.Best().destination;
   // The way by which it came may be the only one that works, as when only the standby reaches the peer.
-  const Path* const back = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
+  const Path* const back = paths_.Find(came.local, came.remote);
   const bool goes_back = back && back != way && paths_.IsUsable(*back);
   if (tcb_.outbound.all_acknowledged()) {
-    closer_.AlsoAnswerAt(*source);
+    if (is_elsewhere) closer_.AlsoAnswerAt(*source);
+    // A stateful firewall may pass the answer only between the addresses of the SHUTDOWN, which need not be a path.
     const bool is_repeat = tcb_.state == State::kShutdownAckSent;
-    if (goes_back && is_repeat) reading.replies.AddChunk(paths_.RouteOf(*back), ChunkType::kShutdownAck);
-  } else if (detour_ != Detour::kTaken) {
+    if (is_repeat && (goes_back || !back)) reading.replies.AddChunk(came, ChunkType::kShutdownAck);
+  } else if (is_elsewhere && detour_ != Detour::kTaken) {
     detour_ = Detour::kAsked;
     heartbeats_.Accompany(reading.replies, *way);
     if (goes_back) heartbeats_.Accompany(reading.replies, *back);

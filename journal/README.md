@@ -159,17 +159,23 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
+- [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
 - [one-packet-crashes-both](bug-one-packet-crashes-both.md): A bug that a packet reaches cost both machines.
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
+- [peers-that-come-and-go-mislead-the-checks](bug-peers-that-come-and-go-mislead-the-checks.md): Two wrong conclusions from peers that come and go.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
+- [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
+- [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
+- [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.

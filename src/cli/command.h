@@ -71,8 +71,10 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
 
 struct MailboxOptions {
   std::string application;
-  std::vector<std::string> names;  // none for all
-  bool waiting = false;            // those that wait for the application, and not those that are set aside
+  std::vector<std::string> names;  // none for all, though a command that changes them needs `all` for that
+  bool all = false;
+  uint64_t association = 0;  // to feed them on; zero for the one that has their addresses and ports
+  bool waiting = false;      // those that wait for the application, and not those that are set aside
 };
 // `verb` is "list", "export", "skip", "feed", "drop" or "import".
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options);

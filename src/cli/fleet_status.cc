@@ -30,6 +30,8 @@ Summary Summarize(const FleetMember& member) {
     if (!application.value("stalled", false)) continue;
     return {Health::kStalled, Text(application.at("name")) + " does not consume its messages", status, exposed};
   }
+  if (const std::optional<std::string> reader = member.pair.AbsentReaderOfSpool())
+    return {Health::kStalled, "a spool waits for " + *reader, status, exposed};
   const auto maintained =
       std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";

@@ -2,10 +2,13 @@
 #include <fmt/chrono.h>
 
 #include <iostream>
+#include <map>
 #include <set>
 
 #include "aside/lines.h"
 #include "cli/pair.h"
+#include "host/system/secure_random.h"
+#include "mailbox/aside_queue.h"
 
 namespace hitless::cli {
 namespace {
@@ -35,21 +38,38 @@ class RemoteMailbox {
     return answer.ok() ? absl::StatusOr<Json>(Json::parse(*answer)) : answer.status();
   }
 
-  // Those with one of the names, or all if there is none.
+  // It fails for a primary of version 2.0.0, which answers a change before that is safe.
+  absl::StatusOr<mailbox::AsideQueue::Room> PrepareToChange() const {
+    const absl::StatusOr<Json> page = Ask("list", {{"after", 0}, {"waiting", false}});
+    if (!page.ok()) return page.status();
+    if (page->contains("room")) return mailbox::AsideQueue::Room{page->at("room").at(0), page->at("room").at(1)};
+    return absl::FailedPreconditionError(
+        "The primary's version cannot confirm that a change is safe. Upgrade it first.");
+  }
+
+  absl::Status Sync() const { return client_.Command("/sync").status(); }
+
+  // Those with one of the names, or all if there is none. It does not chase messages that arrive meanwhile.
   absl::StatusOr<std::vector<Entry>> Read(bool waiting, const std::vector<std::string>& names) const {
     std::vector<Entry> entries;
     std::set<std::string> missing(names.begin(), names.end());
-    for (uint64_t after = 0, before = 1; after != before;) {
+    for (uint64_t after = 0, before = 1, last = UINT64_MAX; after != before && after < last;) {
       const absl::StatusOr<Json> page = Ask("list", {{"after", after}, {"waiting", waiting}});
       if (!page.ok()) return page.status();
       before = std::exchange(after, page->at("after").get<uint64_t>());
+      if (waiting && !page->contains("last_waiting") && names.empty())
+        return absl::FailedPreconditionError("The primary's version cannot list all that waits. Upgrade it first.");
+      if (waiting) last = std::min(last, page->value("last_waiting", last));
       for (const Json& each : page->at("entries")) {
         Entry entry{each.at(0)};
         std::string encoded;
         absl::Base64Unescape(each.at(1).get<std::string>(), &encoded);
-        Decoder{AsBytes(encoded)}(entry.item);
+        Decoder decoder(AsBytes(encoded));
+        decoder(entry.item);
+        if (!decoder.ok()) return absl::DataLossError("The gateway has listed a message that cannot be read.");
         if (names.empty() || missing.erase(entry.item.name) != 0) entries.push_back(std::move(entry));
       }
+      if (!names.empty() && missing.empty()) break;
     }
     if (missing.empty()) return entries;
     return absl::NotFoundError(
@@ -80,68 +100,129 @@ Outcome PrintMessages(const std::vector<RemoteMailbox::Entry>& entries, bool wai
   return Exit::kDone;
 }
 
+Outcome ExportMessages(const std::vector<RemoteMailbox::Entry>& entries) {
+  aside::Place place{0, entries.size()};
+  for (const auto& [number, item] : entries) {
+    ++place.line;
+    std::puts(aside::Export(item, place).c_str());
+  }
+  return SaveExport(stdout, "-") ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
+}
+
 // Says for how many messages the requests have succeeded, and fails with the first objection.
 Outcome AskEach(const RemoteMailbox& mailbox, const std::string& verb, const std::vector<Json>& requests, size_t count,
                 const char* done) {
+  const auto unfinished = [](const absl::Status& status) {
+    return absl::UnavailableError(
+        fmt::format("The command has not finished, and is safe to give again: {}", std::string(status.message())));
+  };
   std::string first_objection;
   for (const Json& request : requests) {
     const absl::StatusOr<Json> answer = mailbox.Ask(verb, request);
-    if (!answer.ok()) return answer.status();
+    if (!answer.ok()) return unfinished(answer.status());
     const Json& objections = answer->at("objections");
     if (first_objection.empty() && !objections.empty()) first_objection = objections.front();
-    if (verb == "import" && !objections.empty()) return absl::FailedPreconditionError(first_objection);
+    if (verb == "import" && !objections.empty()) return unfinished(absl::FailedPreconditionError(first_objection));
     count -= objections.size();
   }
+  // Nothing may be left to do only because an earlier try has done it, which need not be safe yet.
+  if (const absl::Status synced = requests.empty() ? mailbox.Sync() : absl::OkStatus(); !synced.ok())
+    return unfinished(synced);
   fmt::print("{} {} {}.\n", count, count == 1 ? "message" : "messages", done);
   if (first_objection.empty()) return Exit::kDone;
   return absl::FailedPreconditionError(fmt::format("The others stay as they were: {}.", first_objection));
 }
 
-Outcome ImportMessages(const RemoteMailbox& mailbox) {
+// The pair keeps one message for each name, so an import that is given again adds nothing.
+absl::Status CheckAllWillBeKept(const std::vector<aside::Item>& items, const std::vector<RemoteMailbox::Entry>& present,
+                                mailbox::AsideQueue::Room room) {
+  std::map<std::string_view, const aside::Item*> by_name;
+  for (const auto& [number, item] : present) by_name.emplace(item.name, &item);
+  for (size_t index = 0; index < items.size(); ++index) {
+    const aside::Item& item = items[index];
+    const auto [known, is_new] = by_name.emplace(item.name, &item);
+    if (known->second->payload != item.payload) {
+      return absl::FailedPreconditionError(
+          fmt::format("Nothing was imported: two different messages would have the name {}.", item.name));
+    }
+    if (is_new && !room.Take(item)) {
+      return absl::FailedPreconditionError(
+          fmt::format("Nothing was imported: there is room for only {} of the {} messages.", index, items.size()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<Json> RequestsToImport(const std::vector<aside::Item>& items) {
   constexpr size_t kPieceSize = 32 * kKiB;
-  const absl::StatusOr<std::vector<aside::Item>> items = aside::Import(std::cin);
-  if (!items.ok()) return items.status();
+  const uint64_t upload = host::RandomNumber();
   std::vector<Json> requests;
-  for (auto next = items->begin(); next != items->end();) {
+  for (auto next = items.begin(); next != items.end();) {
     std::vector<aside::Item> some;
-    for (size_t size = 0; next != items->end() && size < kPieceSize;) size += EncodedSize(some.emplace_back(*next++));
+    for (size_t size = 0; next != items.end() && size < kPieceSize;) size += EncodedSize(some.emplace_back(*next++));
     Bytes bytes;
     Encoder{bytes}(some);
     const std::string encoded(bytes.begin(), bytes.end());
     for (size_t offset = 0; offset < encoded.size(); offset += kPieceSize) {
-      requests.push_back({{"offset", offset},
+      requests.push_back({{"upload", upload},
+                          {"offset", offset},
                           {"piece", absl::Base64Escape(encoded.substr(offset, kPieceSize))},
                           {"last", offset + kPieceSize >= encoded.size()}});
     }
   }
-  return AskEach(mailbox, "import", requests, items->size(), "imported");
+  return requests;
+}
+
+Outcome ImportMessages(const RemoteMailbox& mailbox) {
+  size_t passed_over = 0;
+  const absl::StatusOr<std::vector<aside::Item>> items = aside::Import(std::cin, &passed_over);
+  if (!items.ok()) return items.status();
+  const auto room = mailbox.PrepareToChange();
+  const auto present = room.ok() ? mailbox.Read(/*waiting=*/false, {}) : room.status();
+  const absl::Status kept = present.ok() ? CheckAllWillBeKept(*items, *present, *room) : present.status();
+  if (!kept.ok()) return kept;
+  if (passed_over > 0)
+    fmt::print("Keep the export: {} checkpoints, table entries or fragments in it cannot be imported.\n", passed_over);
+  return AskEach(mailbox, "import", RequestsToImport(*items), items->size(), "imported");
+}
+
+Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
+                       const std::vector<RemoteMailbox::Entry>& entries, uint64_t association) {
+  constexpr size_t kNamesAtOnce = 16;
+  if (const auto room = mailbox.PrepareToChange(); !room.ok()) return room.status();
+  std::vector<Json> requests;
+  std::set<std::tuple<std::string, uint16_t, uint16_t>> links;
+  for (const auto& [number, item] : entries) {
+    links.emplace(item.peer_address, item.peer_port, item.local_port);
+    if (verb == "skip") {
+      requests.push_back({{"number", number}, {"name", item.name}});
+      continue;
+    }
+    if (requests.empty() || requests.back()["names"].size() == kNamesAtOnce)
+      requests.push_back({{"association", association}});
+    requests.back()["names"].push_back(item.name);
+  }
+  if (association != 0 && links.size() > 1) {
+    return absl::FailedPreconditionError(
+        "Those messages are of several links, and an association succeeds only one. Choose its messages with --name.");
+  }
+  const char* const done = verb == "skip" ? "set aside" : verb == "feed" ? "fed back" : "dropped";
+  return AskEach(mailbox, verb, requests, entries.size(), done);
 }
 
 }  // namespace
 
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options) {
-  constexpr size_t kNamesAtOnce = 16;
+  const bool only_reads = verb == "list" || verb == "export";
+  if (!only_reads && verb != "import" && options.names.empty() && !options.all)
+    return absl::InvalidArgumentError("No message is named. Give --name, or --all without a value.");
   const absl::StatusOr<RemoteMailbox> mailbox = RemoteMailbox::Find(config, options.application);
   if (!mailbox.ok()) return mailbox.status();
   if (verb == "import") return ImportMessages(*mailbox);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();
-  if (verb == "list") return PrintMessages(*entries, options.waiting);
-  if (verb == "export") {
-    for (const auto& [number, item] : *entries) std::cout << aside::Export(item) << '\n';
-    return std::cout.flush() ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
-  }
-  std::vector<Json> requests;
-  for (const auto& [number, item] : *entries) {
-    if (verb == "skip") {
-      requests.push_back({{"number", number}, {"name", item.name}});
-      continue;
-    }
-    if (requests.empty() || requests.back()["names"].size() == kNamesAtOnce) requests.emplace_back();
-    requests.back()["names"].push_back(item.name);
-  }
-  const char* const done = verb == "skip" ? "set aside" : verb == "feed" ? "fed back" : "dropped";
-  return AskEach(*mailbox, verb, requests, entries->size(), done);
+  if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options.association);
+  return verb == "list" ? PrintMessages(*entries, options.waiting) : ExportMessages(*entries);
 }
 
 }  // namespace hitless::cli

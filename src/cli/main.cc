@@ -34,6 +34,28 @@ std::string DefaultConfigFile() {
   return named != nullptr && *named != '\0' ? named : "/etc/hitless/hitless.toml";
 }
 
+// A script's unset variable leaves an empty value. The parser would take that for "any" or for "yes", and so widen the
+// command to what nobody has named.
+absl::Status CheckNothingIsEmpty(std::span<char* const> arguments) {
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view word = arguments[index];
+    const size_t equals = word.starts_with("--") ? word.find('=') : std::string_view::npos;
+    const bool has_name = equals != std::string_view::npos;
+    if (word.find_first_not_of(", ", has_name ? equals + 1 : 0) != std::string_view::npos) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("The value of `{}` is empty.", arguments[has_name ? index : index - 1]));
+  }
+  return absl::OkStatus();
+}
+
+// The parser would read 010 as eight, and -1 as the largest number.
+std::string MakeDecimal(std::string& number) {
+  if (number.empty() || number.find_first_not_of("0123456789") != std::string::npos)
+    return number + " is not a whole number";
+  number.erase(0, std::min(number.find_first_not_of('0'), number.size() - 1));
+  return "";
+}
+
 // Declares the subcommands, and runs the one that is chosen.
 class CommandLine {
  public:
@@ -67,13 +89,14 @@ class CommandLine {
       return Fail(absl::InvalidArgumentError(
           fmt::format("There is no command `{}`. Did you mean `{}`? `hitless help` lists them.", first, nearest)));
     }
+    if (const absl::Status given = CheckNothingIsEmpty({arguments, static_cast<size_t>(count)}); !given.ok())
+      return Fail(given);
     try {
       app_.parse(count, arguments);
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? Exit::kDone : Exit::kBadUsage;
     } catch (const Json::exception& error) {
-      outcome_ =
-          absl::DataLossError(std::string("an answer makes no sense; is it from another version? ") + error.what());
+      outcome_ = absl::DataLossError(std::string("an argument or a gateway's answer cannot be used: ") + error.what());
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::broken_pipe) throw;
       return Exit::kFailed;  // Whoever read the output has gone.
@@ -135,7 +158,10 @@ class CommandLine {
   }
 
   static CLI::Option* Option(CLI::App* command, const char* name, const char* shape, auto& value, const char* help) {
-    return command->add_option(name, value, help)->type_name(shape);
+    using Value = std::remove_reference_t<decltype(value)>;
+    CLI::Option* const option = command->add_option(name, value, help)->type_name(shape);
+    const bool is_whole_number = std::is_integral_v<Value> || std::is_same_v<Value, std::vector<uint64_t>>;
+    return is_whole_number ? option->transform(CLI::Validator(MakeDecimal, "")) : option;
   }
 
   CLI::App* WithSelection(CLI::App* command) {
@@ -336,14 +362,15 @@ class CommandLine {
     for (CLI::App* command : {add("list", "List the messages that are set aside."),
                               add("export", "Print each of them as a line of JSON.")}) {
       name(command);
-      command->add_flag("--waiting", mailbox_.waiting, "Instead, the oldest that wait for the application");
+      command->add_flag("--waiting", mailbox_.waiting, "Instead, those that wait for the application");
     }
     name(add("skip", "Set waiting messages aside. The application goes on from its last commit."))->required();
-    for (CLI::App* command : {add("feed", "Give set-aside messages to the application, behind all that waits."),
-                              add("drop", "Delete set-aside messages.")}) {
+    CLI::App* feed = add("feed", "Give set-aside messages to the application, behind all that waits.");
+    Option(feed, "--association", "ID", mailbox_.association, "The successor of their link, if that has another port");
+    for (CLI::App* command : {feed, add("drop", "Delete set-aside messages.")}) {
       CLI::Option_group* which = command->add_option_group("which");
       name(which);
-      which->add_flag("--all")->description("All of them");
+      which->add_flag("--all", mailbox_.all, "All of them");
       which->require_option(1);
     }
     add("import", "Set aside the exported messages on the standard input.");

@@ -1,8 +1,11 @@
 #include "cli/output.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/bytes.h"
+#include "host/system/durable_file.h"
 
 namespace hitless::cli {
 namespace {
@@ -30,6 +33,15 @@ void PrintTable(const Table& table) {
     for (size_t column = 0; column < row.size(); ++column) line += fmt::format("{:<{}}  ", row[column], widths[column]);
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   }
+}
+
+bool SaveExport(FILE* file, const std::string& path) {
+  struct stat kind;
+  if (std::fflush(file) != 0 || std::ferror(file) || fstat(fileno(file), &kind) != 0) return false;
+  if (!S_ISREG(kind.st_mode)) return true;
+  std::error_code unnamed;
+  const std::filesystem::path real = std::filesystem::canonical(path == "-" ? "/dev/stdout" : path, unnamed);
+  return fsync(fileno(file)) == 0 && (unnamed || host::SyncFolder(real.parent_path()).ok());
 }
 
 std::string Text(const Json& value) {

@@ -15,6 +15,10 @@ void PrintJsonLine(const Json& json);
 using Table = std::vector<std::vector<std::string>>;
 void PrintTable(const Table& table);
 
+// The operator's next step removes what was exported. Only a file can be synced, so what goes through a pipe is theirs
+// to save. The path of the standard output is "-". Returns whether all was written.
+bool SaveExport(FILE* file, const std::string& path);
+
 std::string Text(const Json& value);  // a string without its quotes; "-" for null
 std::string SizeText(uint64_t bytes);
 std::string TimeText(Duration duration);

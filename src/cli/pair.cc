@@ -163,6 +163,25 @@ absl::StatusOr<const Node*> Pair::Primary() const {
   return absl::FailedPreconditionError(fmt::format("no primary answers ({})", fmt::join(others, "; ")));
 }
 
+// A provisional spool of the living lineage waits for nobody, and never reaches the primary.
+std::optional<std::string> Pair::AbsentReaderOfSpool() const {
+  const absl::StatusOr<const Node*> primary = Primary();
+  if (!primary.ok()) return std::nullopt;
+  const Json& status = *(*primary)->status;
+  for (const Node& node : nodes) {
+    for (const Json& spool : node.status.ok() ? node.status->value("spools", Json::array()) : Json::array()) {
+      const auto reads_it = [&](const Json& each) {
+        return each.at("name") == spool.at("application") && each.at("attached") == true;
+      };
+      const bool is_due = &node == *primary || !spool.value("provisional", false);
+      const bool has_messages = spool.at("messages") != 0 || spool.at("sends") != 0;
+      if (is_due && has_messages && std::ranges::none_of(status.at("applications"), reads_it))
+        return Text(spool.at("application"));
+    }
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<Json> Pair::FailoverMethods() const {
   const absl::StatusOr<const Node*> primary = Primary();
   return primary.ok() ? ParseReply((*primary)->client.Query("/failover-methods")) : primary.status();

@@ -40,7 +40,10 @@ struct Pair {
   static Pair Around(const host::Config& config);  // this machine first; both have given a fresh answer
   void Refresh(bool fresh = false);
 
-  absl::StatusOr<const Node*> Primary() const;   // if both claim to be, the one with the later epoch
+  absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
+  // The application of a spool whose messages nobody is attached to read, if there is one. Nobody ever is for those
+  // that were set aside.
+  std::optional<std::string> AbsentReaderOfSpool() const;
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 
   // Fails, with the reason, unless `node` can be stopped without breaking the promises. Returns the stall to expect.

@@ -1,14 +1,12 @@
-// These work on the files, so they need no gateway. One that runs notices a removal within a second, and tells its
-// pair.
+// These work on the files, so they need no gateway.
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include "cli/pair.h"
 #include "cli/spool_export.h"
+#include "cli/spool_removal.h"
 #include "host/spool/disk_folder.h"
 #include "host/spool/spool_json.h"
-#include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "spool/shelf.h"
 
@@ -54,16 +52,6 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
     }
   }
   return sound;
-}
-
-// The operator's next step removes the spool. Only a file can be synced, so what goes through a pipe is theirs to save.
-bool Save(FILE* file, const std::string& path) {
-  struct stat kind;
-  if (std::fflush(file) != 0 || std::ferror(file) || fstat(fileno(file), &kind) != 0) return false;
-  if (!S_ISREG(kind.st_mode)) return true;
-  std::error_code unnamed;
-  const std::filesystem::path real = std::filesystem::canonical(path == "-" ? "/dev/stdout" : path, unnamed);
-  return fsync(fileno(file)) == 0 && (unnamed || host::SyncFolder(real.parent_path()).ok());
 }
 
 }  // namespace
@@ -119,32 +107,26 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   for (const spool::SpoolId id : *ids) {
     if (!ExportSpool(folder, id, *exporter)) damaged += " " + spool::ToString(id);
   }
-  if (!Save(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);
+  if (!SaveExport(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);
   if (!damaged.empty())
     return absl::DataLossError("All that can be read is exported, but these are damaged:" + damaged);
   return Exit::kDone;
 }
 
 Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, Format format) {
+  if (options.ids.empty()) return absl::InvalidArgumentError("No spool is named.");
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   const auto ids = FindSpools(folder, options.ids);
   if (!ids.ok()) return ids.status();
-  // The pair's other machine would only copy it back. But a spare's is removed alone: the pair may have yet to read its
-  // own.
-  const bool tells_pair = !config.node.pair.single && !config.away && Pair::Around(config).nodes.front().status.ok();
-  for (const spool::SpoolId id : *ids) {
-    const spool::Index index = spool::ReadIndex(folder, id);
-    spool::Folder::Error error = spool::RemoveFiles(folder, id);  // first, because the disk may be full
-    if (!error && tells_pair) error = folder.Append(spool::RemovalName(index.Edition()), {});
-    if (error) return absl::UnavailableError(*error);
-    if (format != Format::kText) continue;
-    std::string_view outcome = "No application will get what it held.";
-    if (!config.node.pair.single && !tells_pair) outcome = "Any copy that another machine has of it stays.";
-    if (tells_pair && index.is_damaged())
-      outcome = "It was damaged. Another machine's copy that has more of it stays, and goes to the application.";
-    fmt::print("Removed spool {}. {}\n", spool::ToString(id), outcome);
+  std::vector<spool::Index> spools;
+  for (const spool::SpoolId id : *ids) spools.push_back(spool::ReadIndex(folder, id));
+  const absl::StatusOr<std::vector<std::string>> outcomes = RemoveSpools(config, folder, spools);
+  if (!outcomes.ok()) return outcomes.status();
+  if (format == Format::kJson) {
+    PrintJson({{"result", "removed"}, {"spools", options.ids}, {"outcomes", *outcomes}});
+  } else {
+    for (const std::string& outcome : *outcomes) fmt::print("{}\n", outcome);
   }
-  if (format == Format::kJson) PrintJson({{"result", "removed"}, {"spools", options.ids}});
   return Exit::kDone;
 }
 

@@ -27,7 +27,8 @@ class JsonLines final : public SpoolExporter {
   void Begin(const spool::Index& index) override {
     lineage_ = index.label.lineage;
     is_set_aside_ = mailbox::AsideQueue::IsMailboxOfOne(index.label.application);
-    if (is_set_aside_) return;  // Its lines are for `hitless mailbox import`.
+    place_ = {0, index.Unreleased().sends};
+    if (is_set_aside_) return;  // Its lines are those of `hitless mailbox export`.
     Json line = {{"type", "spool"}};
     line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
     const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
@@ -57,9 +58,11 @@ class JsonLines final : public SpoolExporter {
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
     if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
-      return Write(Json::parse(aside::Export(*item)));
+      ++place_.line;
+      return Write(Json::parse(aside::Export(*item, place_)));
     }
-    Write({{"type", "send"}, {"context", send.context}}, association, send.message);
+    const std::string name = fmt::format("unsent-{:016x}", mailbox::DigestOfSend(association.id, send).value);
+    Write({{"type", "send"}, {"name", name}, {"context", send.context}}, association, send.message);
   }
 
  private:
@@ -101,6 +104,7 @@ class JsonLines final : public SpoolExporter {
   FILE* file_;
   Lineage lineage_;
   bool is_set_aside_ = false;
+  aside::Place place_;
 };
 
 // Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a whole

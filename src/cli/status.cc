@@ -210,7 +210,7 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
   if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
-  return MessagesWaitForNobody(pair) ? Exit::kUnserved : Exit::kDone;
+  return MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool() ? Exit::kUnserved : Exit::kDone;
 }
 
 }  // namespace hitless::cli

@@ -16,6 +16,13 @@ namespace {
 
 constexpr size_t kMinSecretSize = 16;
 
+// The line that names the pair is public, and so does not count.
+size_t SizeOfSecret(std::string_view content) {
+  if (PairNamedIn(content).empty()) return content.size();
+  const size_t end_of_line = content.find('\n');
+  return end_of_line == std::string_view::npos ? 0 : content.size() - end_of_line - 1;
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> ReadSecret(const std::filesystem::path& file) {
@@ -46,8 +53,8 @@ absl::StatusOr<Key> Key::Read(const std::filesystem::path& file, std::string* se
     const std::string why(read.status().message());
     return failure(std::filesystem::exists(file, ignored) ? why : why + "; " + kAdvice);
   }
-  if (read->size() < kMinSecretSize) {
-    return failure(fmt::format("it is shorter than {} bytes; {}", kMinSecretSize, kAdvice));
+  if (SizeOfSecret(*read) < kMinSecretSize) {
+    return failure(fmt::format("its secret is shorter than {} bytes; {}", kMinSecretSize, kAdvice));
   }
   if (secret) *secret = *read;
   Key key;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "sctp/types/config.h"
 
 namespace hitless::mailbox {
 
@@ -21,6 +22,8 @@ struct AsideItem {
     kSkipped = 6,     // by the operator
   };
 
+  static constexpr size_t kLongestText = 128;
+
   std::string name;  // the same in every copy of the message
   Reason reason = Reason::kInDoubt;
   int64_t time = 0;  // when it was set aside, in seconds since 1970; zero if that is not known
@@ -31,6 +34,12 @@ struct AsideItem {
   uint32_t payload_protocol = 0;
   bool unordered = false;
   Bytes payload;
+
+  // Only such a one may be set aside.
+  bool IsSound() const {
+    return !payload.empty() && payload.size() <= sctp::kMaxMessageSize &&
+           std::max(name.size(), peer_address.size()) <= kLongestText;
+  }
 
   friend bool operator==(const AsideItem&, const AsideItem&) = default;
   static void Fields(auto& self, auto&& visit) {

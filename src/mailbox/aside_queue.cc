@@ -50,6 +50,19 @@ void AsideQueue::Commit(const std::string& mailbox, DeliveryNumber through, Sele
   log.Record(Committed{mailbox, through, std::nullopt, std::move(selection), log.unreplicated_commits()});
 }
 
+bool AsideQueue::Room::Take(const AsideItem& item) {
+  if (items == 0 || bytes == 0) return false;
+  --items;
+  bytes -= std::min(bytes, sctp::Charge(EncodedSize(item)));
+  return true;
+}
+
+AsideQueue::Room AsideQueue::RoomLeft(size_t most_bytes) const {
+  const Mailbox* const mailbox = service_.store.Find(mailbox_);
+  return {kMostItems - std::min(kMostItems, places_.size()),
+          most_bytes - std::min(most_bytes, mailbox ? mailbox->failed_send_bytes() : 0)};
+}
+
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
   for (const AsideItem& item : items) {
@@ -58,7 +71,7 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
     if (const auto place = places_.find(digest); place != places_.end()) {
       if (place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by)) continue;
       Remove({&item.name, 1});
-    } else if (places_.size() >= kMostItems || (mailbox && mailbox->failed_send_bytes() >= most_bytes)) {
+    } else if (!RoomLeft(most_bytes).Take(item)) {
       return false;
     }
     if (!mailbox) service_.recorder.Record(Regrouped{mailbox_});  // It makes the mailbox, with no owner.
@@ -85,33 +98,32 @@ void AsideQueue::Remove(std::span<const std::string> names) {
   if (!selection.empty()) Commit(mailbox_, {}, std::move(selection));
 }
 
-// The one that it came on, or else the only one that the same peer has made since. A peer dials from a new port.
-std::optional<AssociationId> AsideQueue::AssociationFor(const AsideItem& item) {
-  const sctp::Store& associations = service_.associations;
+// An address counts only if the peer has shown that it has it, since any peer can list one.
+std::optional<AssociationId> AsideQueue::AssociationFor(const AsideItem& item, AssociationId successor) const {
+  const sctp::TcbTable& table = service_.associations.table();
   const std::optional<IpAddress> peer = IpAddress::Parse(item.peer_address);
-  const auto ports_shared = [&](const sctp::Tcb* tcb) {
-    if (!tcb || !peer || !tcb->is_up() || std::ranges::count(tcb->addresses.list, *peer, &sctp::PeerAddress::ip) == 0 ||
-        tcb->application != application_) {
-      return 0;
-    }
-    const sctp::AssociationInfo info = associations.InfoOf(tcb->id);
-    if (info.peer_addresses.front() != *peer) return 0;  // Any peer can list an address.
-    return (info.local_port == item.local_port ? 1 : 0) + (info.peer_port == item.peer_port ? 1 : 0);
-  };
-  const Route route{item.peer_address, item.peer_port, item.local_port, associations.next_id()};
-  if (route == last_route_ && ports_shared(associations.table().Find(last_fed_)) != 0) return last_fed_;
-  std::array<std::vector<AssociationId>, 3> by_ports_shared;
-  for (const sctp::Tcb* tcb = associations.table().After({}); tcb; tcb = associations.table().After(tcb->id)) {
-    if (const int shared = ports_shared(tcb); shared != 0) by_ports_shared[shared].push_back(tcb->id);
+  if (!peer) return std::nullopt;
+  std::vector<sctp::PeerEndpoint> endpoints;
+  if (successor == AssociationId{}) {
+    for (const sctp::Transport transport : {sctp::Transport::kUdp, sctp::Transport::kIp})
+      endpoints.push_back({*peer, item.peer_port, item.local_port, transport});
+  } else if (const sctp::Tcb* const named = table.Find(successor)) {
+    // Whoever dials may take a new port, but the one that is dialled stays.
+    if (named->identity.local_port == item.local_port || named->identity.peer_port == item.peer_port)
+      endpoints.push_back(sctp::PeerEndpoint::Of(named->identity, *peer));
   }
-  const std::vector<AssociationId>& best = by_ports_shared[by_ports_shared[2].empty() ? 1 : 2];
-  if (best.size() != 1) return std::nullopt;
-  last_route_ = route;
-  return last_fed_ = best.front();
+  std::vector<AssociationId> found;
+  for (const sctp::PeerEndpoint& endpoint : endpoints) {
+    const sctp::Tcb* tcb = table.FindByEndpoint(endpoint);
+    if (!tcb) tcb = table.FindByFormerEndpoint(endpoint);
+    const bool is_meant = tcb && (successor == AssociationId{} || tcb->id == successor);
+    if (is_meant && tcb->is_up() && tcb->application == application_) found.push_back(tcb->id);
+  }
+  return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
 }
 
 // No real TSN is as low as a number of this queue, so the message gets a name that no other has.
-AsideQueue::Objection AsideQueue::FeedBack(const std::string& name) {
+AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationId successor) {
   if (!service_.recorder.takes_new_facts()) return "the mate may be of an earlier version";
   const auto place = places_.find(DigestOfName(name));
   if (place == places_.end()) return fmt::format("no message named {} is set aside", name);
@@ -119,10 +131,13 @@ AsideQueue::Objection AsideQueue::FeedBack(const std::string& name) {
   const std::optional<AsideItem> item =
       ItemIn(ContentOf<SendFailed>(service_.store.Find(mailbox_)->Find(number))->send);
   if (!item) return fmt::format("{} cannot be read", name);
-  const std::optional<AssociationId> id = AssociationFor(*item);
+  const std::optional<AssociationId> id = AssociationFor(*item, successor);
   if (!id) {
-    return fmt::format("{} is of {} port {}, which has no association now, or several", name, item->peer_address,
-                       item->peer_port);
+    return fmt::format("{} is of the link between {} port {} and our port {}, which {}", name, item->peer_address,
+                       item->peer_port, item->local_port,
+                       successor == AssociationId{}
+                           ? "has no association now; if it is back with another port, name that with --association"
+                           : "that association cannot be the successor of");
   }
   const sctp::Message message{Payload(item->payload), item->payload_protocol, item->stream, item->unordered};
   if (item->reason == AsideItem::Reason::kUnsent) {
@@ -179,10 +194,14 @@ std::vector<AsideQueue::Entry> AsideQueue::List(DeliveryNumber& after) const {
 std::optional<AsideQueue::Entry> AsideQueue::FindWaiting(DeliveryNumber number) const {
   const Mailbox* const mailbox = service_.store.Find(application_);
   if (!mailbox || number > mailbox->position().committed + frame::kMaxUncommitted) return std::nullopt;
-  const auto* const received = ContentOf<Received>(mailbox->Find(number));
+  return DescribeWaiting(*mailbox, number);
+}
+
+std::optional<AsideQueue::Entry> AsideQueue::DescribeWaiting(const Mailbox& mailbox, DeliveryNumber number) const {
+  const auto* const received = ContentOf<Received>(mailbox.Find(number));
   if (!received) return std::nullopt;
   const AssociationId id = received->association;
-  const sctp::AssociationInfo info = mailbox->IsClosing(id) ? mailbox->NextClosingAfter({id.value - 1})->info
+  const sctp::AssociationInfo info = mailbox.IsClosing(id) ? mailbox.NextClosingAfter({id.value - 1})->info
                                      : service_.associations.SendingOf(id) ? service_.associations.InfoOf(id)
                                                                            : sctp::AssociationInfo{};
   const sctp::Message& message = received->message;
@@ -207,8 +226,8 @@ std::vector<AsideQueue::Entry> AsideQueue::ListWaiting(DeliveryNumber& after) co
   for (size_t looks = 0, bytes = 0; looks < kItemsOnPage && bytes < kBytesOnPage; ++looks) {
     const DeliveryNumber next =
         mailbox->aside().FirstFrom(after.next()).value_or(std::max(after, position.committed).next());
-    if (next > std::min(position.last, position.committed + frame::kMaxUncommitted)) break;
-    std::optional<Entry> entry = FindWaiting(after = next);
+    if (next > position.last) break;
+    std::optional<Entry> entry = DescribeWaiting(*mailbox, after = next);
     if (entry) bytes += page.emplace_back(*std::move(entry)).item.payload.size();
   }
   return page;

@@ -18,6 +18,13 @@ class AsideQueue {
     DeliveryNumber number;
     AsideItem item;
   };
+  // One more is taken while neither is zero.
+  struct Room {
+    size_t items = 0;
+    size_t bytes = 0;
+
+    bool Take(const AsideItem& item);
+  };
   using Objection = std::optional<std::string>;
 
   static constexpr std::string_view kSuffix = "/aside";
@@ -31,16 +38,19 @@ class AsideQueue {
   // One whose name is there changes nothing, unless that is parked. Returns false if there is no room for all.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
   void Remove(std::span<const std::string> names);
-  // Puts it at the end of the application's mailbox, on its peer's present association.
-  Objection FeedBack(const std::string& name);
+  // Puts it at the end of the application's mailbox, on the association that has its peer's address and both its
+  // ports. Only the operator can tell a link's `successor` with another port from a parallel link.
+  Objection FeedBack(const std::string& name, AssociationId successor = {});
   // Takes a message out of the application's mailbox. No instance may be attached, or be able to resume.
   bool Skip(Entry waiting, size_t most_bytes);
 
+  Room RoomLeft(size_t most_bytes) const;
+  DeliveryNumber last_waiting() const { return service_.store.PositionOf(application_).last; }
   size_t size() const;  // without what the owner has parked
   // Each of these gives a page, and moves `after` past it. It stays as it was at the end.
   std::vector<Entry> List(DeliveryNumber& after) const;
-  std::vector<Entry> ListWaiting(DeliveryNumber& after) const;  // in the application's mailbox, as far as it is offered
-  std::optional<Entry> FindWaiting(DeliveryNumber number) const;
+  std::vector<Entry> ListWaiting(DeliveryNumber& after) const;    // in the application's mailbox
+  std::optional<Entry> FindWaiting(DeliveryNumber number) const;  // as far as a commit can reach
 
  private:
   struct Place {
@@ -48,11 +58,10 @@ class AsideQueue {
     uint32_t parked_by = 0;
   };
 
-  using Route = std::tuple<std::string, uint16_t, uint16_t, AssociationId>;  // with the next id at the time
-
   void Enter(DeliveryNumber number, const sctp::Send& send);
   void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
-  std::optional<AssociationId> AssociationFor(const AsideItem& item);
+  std::optional<AssociationId> AssociationFor(const AsideItem& item, AssociationId successor) const;
+  std::optional<Entry> DescribeWaiting(const Mailbox& mailbox, DeliveryNumber number) const;
   uint32_t OwnersTag() const;
 
   Service service_;
@@ -60,8 +69,6 @@ class AsideQueue {
   std::string mailbox_;
   absl::flat_hash_map<uint64_t, Place> places_;   // by the digest of the name
   absl::flat_hash_map<uint32_t, size_t> parked_;  // how many, by whom
-  Route last_route_;  // These two spare a search of all associations for each message of one peer.
-  AssociationId last_fed_;
 };
 
 }  // namespace hitless::mailbox

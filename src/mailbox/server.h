@@ -43,6 +43,7 @@ class Server {
   std::optional<std::string> HandOver(Instant now, const std::string& application);
   // Null unless this node serves. The next two need one.
   AsideQueue* AsideOf(const std::string& application) const;
+  size_t most_aside_bytes() const { return config_.receive_memory / 8; }
   bool SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by = {});
   // Sets a waiting message aside, or returns why not.
   std::optional<std::string> Skip(const std::string& application, DeliveryNumber number, const std::string& name,
@@ -110,7 +111,6 @@ class Server {
   bool MayRelay() const;
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
-  size_t most_aside_bytes() const { return config_.receive_memory / 8; }
   void CountDelivery(const std::string& application);
   bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);

@@ -17,13 +17,9 @@ bool Server::SetAside(const std::string& application, std::span<const AsideItem>
 
 // Any instance may ask, since one that has the last copy of a message may have lost its place with the state.
 std::optional<frame::Refusal> Server::OnSetAside(const Connection& connection, const frame::SetAside& request) {
-  constexpr size_t kLongestText = 128;
   const auto& [added, are_parked, withdrawn] = request.change;
-  const auto is_sound = [](const AsideItem& item) {
-    return !item.payload.empty() && item.payload.size() <= sctp::kMaxMessageSize &&
-           std::max(item.name.size(), item.peer_address.size()) <= kLongestText;
-  };
-  if (std::max(added.size(), withdrawn.size()) > AsideChange::kMostItems || !std::ranges::all_of(added, is_sound)) {
+  if (std::max(added.size(), withdrawn.size()) > AsideChange::kMostItems ||
+      !std::ranges::all_of(added, &AsideItem::IsSound)) {
     return frame::Refusal{frame::Fault::kMalformed, "too much is to be set aside at once"};
   }
   if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) {
@@ -43,7 +39,8 @@ std::optional<std::string> Server::Skip(const std::string& application, Delivery
                                         int64_t time) {
   AsideQueue* const queue = AsideOf(application);
   std::optional<AsideQueue::Entry> waiting = queue ? queue->FindWaiting(number) : std::nullopt;
-  if (!waiting || waiting->item.name != name) return fmt::format("{} no longer waits", name);
+  if (!waiting || waiting->item.name != name)
+    return fmt::format("{} no longer waits, or not among the oldest {}", name, frame::kMaxUncommitted);
   waiting->item.time = time;
   if (!SetAside(application, {&waiting->item, 1})) return "too many messages are set aside already";
   Regroup(application, service_->store.PositionOf(application).workers());

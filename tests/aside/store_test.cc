@@ -60,6 +60,35 @@ TEST_F(AsideTest, AnImportWithABadLineNamesItAndTakesNothing) {
   }
 }
 
+std::string ObjectionToImport(const std::string& text) {
+  std::istringstream in(text);
+  return std::string(Import(in).status().message());
+}
+
+TEST_F(AsideTest, AnImportThatIsEmptyOrOversizedIsRefused) {
+  EXPECT_THAT(ObjectionToImport("\n"), HasSubstr("no message"));
+  EXPECT_THAT(ObjectionToImport(Export(Named(std::string(70000, 'n')))), HasSubstr("too long"));
+}
+
+TEST_F(AsideTest, AnExportThatIsCutOffIsRefusedButChosenLinesAreNot) {
+  const auto line = [](uint64_t number) { return Export(Named(std::to_string(number)), Place{number, 3}) + "\n"; };
+  EXPECT_THAT(ObjectionToImport(line(1) + line(2)), HasSubstr("cut off after 2 of its 3"));
+  EXPECT_THAT(ObjectionToImport(line(1) + line(1) + line(2) + line(3)), HasSubstr("cut off after 1 of its 3"));
+  EXPECT_EQ(ObjectionToImport(line(1) + line(2) + line(3)), "");
+  EXPECT_EQ(ObjectionToImport(line(1) + line(3)), "");
+  EXPECT_EQ(ObjectionToImport(line(2)), "");
+}
+
+TEST_F(AsideTest, ASpoolsExportIsImportedOnlyIfItIsWhole) {
+  const std::string head = R"({"type":"spool","messages":0,"sends":1})"
+                           "\n";
+  std::istringstream in(head + R"({"type":"send","name":"n","peer":"192.0.2.9","peer_port":1,"local_port":2,)"
+                               R"("stream":3,"unordered":false,"payload_protocol":4,"payload":"AAE="})");
+  EXPECT_THAT(Import(in).value(),
+              ElementsAre(Item{"n", Item::Reason::kUnsent, 0, "192.0.2.9", 1, 2, 3, 4, false, {0, 1}}));
+  EXPECT_THAT(ObjectionToImport(head), HasSubstr("cut off"));
+}
+
 TEST_F(AsideTest, AnotherKindOfFileIsRefusedByItsName) {
   std::filesystem::create_directories(folder);
   std::ofstream(folder / "notes") << std::string(200, 'x');

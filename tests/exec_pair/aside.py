@@ -18,6 +18,12 @@ class Aside:
     def command(self, *arguments, **more):
         return hitless("mailbox", *arguments, *self._options, **more)
 
+    def feed_on_successor(self, port, *which):
+        """The peer has dialled again from another port, so its association must be named."""
+        listed = json.loads(hitless("associations", "--json", "--config", self._options[-1]))
+        successor = max(each["id"] for each in listed if each["local_port"] == port)
+        return self.command("feed", "--association", str(successor), *which)
+
     def on_file(self):
         return hitless("exec", "aside", "--aside", self.file)
 

@@ -169,7 +169,9 @@ def test_a_successor_can_be_fed_the_backlog_that_the_gateway_has_lost(lab, run, 
     successor = run("ours = listening(kind=socket.SOCK_SEQPACKET)\nwhile True: say('read', ours.recv(10).decode())")
     peer.connect(port)
     aside.await_payloads(COUNT)
-    aside.command("feed", "--name", ",".join(each["name"] for each in aside.items() if each["local_port"] == port))
+    aside.feed_on_successor(
+        port, "--name", ",".join(each["name"] for each in aside.items() if each["local_port"] == port)
+    )
     assert [each.encode() for each in successor.await_saying("read", COUNT)] == BACKLOG
     eventually(lambda: set(aside.payloads()) <= {b"mark"})  # which was for the other port
 

@@ -52,7 +52,7 @@ def test_more_than_a_receive_window_can_be_imported_and_fed_back(run, peer, port
     association = peer.connect(port)
     aside.command("import", input="".join(line(port, str(n), bytes([n]) * (1 << 20)) for n in range(4)))
     aside.command("import", input=line(port, "outbound", b"unsent", "unsent"))
-    aside.command("feed", "--all")
+    aside.feed_on_successor(port, "--all")
     peer.send(association, b"!")
     assert sorted(peer.await_messages(6)) == [b"\0", b"\1", b"\2", b"\3", b"!", b"unsent"]
 

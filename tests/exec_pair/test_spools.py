@@ -50,7 +50,7 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     assert aside.await_payloads(len(messages), "state_lost") == messages
     eventually(lambda: spools(lab) == [])
     peer.connect(port)
-    aside.command("feed", "--all")
+    aside.feed_on_successor(port, "--all")
     assert [each.encode() for each in second.await_saying("read", len(messages))] == messages
 
 

@@ -259,6 +259,14 @@ TEST_F(ConfigTest, ShortKeyIsRefused) {
   EXPECT_TRUE(ProblemWith("").starts_with("h.toml:3: cannot use"));
 }
 
+TEST_F(ConfigTest, ThePairsNameIsNoPartOfAKeysSecret) {
+  const auto is_key = [&](const std::string& text) { return Key::Read(folder_.Write("app.key", text)).ok(); };
+  EXPECT_FALSE(is_key("pair north-site-01\n"));
+  EXPECT_FALSE(is_key("\xef\xbb\xbf\r\n pair north-site-01\r\n\r\n"));
+  EXPECT_FALSE(is_key("pair north-site-01\n0123456789abcde\n"));
+  EXPECT_TRUE(is_key("pair north-site-01\n0123456789abcdef\n"));
+}
+
 TEST_F(ConfigTest, ThousandsOfDialsLoadButNoneTwice) {
   std::string dials;
   const auto add = [&](int port) {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kQueryTimeout = 3s;  // A frozen gateway's kernel still accepts the connection.
 constexpr Duration kCommandTimeout = 10s;
+constexpr int kFirstServerError = 500;  // Unlike a refusal, these do not say that nothing was done.
 
 absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::string& host) {
   if (!result) {
@@ -72,7 +73,11 @@ absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const 
     return absl::UnavailableError(fmt::format("what answers at {} is not the gateway that was meant", host_));
   }
   const httplib::Headers headers = {{kSignatureHeader, *signature}};
-  return BodyOf(Connect(kCommandTimeout).Post(path, headers, body, "application/json"), host_);
+  const httplib::Result result = Connect(kCommandTimeout).Post(path, headers, body, "application/json");
+  absl::StatusOr<std::string> answer = BodyOf(result, host_);
+  if (result && result->status < kFirstServerError) return answer;
+  return absl::UnavailableError(
+      fmt::format("it may or may not have taken effect: {}", std::string(answer.status().message())));
 }
 
 }  // namespace hitless::host

@@ -9,7 +9,7 @@ class Client;
 namespace hitless::host {
 
 // Talks to a gateway's AdminServer, and blocks. A refusal is a FailedPrecondition error with the gateway's reason;
-// no answer is Unavailable.
+// no answer is Unavailable, and so is a command whose outcome is unknown.
 class AdminClient {
  public:
   AdminClient(std::string host, uint16_t port, const AdminKey& key, std::optional<std::string> addressee)

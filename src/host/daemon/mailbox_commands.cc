@@ -5,6 +5,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "host/daemon/safe_change.h"
+
 namespace hitless::host {
 namespace {
 
@@ -18,40 +20,54 @@ class MailboxCommands {
 
   explicit MailboxCommands(Daemon& daemon) : daemon_(daemon) {}
 
-  // {"after": NUMBER, "waiting": BOOLEAN}
+  // Every body has "application". This one has {"after": NUMBER, "waiting": BOOLEAN}.
   AdminReply List(const Body& body) {
     struct Page {
       mailbox::DeliveryNumber after;
+      mailbox::DeliveryNumber last_waiting;
+      AsideQueue::Room room;
       std::vector<AsideQueue::Entry> entries;
     };
-    const auto page = std::make_shared<Page>(Page{{body.at("after").get<uint64_t>()}});
-    AdminReply reply = OnQueue(body, [page, waiting = body.at("waiting").get<bool>()](Target target) {
-      page->entries = waiting ? target.queue.ListWaiting(page->after) : target.queue.List(page->after);
-      return Objections();
+    const auto page = daemon_.OnLoop([&daemon = daemon_, application = body.at("application").get<std::string>(),
+                                      after = body.at("after").get<uint64_t>(),
+                                      waiting = body.at("waiting").get<bool>()]() -> std::optional<Page> {
+      const mailbox::Server& server = daemon.gateway().node().server();
+      const AsideQueue* const queue = server.AsideOf(application);
+      if (!queue) return std::nullopt;
+      Page next{{after}, queue->last_waiting(), queue->RoomLeft(server.most_aside_bytes())};
+      next.entries = waiting ? queue->ListWaiting(next.after) : queue->List(next.after);
+      return next;
     });
-    if (reply.status != kDone) return reply;
-    Body entries = Body::array();
-    for (const auto& [number, item] : page->entries) {
+    if (!page) return AdminReply::Error(409, "the gateway's loop does not respond");
+    if (!*page) return NotServed();
+    const auto& [after, last_waiting, room, entries] = **page;
+    Body reply = {{"after", after.value},
+                  {"last_waiting", last_waiting.value},
+                  {"room", {room.items, room.bytes}},
+                  {"entries", Body::array()}};
+    for (const auto& [number, item] : entries) {
       Bytes encoded;
       Encoder{encoded}(item);
-      entries.push_back({number.value, absl::Base64Escape(std::string(encoded.begin(), encoded.end()))});
+      reply["entries"].push_back({number.value, absl::Base64Escape(std::string(encoded.begin(), encoded.end()))});
     }
-    return {.body = Body{{"after", page->after.value}, {"entries", entries}}.dump()};
+    return {.body = reply.dump()};
   }
 
-  // {"names": [NAME, ...]}, for this and the next
+  // {"names": [NAME, ...]}
   AdminReply Drop(const Body& body) {
-    return OnQueue(body, [names = body.at("names").get<std::vector<std::string>>()](Target target) {
+    return Change(body, [names = body.at("names").get<std::vector<std::string>>()](Target target) {
       target.queue.Remove(names);
       return Objections();
     });
   }
 
+  // Likewise, and perhaps {"association": ID}
   AdminReply Feed(const Body& body) {
-    return OnQueue(body, [names = body.at("names").get<std::vector<std::string>>()](Target target) {
+    const AssociationId successor{body.value("association", uint64_t{0})};
+    return Change(body, [successor, names = body.at("names").get<std::vector<std::string>>()](Target target) {
       Objections objections;
       for (const std::string& name : names) {
-        if (AsideQueue::Objection objection = target.queue.FeedBack(name)) objections.push_back(*std::move(objection));
+        if (auto objection = target.queue.FeedBack(name, successor)) objections.push_back(*std::move(objection));
       }
       return objections;
     });
@@ -60,63 +76,64 @@ class MailboxCommands {
   // {"number": NUMBER, "name": NAME}
   AdminReply Skip(const Body& body) {
     const mailbox::DeliveryNumber number{body.at("number").get<uint64_t>()};
-    return OnQueue(body, [number, name = body.at("name").get<std::string>()](Target target) {
-      const AsideQueue::Objection objection =
-          target.node.server().Skip(target.application, number, name, time(nullptr));
+    return Change(body, [number, name = body.at("name").get<std::string>()](Target target) {
+      const AsideQueue::Objection objection = target.server.Skip(target.application, number, name, time(nullptr));
       return objection ? Objections{*objection} : Objections();
     });
   }
 
-  // {"offset": NUMBER, "piece": BASE64, "last": BOOLEAN}. A message may be larger than a request, so a list of items
-  // comes in pieces.
+  // {"upload": NUMBER, "offset": NUMBER, "piece": BASE64, "last": BOOLEAN}. A message may be larger than a request, so
+  // a list of items comes in pieces. The upload's random number keeps those of two imports apart.
   AdminReply Import(const Body& body) {
     const std::lock_guard lock(importing_);
+    const uint64_t upload = body.value("upload", uint64_t{0});
+    if (body.at("offset") == 0) {
+      upload_ = upload;
+      imported_.clear();
+    }
     std::string piece;
-    if (body.at("offset") == 0) imported_.clear();
-    if (body.at("offset") != imported_.size() || imported_.size() > mailbox::frame::kMaxSize ||
+    if (upload != upload_ || body.at("offset") != imported_.size() || imported_.size() > mailbox::frame::kMaxSize ||
         !absl::Base64Unescape(body.at("piece").get<std::string>(), &piece)) {
       return AdminReply::Error(409, "that piece does not follow the last; is another import under way?");
     }
     imported_ += piece;
+    if (!body.at("last")) return ReplyWith({});
     std::vector<AsideItem> items;
-    if (body.at("last")) {
-      Decoder decoder(AsBytes(imported_));
-      decoder(items);
-      if (!decoder.ok()) return AdminReply::Error(400, "the messages cannot be read");
-      imported_.clear();
-    }
-    return OnQueue(body, [items = std::move(items)](Target target) {
-      return target.node.server().SetAside(target.application, items)
-                 ? Objections()
-                 : Objections{"too many messages are set aside already"};
+    Decoder decoder(AsBytes(imported_));
+    decoder(items);
+    imported_.clear();
+    if (!decoder.ok() || !std::ranges::all_of(items, &AsideItem::IsSound))
+      return AdminReply::Error(400, "the messages cannot be read, or one has too long a name or payload");
+    return Change(body, [items = std::move(items)](Target target) {
+      return target.server.SetAside(target.application, items) ? Objections()
+                                                               : Objections{"too many messages are set aside already"};
     });
   }
 
  private:
   using Objections = std::vector<std::string>;  // one for each message that stays as it was
   struct Target {
-    node::Node& node;
+    mailbox::Server& server;
     AsideQueue& queue;
     const std::string& application;
   };
 
-  static constexpr int kDone = 200;
+  static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }
+  static AdminReply ReplyWith(const Objections& objections) {
+    return {.body = Body{{"objections", objections}}.dump(-1, ' ', false, Body::error_handler_t::replace)};
+  }
 
-  // Every body also has "application".
-  AdminReply OnQueue(const Body& body, auto task) {
-    const auto outcome = daemon_.OnLoop(
-        [&daemon = daemon_, task = std::move(task), application = body.at("application").get<std::string>()] {
-          node::Node& node = daemon.gateway().node();
-          AsideQueue* const queue = node.server().AsideOf(application);
-          return queue ? std::optional(task(Target{node, *queue, application})) : std::nullopt;
-        });
-    if (!outcome) return AdminReply::Error(503, "the gateway's loop does not respond");
-    if (!*outcome) return AdminReply::Error(409, "this node is not the primary");
-    return {.body = Body{{"objections", **outcome}}.dump(-1, ' ', false, Body::error_handler_t::replace)};
+  AdminReply Change(const Body& body, auto task) {
+    const auto application = body.at("application").get<std::string>();
+    return ChangeSafely(daemon_, [task = std::move(task), application](node::Node& node) {
+      AsideQueue* const queue = node.server().AsideOf(application);
+      return queue ? ReplyWith(task(Target{node.server(), *queue, application})) : NotServed();
+    });
   }
 
   Daemon& daemon_;
   std::mutex importing_;
+  uint64_t upload_ = 0;
   std::string imported_;
 };
 

@@ -1,20 +1,16 @@
 #include "host/daemon/maintenance.h"
 
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <fstream>
 
+#include "host/system/durable_file.h"
 #include "host/system/errors.h"
-#include "host/system/file_descriptor.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr char kMaintenanceFile[] = "maintenance";
-
-bool SyncPath(const std::filesystem::path& path) {
-  return fsync(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get()) == 0;
-}
 
 }  // namespace
 
@@ -28,9 +24,8 @@ std::optional<std::string> ReadMaintenance(const std::filesystem::path& state_di
 
 absl::Status WriteMaintenance(const std::filesystem::path& state_dir, const std::optional<std::string>& reason) {
   const std::filesystem::path file = state_dir / kMaintenanceFile;
-  const bool changed = reason ? (std::ofstream(file) << *reason << std::endl) && SyncPath(file)
-                              : unlink(file.c_str()) == 0 || errno == ENOENT;
-  return changed && SyncPath(state_dir) ? absl::OkStatus() : SystemError("change " + file.string());
+  if (reason) return ReplaceFile(file, *reason + '\n');
+  return unlink(file.c_str()) == 0 || errno == ENOENT ? SyncFolder(state_dir) : SystemError("remove " + file.string());
 }
 
 }  // namespace hitless::host

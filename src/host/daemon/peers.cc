@@ -7,6 +7,7 @@
 
 #include "host/admin/client.h"
 #include "host/daemon/block_note.h"
+#include "host/daemon/safe_change.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
@@ -14,8 +15,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kDirectiveTimeout = 5s;
-constexpr Duration kDirectivePoll = 2ms;
 constexpr Duration kNoteTimeout = 1s;  // A bad disk is reported by itself, and the block is in force all the same.
 
 PeerList::Peer PeerOf(const sctp::Selector& whole, std::span<const IpNetwork> networks,
@@ -56,26 +55,23 @@ struct Target {
   }
 };
 
-struct Given {
-  sctp::Selector whom;
-  std::variant<node::Node::Receipt, std::string> outcome;
-};
-
-Given GiveOnLoop(Daemon& daemon, sctp::Directive directive, Target target) {
+AdminReply GiveOnLoop(Daemon& daemon, sctp::Directive directive, Target target) {
   node::Node& node = daemon.gateway().node();
   sctp::Selector& whom = target.whom;
   if (target.id != AssociationId{}) {
     const sctp::Tcb* const tcb = node.store().table().Find(target.id);
-    if (!tcb) return {whom, fmt::format("there is no association {}", target.id.value)};
+    if (!tcb) return AdminReply::Error(409, fmt::format("there is no association {}", target.id.value));
     whom = {.address = tcb->peer.origin, .peer_port = tcb->identity.peer_port, .local_port = tcb->identity.local_port};
   }
   // A block can be lifted even after its name has left the configuration.
   const auto is_meant = [&](const sctp::NamedPeer& peer) { return peer.name == whom.name; };
   if (IsName(whom.name) && directive != sctp::Directive::kUnblock &&
       absl::c_none_of(daemon.config().node.sctp.peers, is_meant)) {
-    return {whom, fmt::format("the configuration has no [peer.{}]", whom.name)};
+    return AdminReply::Error(409, fmt::format("the configuration has no [peer.{}]", whom.name));
   }
-  return {whom, node.Give(Now(), directive, whom)};
+  const auto outcome = node.Give(Now(), directive, whom);
+  const auto* const refusal = std::get_if<std::string>(&outcome);
+  return refusal ? AdminReply::Error(409, *refusal) : AdminReply{.body = JsonOf(whom).dump()};
 }
 
 }  // namespace
@@ -134,21 +130,11 @@ AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::s
   const std::optional<Target> target = Target::Parse(body);
   if (!target)
     return AdminReply::Error(400, "give either an association's `id`, or a `peer` by its name, address or network");
-  const std::optional<Given> given =
-      daemon.OnLoop([&daemon, directive, target] { return GiveOnLoop(daemon, directive, *target); });
-  if (const auto* refusal = given ? std::get_if<std::string>(&given->outcome) : nullptr)
-    return AdminReply::Error(409, *refusal);
-
-  for (const Instant give_up = Now() + kDirectiveTimeout; given && Now() < give_up;
-       std::this_thread::sleep_for(kDirectivePoll)) {
-    const auto receipt = std::get<node::Node::Receipt>(given->outcome);
-    if (daemon.OnLoop([&daemon, receipt] { return daemon.gateway().node().IsSafe(receipt); }).value_or(false)) {
-      const auto noted = daemon.OnLoop([&daemon] { return daemon.LearnBlocks(); });
-      if (noted) noted->wait_for(kNoteTimeout);
-      return {.body = JsonOf(given->whom).dump()};
-    }
-  }
-  return AdminReply::Error(503, "it may or may not have taken effect; look at `hitless peers`, and give it again");
+  AdminReply reply = ChangeSafely(
+      daemon, [&daemon, directive, target](node::Node&) { return GiveOnLoop(daemon, directive, *target); });
+  if (reply.status != 200) return reply;
+  if (const auto noted = daemon.OnLoop([&daemon] { return daemon.LearnBlocks(); })) noted->wait_for(kNoteTimeout);
+  return reply;
 }
 
 AdminReply TellBlocks(Daemon& daemon) {

@@ -11,6 +11,7 @@
 #include "host/daemon/maintenance.h"
 #include "host/daemon/metrics.h"
 #include "host/daemon/reload.h"
+#include "host/daemon/safe_change.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
@@ -99,11 +100,15 @@ class Routes {
 
   // The body is {"application": NAME}.
   AdminReply PostHandOver(const AdminRequest& request) {
-    const auto refusal = daemon_.OnLoop([&daemon = daemon_, name = TextIn(request, "application").value_or("")] {
-      return daemon.gateway().node().HandOver(Now(), name);
+    return ChangeSafely(daemon_, [name = TextIn(request, "application").value_or("")](node::Node& node) {
+      const std::optional<std::string> refusal = node.HandOver(Now(), name);
+      return refusal ? AdminReply::Error(409, *refusal) : AdminReply{.body = "{}"};
     });
-    if (!refusal) return Unresponsive();
-    return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
+  }
+
+  // It changes nothing, and answers once all that the primary has done so far is safe.
+  AdminReply PostSync(const AdminRequest&) {
+    return ChangeSafely(daemon_, [](node::Node&) { return AdminReply{.body = "{}"}; });
   }
 
   // Each only begins a check. The status shows how it ends.
@@ -200,6 +205,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/switchover/force", &Routes::PostForcedSwitchover);
   command("/hand-back", &Routes::PostHandBack);
   command("/hand-over", &Routes::PostHandOver);
+  command("/sync", &Routes::PostSync);
   command("/try-standby", &Routes::PostTryStandby);
   command("/try-route", &Routes::PostTryRoute);
   command("/reload", &Routes::PostReload);

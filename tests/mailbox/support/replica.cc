@@ -21,13 +21,17 @@ void Replica::Replay(ByteView facts) {
   }
 }
 
-AssociationId Replica::Open(const std::string& application, uint32_t send_buffer, std::string_view peer) {
+AssociationId Replica::Open(const std::string& application, uint32_t send_buffer, std::string_view peer,
+                            uint16_t peer_port, uint16_t local_port) {
   const AssociationId id = associations.next_id();
   const sctp::Tsn first = sctp::FirstLap({1});
   const sctp::SsnByStream streams(kStreams);
   const auto port = static_cast<uint16_t>(id.value);
   sctp::Control control{.group = {.send_buffer = send_buffer},
-                        .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {port}},
+                        .identity = {.local_port = local_port,
+                                     .peer_port = peer_port != 0 ? peer_port : port,
+                                     .local_tag = {1},
+                                     .peer_tag = {port}},
                         .addresses = {.list = {{*IpAddress::Parse(peer), 9899, true}}},
                         .local_addresses = {*IpAddress::Parse("192.0.2.1")},
                         .state = sctp::State::kEstablished,

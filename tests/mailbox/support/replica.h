@@ -20,7 +20,7 @@ class Replica : public Recorder, public sctp::Recorder {
   void Replay(ByteView facts);
 
   AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB,
-                     std::string_view peer = "192.0.2.10");
+                     std::string_view peer = "192.0.2.10", uint16_t peer_port = 0, uint16_t local_port = 2905);
   void Arrive(AssociationId id, std::string_view text);
   void ArriveBehindHole(AssociationId id, std::string_view text);  // the next but one of its stream
   void Transmit(AssociationId id);

@@ -1,0 +1,64 @@
+// What the operator's commands see of a mailbox, and where they put a message.
+
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+class MailboxCommands : public Site {
+ protected:
+  AssociationId Link(uint16_t peer_port, uint16_t local_port, std::string_view peer = "192.0.2.10") {
+    return a().replica->Open("app", 2 * kMiB, peer, peer_port, local_port);
+  }
+  AsideQueue& queue() { return *a().server.AsideOf("app"); }
+
+  // Returns the name of a message that is set aside, and whose association has ended.
+  std::string Orphan(AssociationId association) {
+    a().replica->Arrive(association, "request");
+    DeliveryNumber after;
+    const AsideQueue::Entry entry = queue().ListWaiting(after).at(0);
+    EXPECT_EQ(a().server.Skip("app", entry.number, entry.item.name, 0), std::nullopt);
+    a().replica->Close(association);
+    return entry.item.name;
+  }
+  std::pair<int, int> PortsOfWhatWaits() {
+    DeliveryNumber after;
+    const AsideItem item = queue().ListWaiting(after).at(0).item;
+    return {item.peer_port, item.local_port};
+  }
+};
+
+TEST_F(MailboxCommands, AMessageIsNotFedOnAnotherServicesLink) {
+  Link(5000, 3868);
+  EXPECT_NE(queue().FeedBack(Orphan(Link(5000, 2905))), std::nullopt);
+}
+
+TEST_F(MailboxCommands, AMessageWaitsForItsOwnLinkThoughAParallelOneIsBackFirst) {
+  const std::string name = Orphan(Link(5000, 2905));
+  Link(5001, 2905);
+  EXPECT_NE(queue().FeedBack(name), std::nullopt);
+  Link(5000, 2905);
+  ASSERT_EQ(queue().FeedBack(name), std::nullopt);
+  EXPECT_EQ(PortsOfWhatWaits(), std::pair(5000, 2905));
+}
+
+TEST_F(MailboxCommands, TheOperatorCanNameASuccessorButOnlyOfTheSamePeerAndService) {
+  const std::string name = Orphan(Link(5000, 2905));
+  EXPECT_NE(queue().FeedBack(name, Link(5001, 2905, "192.0.2.11")), std::nullopt);
+  EXPECT_NE(queue().FeedBack(name, Link(5002, 3868)), std::nullopt);
+  ASSERT_EQ(queue().FeedBack(name, Link(5003, 2905)), std::nullopt);
+  EXPECT_EQ(PortsOfWhatWaits(), std::pair(5003, 2905));
+}
+
+TEST_F(MailboxCommands, EveryWaitingMessageIsListedHoweverManyThereAre) {
+  constexpr size_t kMessages = frame::kMaxUncommitted + 10;
+  const AssociationId association = Link(5000, 2905);
+  for (size_t count = 0; count < kMessages; ++count) a().replica->Arrive(association, "m");
+  size_t listed = 0;
+  DeliveryNumber after;
+  while (const size_t more = queue().ListWaiting(after).size()) listed += more;
+  EXPECT_EQ(listed, kMessages);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -29,7 +29,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   const pair::NodeStatus& mate = context.mate.node_status();
   const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
-          .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
+          .steer_after = (reason == kTakeover || reason == kGaveWay) && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kColdStart,
           .has_predecessor = !inherits_nothing,
           .from_wal = context.membership.has_resumed_unproved(),

@@ -42,6 +42,17 @@ TEST_F(RoundTripSamples, UsrsctpGetsThemOnceForTheAddressThatItDialled) {
   EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
 }
 
+TEST_F(RoundTripSamples, GoByTheAddressesThatThePeerSees) {
+  const IpAddress inner_a = Ip("10.1.0.1");
+  const IpAddress public_b = Ip("198.18.0.2");
+  gateway.config.addresses[Index(Side::kA)] = {inner_a};
+  gateway.config.public_addresses = {{inner_a, kSideA}, {kSideB, public_b}};
+  peer.route.local = inner_a;
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(public_b), Arrival::kAnsweredByStandby), 60u);
+}
+
 TEST_F(RoundTripSamples, CanBeCorrectedThoughTheirMicrosecondsReadTheSameInBothOrders) {
   gateway.config.clock_origin = 0x6b400000 * 1s - gateway.now().time_since_epoch();
   gateway.turn = {7};

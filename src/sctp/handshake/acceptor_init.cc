@@ -123,14 +123,16 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
   // RFC 9260, 5.2.1: in a collision we repeat what our own INIT said.
   const bool collision = existing && !existing->is_up();
   if (collision && !existing->addresses.IndexOf(incoming.route.remote)) return;  // Our tag goes only where we dialled.
-  const Cookie cookie{
-      .stamp = context_.stamp(),
-      .tie = existing ? existing->id : AssociationId{},
-      .written_to = incoming.route.local,
-      .proposal = collision ? Proposal::Of(*existing)
-                            : Proposal::Draw(context_, incoming.endpoint(), group,
-                                             Arrange(context_.config, owner.local_addresses, incoming.route.local)),
-      .offer = offer};
+  const IpAddress& written_to = incoming.route.local;
+  Proposal proposal = collision ? Proposal::Of(*existing)
+                                : Proposal::Draw(context_, incoming.endpoint(), group,
+                                                 Arrange(context_.config, owner.local_addresses, written_to));
+  proposal.addresses = InScopeOfPeer(context_.config, proposal.addresses, written_to, offer.addresses);
+  const Cookie cookie{.stamp = context_.stamp(),
+                      .tie = existing ? existing->id : AssociationId{},
+                      .written_to = written_to,
+                      .proposal = std::move(proposal),
+                      .offer = offer};
   cookie.Seal(context_.store.secret(), scratch_);
   offered_.Add(cookie.proposal.identity.local_tag, context_.now);
   ++context_.counters.inits_answered;

@@ -19,6 +19,13 @@ PeerEndpoint EndpointOf(const Dial& dial) {
   return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
 }
 
+// An attempt may leave from any of our addresses, and which of them its INIT names depends on that one.
+LocalAddresses NamedFrom(const Config& config, const Tcb& tcb, const IpAddress& source) {
+  absl::InlinedVector<IpAddress, kMaxPeerAddresses> dialled;
+  for (const PeerAddress& address : tcb.addresses.list) dialled.push_back(address.ip);
+  return InScopeOfPeer(config, tcb.local_addresses, source, dialled);
+}
+
 // Each retransmission tries the next path, the mate's too: the peer answers where it was written from, and we may be
 // unable to hear it.
 Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
@@ -82,8 +89,9 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
   Bundler bundler(context_, tcb);
   if (tcb.state == State::kCookieWait) {
     wire::Writer& writer = bundler.Add(route, ChunkType::kInit, 0);
-    writer.NestChunk(ChunkType::kInit, 0,
-                     [&] { WriteProposal(writer, context_, Proposal::Of(tcb), tcb.group, nullptr); });
+    Proposal proposal = Proposal::Of(tcb);
+    proposal.addresses = NamedFrom(context_.config, tcb, route.local);
+    writer.NestChunk(ChunkType::kInit, 0, [&] { WriteProposal(writer, context_, proposal, tcb.group, nullptr); });
     return;
   }
   bundler.AddChunk(route, ChunkType::kCookieEcho, tcb.peer_cookie);
@@ -194,6 +202,8 @@ void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
   }
   if (offer->state_cookie.size() > kMaxKeptValue) return Reject(tcb, incoming, *init, {CauseCode::kOutOfResource});
   Image image = tcb.ToImage();
+  const LocalAddresses named = NamedFrom(context_.config, tcb, incoming.route.local);
+  image.control.local_addresses = {named.begin(), named.end()};
   Accept(image, context_, *offer, incoming.route.remote_udp_port, incoming.route.local);
   const auto is_anothers = [&](const IpAddress& address) {
     const Tcb* const owner = context_.store.table().FindByEndpoint(PeerEndpoint::Of(tcb.identity, address));

@@ -8,9 +8,9 @@ namespace hitless::sctp {
 
 // When to make a peer probe the mate's address again, because its own probe never arrived.
 //
-// A peer sends DATA only to an address that it has confirmed (RFC 9260, 5.4), and obeys Set-Primary only then. usrsctp
-// probes once after the handshake, and not again for up to a minute. But a peer probes an address that is added to the
-// association at once (RFC 5061, 5.3 F14).
+// A peer sends DATA only to an address that it has confirmed (RFC 9260, 5.4). usrsctp probes once after the handshake,
+// and not again for up to a minute. But a peer probes an address that is added to the association at once (RFC 5061,
+// 5.3 F14).
 class Invitations {
  public:
   // For Linux it is enough to add the address again. For usrsctp it must be deleted first, in the same chunk. Adding

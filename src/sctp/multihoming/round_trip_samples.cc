@@ -71,7 +71,9 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   const auto source = tcb.addresses.IndexOf(incoming.route.remote);
   if (!side || tcb.steering.HasReached(*side) || !source || !tcb.addresses.list[*source].confirmed) return;
   const ByteView info = incoming.chunks.front().value();
-  if (incoming.replayed() || asked.family() != dialled.family() || !HasUsrsctpLayout(info, asked)) return;
+  if (incoming.replayed() || asked.family() != dialled.family() ||
+      !HasUsrsctpLayout(info, AsPeersSee(context.config, asked)))
+    return;
   const bool dialled_us = SideOf(context.config, dialled) == context.config.side;
   Route route = incoming.route;
   if (dialled_us) route.local = dialled;
@@ -87,7 +89,7 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   // with the mate since, the peer needs them all the more, or it would not resend what it has lost there.
   if (std::max(OpenedAt(context, tcb), data_at_dialled) <= context.now - kLately) return;
   Bytes answer(info.begin(), info.end());
-  std::ranges::copy(dialled.bytes(), answer.begin() + kUsrsctpAddressAt);
+  std::ranges::copy(AsPeersSee(context.config, dialled).bytes(), answer.begin() + kUsrsctpAddressAt);
   MakeByteOrderPlain(context, std::span(answer).subspan(kUsrsctpTimeAt));
   bundler.BeginPerishable();
   for (int count = 0; count < kRoundTripSamples; ++count)

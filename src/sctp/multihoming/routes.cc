@@ -49,6 +49,19 @@ bool HasWorked(const Control& control, const PathEnds& path) {
   return (control.addresses.list[path.destination].reached_from >> path.local & 1) != 0;
 }
 
+bool UsesPrivateAddresses(const Config& config, const Control& control) {
+  const auto is_private = [&](size_t local) { return IsPrivate(AsPeersSee(config, control.local_addresses[local])); };
+  for (size_t local = 1; local < control.local_addresses.size(); ++local) {
+    const auto has_answered = [&](const PeerAddress& address) { return (address.reached_from >> local & 1) != 0; };
+    if (is_private(local) && absl::c_any_of(control.addresses.list, has_answered)) return true;
+  }
+  return is_private(0) && control.steering.HasReached(Side::kA) && control.steering.HasReached(Side::kB);
+}
+
+bool HasPrivateAddress(const PeerAddresses& addresses) {
+  return absl::c_any_of(addresses.list, [](const PeerAddress& address) { return IsPrivate(address.ip); });
+}
+
 absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const Control& control) {
   absl::InlinedVector<Route, 2> proven, untried;
   for (const PathEnds& path : PathsOf(config, control)) {

@@ -25,6 +25,10 @@ std::optional<Route> RouteLike(const Control& control, const Route& route);
 
 // Whether the peer has ever answered on that path.
 bool HasWorked(const Control& control, const PathEnds& path);
+// Whether the peer has shown that it can use the private addresses that we have named. The address of the handshake
+// shows nothing, since the peer may know that one by a NAT's name for it.
+bool UsesPrivateAddresses(const Config& config, const Control& control);
+bool HasPrivateAddress(const PeerAddresses& addresses);
 std::array<bool, 2> SidesThatHaveWorked(const Config& config, const Control& control);  // on some path from each
 
 // The ways from one machine to the peer's confirmed addresses: those that have ever worked, or else all.

@@ -52,6 +52,14 @@ const Path* Steerer::Wanted() const {
   return current && paths_.IsUsable(*current) ? current : own;
 }
 
+// usrsctp obeys Set-Primary for a private address that it takes to be out of scope, and then sends nothing. So without
+// proof that is risked only for a peer which has a private address itself, and is writing to nobody.
+bool Steerer::MaySteerTo(uint8_t local) const {
+  const Config& config = context_.config;
+  if (!IsPrivate(AsPeersSee(config, tcb_.local_addresses[local])) || UsesPrivateAddresses(config, tcb_)) return true;
+  return !context_.MatesAddressIsUsable() && HasPrivateAddress(tcb_.addresses);
+}
+
 Instant Steerer::NextInvitationAt() const {
   const Side mate = Other(context_.config.side);
   return Invitations::AreNeeded(tcb_, mate) && paths_.BestFrom(mate)
@@ -63,7 +71,8 @@ Instant Steerer::NextRequestAt() const {
   const Path* const wanted = tcb_.steering.offered ? Wanted() : nullptr;
   if (!wanted) return kNever;
   const bool is_there = tcb_.steering.peer_primary == wanted->side && target_ == wanted->local;
-  return is_there ? NextInvitationAt() : context_.started + context_.startup.steer_after;
+  if (is_there) return NextInvitationAt();
+  return MaySteerTo(wanted->local) ? context_.started + context_.startup.steer_after : kNever;
 }
 
 void Steerer::Flush(Bundler& bundler) {
@@ -121,7 +130,8 @@ void Steerer::WriteRequest(Bundler& bundler) {
   writer.NestChunk(wire::ChunkType::kAsconf, 0, [&] {
     writer.Put32(tcb_.steering.serial.value);
     wire::WriteAddress(writer, AsPeersSee(context_.config, primary));
-    ask(kSetPrimary, primary);  // First, since nothing may be done after a refusal.
+    // First, since nothing may be done after a refusal. A peer that is only invited stays where it has dialled.
+    if (target_ != 0 || MaySteerTo(target_)) ask(kSetPrimary, primary);
     if (mate && invitation_ == kDeleteAndAdd) ask(kDeleteAddress, tcb_.local_addresses[mate->local]);
     if (mate && invitation_ != kNone) ask(kAddAddress, tcb_.local_addresses[mate->local]);
   });

@@ -13,8 +13,6 @@ bool IsLoopback(const IpAddress& address) {
   return address.family() == Family::kIpv4 ? address.bytes()[0] == 127 : address == kIpv6Loopback;
 }
 
-// Such an address means nothing without the name of an interface.
-
 }  // namespace
 
 LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, const IpAddress& first) {
@@ -35,6 +33,23 @@ LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, 
     std::iter_swap(addresses.begin() + next, std::min_element(addresses.begin() + next, addresses.end(), less_alike));
   }
   return addresses;
+}
+
+LocalAddresses InScopeOfPeer(const Config& config, std::span<const IpAddress> ours, const IpAddress& used,
+                             std::span<const IpAddress> theirs) {
+  const auto is_global = [&](const IpAddress& address) { return !IsPrivate(AsPeersSee(config, address)); };
+  const auto side_has_global = [&](const IpAddress& address) {
+    return absl::c_any_of(ours, [&](const IpAddress& other) {
+      return is_global(other) && other.family() == used.family() && SideOf(config, other) == SideOf(config, address);
+    });
+  };
+  const bool keeps_all =
+      !is_global(used) || absl::c_any_of(theirs, IsPrivate) || !absl::c_all_of(ours, side_has_global);
+  LocalAddresses kept;
+  for (const IpAddress& address : ours) {
+    if (keeps_all || is_global(address)) kept.push_back(address);
+  }
+  return kept;
 }
 
 const IpAddress* OnlyAddress(const Config& config, Side side, Family family) {
@@ -72,6 +87,13 @@ bool IsWildcard(const IpAddress& address) {
   return std::all_of(bytes.begin(), bytes.end(), [](uint8_t octet) { return octet == 0; });
 }
 
+bool IsPrivate(const IpAddress& address) {
+  const ByteView bytes = address.bytes();
+  return address.family() == Family::kIpv4 &&
+         (bytes[0] == 10 || (bytes[0] == 172 && bytes[1] / 16 == 1) || (bytes[0] == 192 && bytes[1] == 168));
+}
+
+// Such an address means nothing without the name of an interface.
 bool IsIpv6LinkLocal(const IpAddress& address) { return address.octets[0] == 0xfe && address.octets[1] >> 6 == 2; }
 
 bool IsUnicast(const IpAddress& address) {

@@ -13,6 +13,12 @@ using LocalAddresses = absl::InlinedVector<IpAddress, 2 * kMaxAddressesOfSide>;
 // can.
 LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, const IpAddress& first);
 
+// Those of `ours` that are of use to a peer which has `theirs`, and shakes hands with `used`. Stacks keep the private
+// addresses out of an association that has none yet. usrsctp does so by dropping what it sends to them, but it still
+// spends a timeout on each. So they are left out, unless a machine would have no address of that family.
+LocalAddresses InScopeOfPeer(const Config& config, std::span<const IpAddress> ours, const IpAddress& used,
+                             std::span<const IpAddress> theirs);
+
 // That side's service address of the given family, if it has exactly one.
 const IpAddress* OnlyAddress(const Config& config, Side side, Family family);
 
@@ -25,8 +31,9 @@ int CommonPrefixLength(const IpAddress& one, const IpAddress& other);
 // The side whose service address this is.
 std::optional<Side> SideOf(const Config& config, const IpAddress& address);
 
-// Not the wildcard, a multicast group or the broadcast address.
+bool IsPrivate(const IpAddress& address);  // RFC 1918
 bool IsIpv6LinkLocal(const IpAddress& address);
+// Not the wildcard, a multicast group or the broadcast address.
 bool IsUnicast(const IpAddress& address);
 bool IsWildcard(const IpAddress& address);
 

@@ -72,7 +72,7 @@ void Audit::CheckPromise() const {
 void Audit::CheckSpool(const LineageEnd& end) const {
   if (!end.exact || !before_.remains) return;
   const Remains& remains = *before_.remains;
-  HITLESS_RULE(OnlyTheLastPrimaryIsExact, remains.sound && remains.epoch.next() == record().lineage.first_epoch);
+  HITLESS_RULE(OnlyTheLastPrimaryIsExact, remains.sound && record().DirectlyFollows(remains.epoch));
   HITLESS_RULE(NoWalIsExact, !remains.from_wal);
 }
 

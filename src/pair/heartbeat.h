@@ -89,6 +89,7 @@ struct NodeStatus {
   Samples samples;
   bool asks_for_loan = false;  // see Loan
   bool grants_loan = false;
+  Epoch latest_epoch;  // of which the sender knows: see lineage_names.h
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -113,6 +114,8 @@ struct NodeStatus {
     visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
           Appended(self.vote), Appended(self.samples), Appended(self.processor), Appended(self.overdrawn));
     append(self.asks_for_loan, self.grants_loan);
+    // What c1eee994 lacks.
+    append(self.latest_epoch);
   }
 };
 

@@ -115,7 +115,8 @@ bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listeni
 
 bool HadNoSuccessor(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
-                                    record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
+                                    record.lineage.cluster_id == remains.lineage.cluster_id &&
+                                    record.DirectlyFollows(remains.epoch);
   return ended_with_its_epoch && remains.sound && IsAtHome(remains, record);
 }
 

@@ -63,6 +63,14 @@ struct SameHolders {
   friend bool operator==(const SameHolders&, const SameHolders&) { return true; }
 };
 
+// How many epochs never were: see lineage_names.h. It travels like EpochEnds, and may be lost like them.
+struct SkippedEpochs {
+  uint32_t before_lineage = 0;  // and after the former one; zero if that is not known
+  uint32_t in_all = 0;
+
+  friend bool operator==(const SkippedEpochs&, const SkippedEpochs&) { return true; }
+};
+
 // What the arbiter holds for a pair.
 struct Record {
   uint64_t sequence = 0;  // grows with every swap, and unlike a revision outlives the arbiter's store
@@ -79,6 +87,12 @@ struct Record {
   bool knocked = false;
   EpochEnds epoch_ends;
   SameHolders same_holders;
+  SkippedEpochs skipped;
+
+  // Whether no epoch has come between that one and this lineage.
+  bool DirectlyFollows(Epoch last) const {
+    return last.next().value + skipped.before_lineage == lineage.first_epoch.value;
+  }
 
   // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
   // unheard, so `former` then names that lineage itself. In place of a WAL's mark it holds the sequence number of the

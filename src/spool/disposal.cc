@@ -117,9 +117,9 @@ bool Disposal::KeepFragments(Spool& spool) {
 
 // Every machine drops the same ones.
 void Disposal::LimitLeftovers() {
-  std::vector<std::pair<uint64_t, SpoolId>> by_age;
+  std::vector<std::pair<LineageRank, SpoolId>> by_age;
   for (const auto& [id, spool] : collection_.spools()) {
-    if (spool.index.is_leftover()) by_age.emplace_back(spool.index.label.lineage.number(), id);
+    if (spool.index.is_leftover()) by_age.emplace_back(RankOf(spool.index.label.lineage), id);
   }
   std::ranges::sort(by_age, std::greater());
   for (; by_age.size() > kMostLeftovers; by_age.pop_back()) {

@@ -19,6 +19,10 @@ namespace hitless::spool {
 using mailbox::SpoolDigest;
 using mailbox::SpoolId;
 
+// Less for an older lineage. One of a new cluster begins above every epoch that its machines still know of.
+using LineageRank = std::pair<Epoch, uint32_t>;
+inline LineageRank RankOf(const Lineage& lineage) { return {lineage.first_epoch, lineage.cluster_id}; }
+
 struct Label {
   static constexpr uint16_t kVersion = 1;
 

@@ -118,7 +118,7 @@ bool Shelf::HasSomethingToGive(const std::vector<const Spool*>& spools) {
   return blocks && !blocks->blocks.empty();
 }
 
-// An application is offered its oldest lineage first, as far as lineages have an order. But first the log must have all
+// An application is offered its oldest lineage first. But first the log must have all
 // that it has released in any of them.
 void Shelf::Review() {
   if (!std::exchange(needs_review_, false)) return;
@@ -129,12 +129,12 @@ void Shelf::Review() {
   if (view_.standing != Standing::kPrimary) return;
   ProposeWhatTheLogLacks();
 
-  std::map<std::pair<std::string, uint64_t>, Lineage> candidates;
+  std::map<std::pair<std::string, LineageRank>, Lineage> candidates;
   std::set<std::string> held_up;
   for (const auto& [id, spool] : collection_.spools()) {
     const Label& label = spool.index.label;
     if (!spool.IsDue(view_.living)) continue;
-    candidates[{label.application, label.lineage.number()}] = label.lineage;
+    candidates[{label.application, RankOf(label.lineage)}] = label.lineage;
     if (spool.passed_on_to != view_.living) held_up.insert(label.application);
   }
   for (const auto& [key, lineage] : candidates) {

@@ -65,8 +65,11 @@ class JsonArbiter : public Arbiter {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     if (!expected.record || expected.record->epoch != record.epoch || !AreOfOneCluster(*expected.record, record)) {
-      named.record.former.reset();  // The history has no use for it, and a datagram little room.
-      swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};
+      // The history has no use for these, and a datagram little room.
+      named.record.former.reset();
+      named.record.epoch_ends = {};
+      const uint32_t ordinal = record.epoch.value - std::exchange(named.record.skipped, {}).in_all;
+      swap.history = {static_cast<uint32_t>(ordinal % kEpochsKept), ToJson(named)};
     }
     return swap;
   }

@@ -63,6 +63,7 @@ NamedRecord Decode(const Json& json) {
   record.holders.vacant = json.value("vacant", false);
   record.knocked = json.value("knocked", false);
   record.same_holders.since = {json.value("same_holders_since", uint32_t{0})};
+  record.skipped = {json.value("skipped", uint32_t{0}), json.value("skipped_in_all", uint32_t{0})};
   for (const Json& end : json.value("epoch_ends", Json::array()))
     record.epoch_ends.stamps.push_back({Epoch{end.at(0).get<uint32_t>()}, end.at(1).get<uint64_t>()});
   if (json.contains("former")) {
@@ -95,6 +96,8 @@ std::string ToJson(const NamedRecord& named) {
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
   if (record.same_holders.since != Epoch{}) json["same_holders_since"] = record.same_holders.since.value;
+  if (record.skipped.before_lineage != 0) json["skipped"] = record.skipped.before_lineage;
+  if (record.skipped.in_all != 0) json["skipped_in_all"] = record.skipped.in_all;
   for (const pair::LogStamp& end : record.epoch_ends.stamps)
     json["epoch_ends"].push_back(Json::array({end.epoch.value, end.index}));
   if (const auto& former = record.former) {

@@ -1,0 +1,18 @@
+#include "pair/lineage_names.h"
+
+namespace hitless::pair {
+
+void GiveUnusedName(Record& founding, Epoch latest_known) {
+  const bool record_has_forgotten = latest_known >= founding.epoch;
+  const auto step = static_cast<uint32_t>(1 + founding.wal.id % (kMostEpochsSkipped - 1));  // That id is random.
+  Epoch first{std::max(founding.epoch, latest_known).value + step};
+  if (first.value % 2 != Index(founding.primary.side)) first = first.next();
+
+  SkippedEpochs& skipped = founding.skipped;
+  skipped.in_all += first.value - founding.epoch.value;
+  skipped.before_lineage += first.value - founding.lineage.first_epoch.value;
+  if (record_has_forgotten) skipped.before_lineage = 0;
+  founding.lineage.first_epoch = founding.epoch = first;
+}
+
+}  // namespace hitless::pair

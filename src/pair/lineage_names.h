@@ -1,0 +1,21 @@
+#pragma once
+
+#include "pair/record.h"
+
+// No lineage's name may be used twice: the spools of the first would pass for the living lineage's, and its releases
+// for theirs. The record alone cannot ensure that, because an arbiter may come back older than it was. So a lineage
+// that begins with a cold start skips some epochs.
+//
+// - It begins above every epoch that the machines which are present know of.
+// - Side A founds only in even epochs, and side B in odd ones. So an absent mate cannot have used the name.
+// - The step is random, for the case that this side's own disk has forgotten too.
+namespace hitless::pair {
+
+inline constexpr uint32_t kMostEpochsSkipped = 1000;
+// A store that was lost may have named later lineages, and a later lineage should have a later name.
+inline constexpr uint32_t kEpochsLeftToLostStore = 10 * kMostEpochsSkipped;
+
+// Renames the lineage that `founding` begins. `latest_known` may be of any cluster, so that spools keep their order.
+void GiveUnusedName(Record& founding, Epoch latest_known);
+
+}  // namespace hitless::pair

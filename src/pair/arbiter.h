@@ -116,6 +116,7 @@ class Arbiter {
   void NoteWrite();
   void OnLateReply(const ArbiterReply& reply);
   bool IsLater(const Reading& reading) const;
+  bool IsGarbled(const Record& stored) const;
   bool IsDisowned(const Reading& reading) const;
   bool MayPrecedeRestoration(const Reading& reading) const;
   bool Continues(const Reading& reading, const Pending& request) const;

@@ -49,6 +49,7 @@ class JsonArbiter : public Arbiter {
     if (!present.ok()) return present.status();
     std::vector<EpochStart> history;
     for (const std::string& entry : *entries) {
+      if (IsDamagedRecord(entry)) continue;
       const auto named = RecordFromJson(entry);
       if (!named.ok()) return named.status();
       // A restored store has the entries of a cluster that is gone, and epochs compare only within one.
@@ -76,6 +77,8 @@ class JsonArbiter : public Arbiter {
 
   absl::StatusOr<pair::Reading> ToReading(const Stored& stored) const {
     if (stored.revision == 0) return pair::Reading{stored.identity};
+    // Nodes take that for a reset, and the primary writes its record again.
+    if (IsDamagedRecord(stored.record)) return pair::Reading{stored.identity, stored.revision};
     const auto named = RecordFromJson(stored.record);
     if (!named.ok()) return named.status();
     const auto& [a, b] = named->machines;

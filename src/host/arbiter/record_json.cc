@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
+
 namespace hitless::host::arbiter {
 namespace {
 
@@ -103,7 +105,20 @@ std::string ToJson(const NamedRecord& named) {
   if (const auto& former = record.former) {
     json["former"] = {{"lineage", former->lineage.number()}, {"journal", WalToJson(former->wal)}};
   }
+  json["checksum"] = Crc32c(AsBytes(json.dump()));
   return json.dump();
+}
+
+// Versions up to 2.0.0 write no checksum. Text without one may also be somebody else's, and must not be overwritten.
+bool IsDamagedRecord(std::string_view text) {
+  Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_object())
+    return text.empty() || text.starts_with(R"({"arbiter":)") ||
+           text.find(R"("written_ms":)") != std::string_view::npos;
+  if (!json.contains("checksum")) return false;
+  const Json checksum = json["checksum"];
+  json.erase("checksum");
+  return checksum != Crc32c(AsBytes(json.dump()));
 }
 
 // It compares the keys that it does not know too, since the arbiter may be older than the pair.
@@ -111,7 +126,7 @@ bool OnlyRenews(std::string_view earlier, std::string_view later) {
   const auto lasting_part = [](std::string_view text) {
     const auto is_kept = [](int, Json::parse_event_t event, const Json& parsed) {
       return event != Json::parse_event_t::key ||
-             (parsed != "sequence" && parsed != "written_ms" && parsed != "position");
+             (parsed != "sequence" && parsed != "written_ms" && parsed != "position" && parsed != "checksum");
     };
     return Json::parse(text, is_kept, /*allow_exceptions=*/false);
   };

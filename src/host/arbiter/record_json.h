@@ -14,6 +14,8 @@ struct NamedRecord {
 
 std::string ToJson(const NamedRecord& named);
 absl::StatusOr<NamedRecord> RecordFromJson(std::string_view text);
+// Whether it was a record once, and the store has changed it since.
+bool IsDamagedRecord(std::string_view text);
 // Whether the later text says only that the primary lives, and how far its WAL has got.
 bool OnlyRenews(std::string_view earlier, std::string_view later);
 

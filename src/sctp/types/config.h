@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -131,6 +132,13 @@ struct Config {
   // messages taken out of their streams. Set it where that is the lesser harm. See journal/pair-holds-set-aside.md.
   std::map<std::string, uint32_t> max_deliveries;
   std::map<std::string, size_t> table_memory;  // by application
+  std::set<std::string> Applications() const {
+    std::set<std::string> names;
+    for (const Listener& listener : listeners) names.insert(listener.application);
+    for (const Dial& dial : dials) names.insert(dial.application);
+    for (const Permit& permit : permits) names.insert(permit.application);
+    return names;
+  }
   size_t TableMemoryOf(const std::string& application) const {
     const auto found = table_memory.find(application);
     return found == table_memory.end() ? 512 * kMiB : found->second;

@@ -217,7 +217,7 @@ Instant Node::Turn(Instant now) {
   Steer();
   queue_ages_.Step(now, replica_->associations.table());
   self_test_.disk().Watch(wal());
-  self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
+  self_test_.Step(*replica_, WantsInput(), WantsRequests());
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (role() == Role::kJoining) local_->EndTurn({.is_awaited = false});

@@ -68,7 +68,8 @@ bool SelfTest::DrivesAway(const sctp::Store& store, const sctp::Datagram& datagr
          (first == wire::ChunkType::kHeartbeat || first == wire::ChunkType::kHeartbeatAck);
 }
 
-void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
+void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_requests) {
+  const sctp::Store& store = replica.associations;
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
   FollowRecord();

@@ -8,6 +8,7 @@
 #include "node/own_route.h"
 #include "node/peer_probes.h"
 #include "node/port_check.h"
+#include "node/replica.h"
 #include "node/way_in_check.h"
 #include "pair/audience.h"
 #include "pair/giving_way.h"
@@ -42,7 +43,7 @@ class SelfTest {
   void OnRelayed(const sctp::Store& store, const sctp::Datagram& datagram);
   void OnHeartbeat() { probes_.OnMatesSamples(); }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
-  void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
+  void Step(const Replica& replica, bool reads_packets, bool reads_requests);
 
   void OnHostFaults(HostFaults faults) { host_ = faults; }
   void OnShutWindows(sctp::ShutWindows::Peers peers) { probes_.OnShutWindows(peers); }

@@ -138,7 +138,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
+- [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
+- [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
@@ -156,9 +158,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
+- [feed-on-another-link](bug-feed-on-another-link.md): `mailbox feed` delivered on another link.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
@@ -178,6 +182,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
+- [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 

@@ -16,6 +16,11 @@ AssociationId WindowOf(const auto&) { return {}; }
 
 }  // namespace
 
+void Mailbox::AppendCharged(Received&& message) {
+  position_.last = position_.last.next();
+  ChecksumIfBehindBacklog(deliveries_.emplace_back(std::move(message)));
+}
+
 void Mailbox::Append(Received&& message) {
   position_.last = position_.last.next();
   Enter(deliveries_.emplace_back(std::move(message)));
@@ -273,8 +278,12 @@ RequestNumber Mailbox::BeforeFailedSendsOf(AssociationId id, RequestNumber throu
   return std::min(through, {first->second.value - 1});
 }
 
-void Mailbox::Enter(const Delivery& delivery) {
+void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
   if (associations_->inbound_bytes() > kLongBacklog) delivery.checksum();
+}
+
+void Mailbox::Enter(const Delivery& delivery) {
+  ChecksumIfBehindBacklog(delivery);
   delivery.Visit([&](const auto& content) {
     associations_->ChargeUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },

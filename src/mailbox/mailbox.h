@@ -36,6 +36,7 @@ class Mailbox {
   Mailbox(sctp::Store& associations, Position position)
       : associations_(&associations), position_(std::move(position)) {}
 
+  void AppendCharged(Received&& message);  // as the associations' store delivers it
   void Append(Received&& message);
   void Append(Notice notice);
   void Claim(InstanceId owner);
@@ -97,6 +98,7 @@ class Mailbox {
 
  private:
   void Retire(std::span<const Seat> seats);
+  void ChecksumIfBehindBacklog(const Delivery& delivery) const;
   void Enter(const Delivery& delivery);
   void Expect(const Delivery& delivery) const;
   void Leave(const Delivery& delivery);

@@ -139,7 +139,7 @@ void Store::OnUp(const std::string& application, const sctp::AssociationInfo& in
 }
 
 void Store::OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) {
-  Open(application).Append(Received{id, std::move(message), tsns});
+  Open(application).AppendCharged(Received{id, std::move(message), tsns});
 }
 
 void Store::OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) {

@@ -25,8 +25,7 @@ class Store {
   // The same, but it changes only the fact's own TCB, and keeps the rest in `part`. So several threads may call it at
   // once, each for its own shard. A fact that opens or closes an association, or changes its endpoints, does not fit.
   [[nodiscard]] bool Apply(const Fact& fact, StorePart& part);
-  // Completes those facts, before any other is applied. Their messages count as unread from the start, so the user
-  // must charge each.
+  // Completes those facts, before any other is applied.
   void Join(StorePart& part);
 
   // For a store that was recovered from a WAL, before it has a follower.
@@ -39,7 +38,8 @@ class Store {
   [[nodiscard]] bool MoveSends(Store& from, AssociationId id, Extent range);
   [[nodiscard]] bool MoveChunks(Store& from, AssociationId id, Extent range);
 
-  // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
+  // The store charges each message that it delivers as unread. The user charges whatever else it holds, and refunds
+  // both, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes) { defer_refund_ ? defer_refund_(id, bytes) : Refund(id, bytes); }
   void ExpectRefund(AssociationId id) const;
@@ -166,7 +166,6 @@ class Store {
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
   alignas(kCacheLine) Totals totals_;
-  size_t charged_ahead_ = 0;  // of the messages that Join has yet to hand over
   size_t queues_lacking_ = 0;
 };
 

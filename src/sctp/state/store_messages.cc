@@ -47,13 +47,11 @@ void Store::Join(StorePart& part) {
 
   for (const auto& [id, bytes] : std::exchange(part.refunds_of_closed_, {})) Refund(id, bytes);
 
-  charged_ahead_ = std::exchange(part.received_bytes_, 0);
   for (StorePart::Event& event : part.events_) {
     const std::string& application = added.applications[event.application].name;
     std::visit([&](auto& what) { Tell(application, event.id, std::move(what)); }, event.what);
   }
   part.events_.clear();
-  HITLESS_ASSERT(charged_ahead_ == 0);
 }
 
 void Store::Tell(const std::string& application, AssociationId id, StorePart::Received&& event) {
@@ -83,11 +81,9 @@ void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
   PeerUsage& peer = UsageOf(tcb, part);
   ++peer.counters.messages_received;
   peer.counters.bytes_received += message.payload.size();
-  if (part) {  // The next SACK may be made before the user hears of the message, and must not offer its room.
-    part->totals_.unread_bytes += Charge(message.payload.size());
-    part->received_bytes_ += Charge(message.payload.size());
-    AddUnread(tcb, peer, Charge(message.payload.size()));
-  }
+  // A forked shard may make its next SACK before the user hears of the message, and must not offer that room.
+  TotalsIn(part).unread_bytes += Charge(message.payload.size());
+  AddUnread(tcb, peer, Charge(message.payload.size()));
   Tell(tcb, StorePart::Received{std::move(message), tsns}, part);
 }
 
@@ -221,10 +217,6 @@ bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
 }
 
 void Store::ChargeUnread(AssociationId id, size_t bytes) {
-  if (charged_ahead_ > 0) {
-    charged_ahead_ -= bytes;
-    return;
-  }
   totals_.unread_bytes += bytes;
   if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, *tcb->account.account, bytes);
 }

@@ -70,7 +70,9 @@ class End : Recorder, PacketSink, Random, EventLog, User {
   uint64_t Next() override { return generator_(); }
   void Write(Severity, std::string_view, std::string_view) override {}
   void OnUp(const std::string&, const AssociationInfo& info) override { ups.push_back(info.id); }
-  void OnMessage(const std::string&, AssociationId, Message, Extent) override {}
+  void OnMessage(const std::string&, AssociationId id, Message message, Extent) override {
+    store_.Refund(id, Charge(message.payload.size()));
+  }
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
   void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
   void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing, const AbortCause&) override {}

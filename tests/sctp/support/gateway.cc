@@ -13,7 +13,6 @@ void Inbox::OnUp(const std::string& application, const AssociationInfo& info) {
 }
 
 void Inbox::OnMessage(const std::string&, AssociationId id, Message message, Extent) {
-  store->ChargeUnread(id, Charge(message.payload.size()));
   if (reading) {
     store->Refund(id, Charge(message.payload.size()));
   } else {

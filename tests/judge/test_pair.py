@@ -255,3 +255,16 @@ def test_a_failure_notice_is_repeated(pair):
     pair.assert_passes()
     pair.application.copy(sent + 1)
     pair.assert_finds(notice_repeated=1)
+
+
+def test_an_uncommitted_notice_lists_its_send_only_after_a_loss_of_state(pair):
+    deposed, association = pair.tenures[0], pair.steady_association()
+    sent, peer = deposed.where(kind=Kind.SENT, association=association)[0], pair.peer_of(association)
+    peer.remove(peer.where(kind=Kind.RECEIVED, association=association, id=deposed[sent]["id"]))
+    last, late_ns = len(deposed.rows) - 1, deposed[-1]["time_ns"]
+    deposed.copy(sent, last, kind=Kind.SEND_FAILED, flags=Flag.TRANSMITTED, time_ns=late_ns)
+    pair.assert_finds(accepted_but_lost=1)
+    deposed.copy(sent, last, kind=Kind.STATE_LOST, association=2**32 - 1, time_ns=late_ns)
+    pair.assert_passes()
+    deposed.copy(sent, last + 1, kind=Kind.UP, time_ns=late_ns)
+    pair.assert_finds(accepted_but_lost=1)

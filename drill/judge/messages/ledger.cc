@@ -64,6 +64,10 @@ void Ledger::EnterUncommitted(const peer::Record& record) {
   accounts_[record.entry.association].glimpsed.Insert(record.entry.id);
 }
 
+void Ledger::EnterReturnedSend(const peer::Entry& notice) {
+  if (notice.association < accounts_.size()) accounts_[notice.association].returned.Insert(notice.id);
+}
+
 void Ledger::EnterPassedOver(const peer::Record& record) {
   const Kind kind = record.entry.kind;
   if (kind == Kind::kSent || kind == Kind::kNotOffered || kind == Kind::kDropped)

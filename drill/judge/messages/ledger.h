@@ -14,6 +14,7 @@ struct Account {
   IdSet sent_before_failure;  // Sent on an association that was then aborted or lost.
   IdSet never_sent;           // Listed in a failure notice, as are the next.
   IdSet outcome_unknown;
+  IdSet returned;  // Given back by the library after a loss of state, whether or not a commit followed.
   IdSet received;
   IdSet glimpsed;        // Received by an instance of the application that did not live to commit them.
   uint64_t played = 0;   // Fell due, and were sent or refused.
@@ -47,6 +48,7 @@ class Ledger {
   // Enters a record that has taken effect. `host` is where it was written, as a fault would name it.
   void Enter(const peer::Record& record, const std::string& host);
   void EnterUncommitted(const peer::Record& record);
+  void EnterReturnedSend(const peer::Entry& notice);
   // Of a commit that no gateway took, but that a fork's checkpoint covers: the schedule will not come back to it.
   void EnterPassedOver(const peer::Record& record);
   // The process that held those associations has been started again.

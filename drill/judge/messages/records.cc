@@ -35,6 +35,8 @@ void ReadReferencePeer(const std::vector<std::filesystem::path>& paths, const st
   }
 }
 
+bool IsOfLivingLineage(const peer::Entry& entry) { return entry.kind == Kind::kUp || entry.kind == drill::kSpooled; }
+
 // Holds a tenure's records back until it is known whether their commit took effect.
 class TenureReader {
  public:
@@ -44,6 +46,7 @@ class TenureReader {
     BinaryFile<Record> file(tenure_.path);
     while (const Record* record = file.Next()) {
       if (!tenure_.Covers(*record) || IsHeirsBusiness(record->entry)) continue;
+      NoteLoss(record->entry);
       if (record->entry.kind != drill::kCommitConfirmed) {
         open_.push_back(*record);
       } else if (!tenure_.inherited || record->entry.id <= *tenure_.inherited) {
@@ -67,10 +70,16 @@ class TenureReader {
  private:
   // A fork begins with its library's notices. Earlier sends were taken over by the heir, or never took effect.
   bool IsHeirsBusiness(const peer::Entry& entry) {
-    in_new_lineage_ = in_new_lineage_ || entry.kind == Kind::kUp || entry.kind == drill::kSpooled;
+    in_new_lineage_ = in_new_lineage_ || IsOfLivingLineage(entry);
     if (in_new_lineage_) return false;
     if (entry.kind == Kind::kSent) own_sends_.emplace(entry.association, entry.id);
     return entry.kind == Kind::kSendFailed && !own_sends_.contains({entry.association, entry.id});
+  }
+
+  // From Lost until the next lineage's first event, the notices are the library's own, and need no commit.
+  void NoteLoss(const peer::Entry& entry) {
+    between_lineages_ = entry.kind == drill::kStateLost || (between_lineages_ && !IsOfLivingLineage(entry));
+    if (between_lineages_ && entry.kind == Kind::kSendFailed) ledger_.EnterReturnedSend(entry);
   }
 
   void Settle(uint64_t commit, Time time) {
@@ -93,6 +102,7 @@ class TenureReader {
   const std::string host_ = run_.application_is_local ? Ledger::kEitherMachine : "application";
   std::deque<Record> open_;
   uint64_t settled_ = 0;
+  bool between_lineages_ = false;
   bool in_new_lineage_ = !tenure_.forked;
   std::set<std::pair<uint32_t, uint64_t>> own_sends_;  // Until then.
 };

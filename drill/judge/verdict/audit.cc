@@ -45,7 +45,7 @@ class Auditor {
     Audit::Counts& counts = audit_.counts[profile_][kOutbound];
     counts.sent += application_.sent.size();
     const IdSet missing = application_.sent - peer_.received;
-    IdSet lost = missing - application_.never_sent - application_.outcome_unknown;
+    IdSet lost = missing - application_.never_sent - application_.outcome_unknown - application_.returned;
     // With the gateway's state and the instance that sent them both gone, no one is left who could list them.
     if (all_copies_destroyed) lost = lost - application_.unlistable;
     // A stack discards what its own program has not read when the association is aborted under it.

@@ -73,3 +73,11 @@ def test_a_hot_association_takes_its_share(draw):
     counts = np.sort(np.bincount(np.concatenate(draw("skew = 0\nhot_share = 0.8"))["association"]))
     assert counts[-1] / counts.sum() == pytest.approx(0.8, abs=0.01)
     assert counts[-2] < 2 * counts[0]
+
+
+def test_the_manifest_counts_each_associations_sends_under_its_own_number(tmp_path):
+    text = "seed = 1\nduration_s = 2\n[peers]\ncount = 4\nassociations = 100\n"
+    text += "[traffic]\noutbound_per_s = 5000\nskew = 1\n[application]\nworkers = 2\n"
+    manifest = schedule.write_outbound(workload.parse(text, ""), tmp_path / "outbound")
+    associations = np.fromfile(tmp_path / "outbound", schedule.ENTRY)["association"]
+    assert manifest["outbound_by_association"] == np.bincount(associations, minlength=100).tolist()

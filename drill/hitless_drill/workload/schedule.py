@@ -46,7 +46,8 @@ def write_outbound(workload, path):
     with open(path, "wb") as file:
         for begin, end in _slices(workload):
             source.draw(begin, end).tofile(file)
-    by_association = {"outbound_by_association": source.drawn.tolist()} if workload.application.workers > 1 else {}
+    counts = source.drawn[np.argsort(_by_rank(workload))]  # The source counts by rank.
+    by_association = {"outbound_by_association": counts.tolist()} if workload.application.workers > 1 else {}
     return {"outbound": source.messages} | by_association
 
 

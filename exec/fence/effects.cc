@@ -125,6 +125,11 @@ bool CopiesInput(const seccomp_notif& call) {
   return IntegerOf(call, 1) == F_DUPFD || IntegerOf(call, 1) == F_DUPFD_CLOEXEC;
 }
 
+bool IsPlainFile(pid_t thread, int descriptor) {
+  std::error_code error;
+  return fs::is_regular_file(PathOf(thread, descriptor), error);
+}
+
 bool IsNullDevice(const struct stat& file) { return S_ISCHR(file.st_mode) && file.st_rdev == makedev(1, 3); }
 
 }  // namespace
@@ -201,6 +206,13 @@ std::string_view Effects::EscapeOf(const seccomp_notif& call) {
       return "it uses io_uring";
     case SYS_mmap:
       return MapsSharedFile(call) ? "it has a shared mapping of a file" : "";
+    // Such a call may pass while the program is idle, and then carry out whatever the program writes later.
+    case SYS_splice:
+    case SYS_tee:
+    case SYS_vmsplice:
+      return "it splices";
+    case SYS_sendfile:
+      return IsPlainFile(ThreadOf(call), IntegerOf(call, 1)) ? "" : "it splices";
     case SYS_shmat:
       return (IntegerOf(call, 2) & SHM_RDONLY) == 0 ? "it uses System V shared memory" : "";
     case SYS_sendmsg:

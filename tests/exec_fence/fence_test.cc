@@ -225,6 +225,26 @@ TEST_F(FenceTest, IoUringMakesEverySendWait) {
   EXPECT_EQ(work.unseen, "it uses io_uring");
 }
 
+TEST_F(FenceTest, SpliceMakesEverySendWait) {
+  EXPECT_TRUE(IsStopped([] { splice(-1, nullptr, -1, nullptr, 1, 0); }));
+  EXPECT_EQ(work.unseen, "it splices");
+}
+
+TEST_F(FenceTest, TeeMakesEverySendWait) {
+  EXPECT_TRUE(IsStopped([] { tee(-1, -1, 1, 0); }));
+  EXPECT_EQ(work.unseen, "it splices");
+}
+
+TEST_F(FenceTest, SendfileFromASocketMakesEverySendWait) {
+  EXPECT_TRUE(IsStopped([] { syscall(SYS_sendfile, -1, socket(AF_UNIX, SOCK_STREAM, 0), nullptr, 1); }));
+  EXPECT_EQ(work.unseen, "it splices");
+}
+
+TEST_F(FenceTest, SendfileFromAFileIsAnOrdinaryEffect) {
+  EXPECT_TRUE(IsStopped([] { syscall(SYS_sendfile, -1, open("/proc/self/exe", O_RDONLY), nullptr, 1); }));
+  EXPECT_EQ(work.unseen, "");
+}
+
 TEST_F(FenceTest, DescriptorThatIsPassedOutMakesEverySendWait) {
   EXPECT_TRUE(IsStopped([] {
     msghdr message{};

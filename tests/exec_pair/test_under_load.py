@@ -68,7 +68,7 @@ def strike(lab, fault, program):
     lab.await_protection()
 
 
-def test_the_records_show_no_loss_and_no_repeat(run, new_peer, port, lab):
+def test_the_records_show_no_loss_and_no_repeat(run, new_peer, port, lab, aside):
     # A program is given ample time to finish, since this machine may be slow.
     start = lambda: run(SERVER, "--replay", "m3ua", "--finish-within", 10)
     lives, ends, faults = [start()], [], random.sample(FAULTS, len(FAULTS))
@@ -96,18 +96,24 @@ def test_the_records_show_no_loss_and_no_repeat(run, new_peer, port, lab):
         answered = [int(each.split()[1]) for each in answers]
         assert answered == sorted(set(answered))
         # Only the one message that a thread held when it was killed may go unanswered, or be read again.
-        held, following = set(), 0
+        held, following, lacks_lines = set(), 0, False
         for life, end in zip(lives, [*ends, None]):
             reads = numbers_said(life, "read", association)
             assert set(numbers_said(life, "sent", association)) <= set(answered)
             if reads:
                 assert reads == list(range(reads[0], reads[-1] + 1))
+                if lacks_lines and reads[0] > following:
+                    held.add(reads[0] - 1)
                 assert reads[0] == following or reads[0] in held or reads[0] - 1 in held
-                following = reads[-1] + 1
+                following, lacks_lines = reads[-1] + 1, False
+            lacks_lines |= end == "kill"  # The lines of its last commit may have died with `hitless exec`.
             if end in ("crash", "kill"):
                 held |= {following - 1, following, following + (following in held)}  # It may not have said so yet.
-        assert set(range(load.count)) - set(answered) <= held
-        assert load.count - len(answered) <= ends.count("crash") + ends.count("kill")
+        unanswered = set(range(load.count)) - set(answered)
+        assert unanswered <= held and len(unanswered) <= ends.count("crash") + ends.count("kill")
+        assert unanswered <= {
+            int(each.split()[1]) for each in aside.payloads() if each.startswith(b"%d " % association)
+        }
 
 
 def test_a_relay_with_requests_both_ways_loses_and_repeats_nothing_at_its_restarts(run, new_peer, port):

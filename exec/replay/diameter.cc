@@ -79,6 +79,14 @@ bool IsWatchdogRequest(ByteView message) {
   return ErrandOf(Protocol::kDiameter, message) == Errand::kRequest && NumberAt(message, 5, 3) == kDeviceWatchdog;
 }
 
+uint32_t OriginStateOf(ByteView message) { return NumberAt(FindAvp(message, kOriginStateId), 8, 4); }
+
+void SetWatchdogsOriginState(Bytes& message, uint32_t state) {
+  if (NumberAt(message, 5, 3) != kDeviceWatchdog) return;
+  const ByteView avp = FindAvp(message, kOriginStateId);
+  if (avp.size() == 12) SetWord(message, avp.data() - message.data() + 8, state);
+}
+
 Bytes WatchdogAnswerOf(ByteView capabilities) {
   constexpr uint32_t kVersion = 1 << 24, kMandatory = 0x40 << 24, kSuccess = 2001, kResultSize = 12;
   Bytes answer(kDiameterHeaderSize + kResultSize);

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "replay/protocol.h"
 
 // RFC 4666. The keys are routing contexts, but for those of destinations.
@@ -9,7 +11,9 @@ constexpr size_t kM3uaHeaderSize = 8;
 constexpr uint32_t kError = 0x0000, kNotify = 0x0001, kDestinationAvailable = 0x0202;
 constexpr uint32_t kDestinationUnavailable = 0x0201, kDestinationAudit = 0x0203, kDestinationRestricted = 0x0206;
 constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d, kAffectedPointCode = 0x0012, kNetworkAppearance = 0x0200;
-constexpr uint32_t kRegistrationResult = 0x0208, kRegistrationStatus = 0x0212;
+constexpr uint32_t kRegister = 0x0901, kRegistered = 0x0902;
+constexpr uint32_t kRoutingKey = 0x0207, kRegistrationResult = 0x0208, kLocalKey = 0x020a, kRegistrationStatus = 0x0212;
+constexpr uint32_t kDeregistrationResult = 0x0209, kDeregistrationStatus = 0x0213;
 constexpr uint32_t kStateChange = 1, kAlternateAspActive = 0x00020002;  // of a status (3.8.2)
 
 enum Topic : uint8_t { kSession, kTraffic, kRegistration };
@@ -23,12 +27,12 @@ struct Procedure {
 
 constexpr Procedure kInactive = {0x0402, 0x0404, Move::Effect::kUnset, kTraffic};
 constexpr Procedure kProcedures[] = {
-    {0x0301, 0x0304, Move::Effect::kOpen, kSession},        // ASP Up
-    {0x0302, 0x0305, Move::Effect::kClose, kSession},       // ASP Down
-    {0x0401, 0x0403, Move::Effect::kSet, kTraffic},         // ASP Active
-    kInactive,                                              // ASP Inactive
-    {0x0901, 0x0902, Move::Effect::kSet, kRegistration},    // Registration
-    {0x0903, 0x0904, Move::Effect::kUnset, kRegistration},  // Deregistration
+    {0x0301, 0x0304, Move::Effect::kOpen, kSession},              // ASP Up
+    {0x0302, 0x0305, Move::Effect::kClose, kSession},             // ASP Down
+    {0x0401, 0x0403, Move::Effect::kSet, kTraffic},               // ASP Active
+    kInactive,                                                    // ASP Inactive
+    {kRegister, kRegistered, Move::Effect::kSet, kRegistration},  // Registration
+    {0x0903, 0x0904, Move::Effect::kUnset, kRegistration},        // Deregistration
 };
 
 void EachParameter(ByteView parameters, auto&& visit) {
@@ -39,10 +43,57 @@ void EachParameter(ByteView parameters, auto&& visit) {
   }
 }
 
+// Zero if there is no such parameter.
+uint32_t WordIn(ByteView parameters, uint32_t wanted) {
+  uint32_t word = 0;
+  EachParameter(parameters, [&](uint32_t tag, ByteView value) { word = tag == wanted ? NumberAt(value, 0, 4) : word; });
+  return word;
+}
+
+// The values under that tag, if the message is of that class and type.
+std::vector<ByteView> ValuesIn(ByteView message, uint32_t code, uint32_t wanted) {
+  std::vector<ByteView> values;
+  if (message.size() < kM3uaHeaderSize || NumberAt(message, 2, 2) != code) return values;
+  EachParameter(message.subspan(kM3uaHeaderSize), [&](uint32_t tag, ByteView value) {
+    if (tag == wanted) values.push_back(value);
+  });
+  return values;
+}
+
+Bytes InNetworkOrder(uint32_t word) {
+  return {static_cast<uint8_t>(word >> 24), static_cast<uint8_t>(word >> 16), static_cast<uint8_t>(word >> 8),
+          static_cast<uint8_t>(word)};
+}
+
+void AppendParameter(Bytes& parameters, uint32_t tag, ByteView value) {
+  Append(parameters, InNetworkOrder(tag << 16 | (4 + value.size())));
+  Append(parameters, value);
+  parameters.resize((parameters.size() + 3) & ~size_t{3});
+}
+
+// 3.6.1: a key's context follows its identifier.
+Bytes WithContext(ByteView key, uint32_t context) {
+  Bytes named;
+  EachParameter(key, [&](uint32_t tag, ByteView value) {
+    if (tag != kRoutingContext) AppendParameter(named, tag, value);
+    if (tag == kLocalKey) AppendParameter(named, kRoutingContext, InNetworkOrder(context));
+  });
+  return named;
+}
+
+// 4.4.1: a key that another ASP has registered already is answered with its context, which this ASP then uses too.
+std::optional<Grant> GrantOf(ByteView result) {
+  constexpr uint32_t kSuccess = 0, kAlreadyRegistered = 12;
+  const uint32_t status = WordIn(result, kRegistrationStatus);
+  const Grant grant{WordIn(result, kLocalKey), WordIn(result, kRoutingContext)};
+  if (status == kSuccess || (status == kAlreadyRegistered && grant.context != 0)) return grant;
+  return std::nullopt;
+}
+
 struct Parameters {
   std::vector<uint32_t> contexts, point_codes;
   uint32_t status = 0, network = 0;
-  bool registration_failed = false;
+  bool has_refusal = false;  // of some routing key
 
   explicit Parameters(ByteView all) {
     EachParameter(all, [&](uint32_t tag, ByteView value) {
@@ -52,9 +103,9 @@ struct Parameters {
       }
       if (tag == kNetworkAppearance) network = NumberAt(value, 0, 4);
       if (tag == kStatus) status = NumberAt(value, 0, 4);
-      if (tag == kRegistrationResult) AddResult(value);
+      if (tag == kRegistrationResult) AddResult(value, GrantOf(value).has_value());
+      if (tag == kDeregistrationResult) AddResult(value, WordIn(value, kDeregistrationStatus) == 0);
     });
-    registration_failed = registration_failed && contexts.empty();
   }
 
   // A hash of each point code in each context of this network. Empty if they are too many.
@@ -72,14 +123,9 @@ struct Parameters {
     return keys;
   }
 
-  void AddResult(ByteView result) {
-    uint32_t outcome = 0, context = 0;
-    EachParameter(result, [&](uint32_t tag, ByteView value) {
-      if (tag == kRegistrationStatus) outcome = NumberAt(value, 0, 4);
-      if (tag == kRoutingContext) context = NumberAt(value, 0, 4);
-    });
-    if (outcome == 0) contexts.push_back(context);
-    registration_failed = registration_failed || outcome != 0;
+  void AddResult(ByteView result, bool is_success) {
+    if (is_success) contexts.push_back(WordIn(result, kRoutingContext));
+    has_refusal |= !is_success;
   }
 };
 
@@ -92,7 +138,12 @@ Move ClassifyM3ua(ByteView message) {
   const uint32_t code = NumberAt(message, 2, 2);
   const Parameters parameters(message.subspan(kM3uaHeaderSize));
   const auto move = [&](Move::Kind kind, const Procedure& procedure) {
-    return Move{kind, procedure.effect, procedure.request, procedure.topic, parameters.contexts};
+    return Move{.kind = kind,
+                .effect = procedure.effect,
+                .procedure = procedure.request,
+                .topic = procedure.topic,
+                .keys = parameters.contexts,
+                .refuses_others = parameters.has_refusal};
   };
   if (code == kError) return {.kind = kRejection, .procedure = Move::kAnyProcedure, .keys = parameters.contexts};
   // 4.3.4.3: an ASP that has been overridden is inactive, just as if it had asked.
@@ -106,11 +157,39 @@ Move ClassifyM3ua(ByteView message) {
   if (code == kDestinationUnavailable || code == kDestinationRestricted || code == kDestinationAudit) {
     return {.kind = kDoubt, .procedure = code, .keys = parameters.Destinations()};
   }
+  const bool is_refused = parameters.has_refusal && parameters.contexts.empty();
   for (const Procedure& procedure : kProcedures) {
     if (code == procedure.request) return move(kRequest, procedure);
-    if (code == procedure.answer) return move(parameters.registration_failed ? kRejection : kAcceptance, procedure);
+    if (code == procedure.answer) return move(is_refused ? kRejection : kAcceptance, procedure);
   }
   return {};
+}
+
+std::vector<Grant> GrantsIn(ByteView response) {
+  std::vector<Grant> grants;
+  for (const ByteView result : ValuesIn(response, kRegistered, kRegistrationResult)) {
+    if (const std::optional<Grant> grant = GrantOf(result)) grants.push_back(*grant);
+  }
+  return grants;
+}
+
+std::vector<uint32_t> RoutingKeysIn(ByteView request) {
+  std::vector<uint32_t> identifiers;
+  for (const ByteView key : ValuesIn(request, kRegister, kRoutingKey)) identifiers.push_back(WordIn(key, kLocalKey));
+  return identifiers;
+}
+
+Bytes RequestFor(std::span<const Grant> grants, ByteView request) {
+  Bytes keys;
+  for (const ByteView key : ValuesIn(request, kRegister, kRoutingKey)) {
+    const auto grant = std::ranges::find(grants, WordIn(key, kLocalKey), &Grant::key);
+    grant == grants.end() ? AppendParameter(keys, kRoutingKey, key)
+                          : AppendParameter(keys, kRoutingKey, WithContext(key, grant->context));
+  }
+  Bytes message = InNetworkOrder(NumberAt(request, 0, 4));
+  Append(message, InNetworkOrder(kM3uaHeaderSize + keys.size()));
+  Append(message, keys);
+  return message;
 }
 
 }  // namespace hitless::exec

@@ -5,7 +5,7 @@
 namespace hitless::exec {
 namespace {
 
-constexpr uint32_t kAmfConfigurationUpdate = 0, kNgSetup = 21, kRanConfigurationUpdate = 35;
+constexpr uint32_t kAmfConfigurationUpdate = 0, kErrorIndication = 9, kNgSetup = 21, kRanConfigurationUpdate = 35;
 constexpr size_t kNgapLengthAt = 3;  // past the choice, the procedure code and the criticality
 
 // X.691, 11.9. Returns the length, and moves past it.
@@ -43,6 +43,7 @@ Move ClassifyNgap(ByteView message) {
   if (message.size() < 4 || message[0] >> 5 >= 3) return {};
   const Move::Kind kind = kChoices[message[0] >> 5];
   const uint32_t procedure = message[1];
+  if (procedure == kErrorIndication) return {.kind = Move::Kind::kRejection, .procedure = Move::kAnyProcedure};
   if (procedure == kNgSetup) return {.kind = kind, .effect = Move::Effect::kOpen, .procedure = procedure};
   if (procedure != kRanConfigurationUpdate && procedure != kAmfConfigurationUpdate) return {};
   Move update{.kind = kind, .effect = Move::Effect::kSet, .procedure = procedure, .habitual = false};

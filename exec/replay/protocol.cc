@@ -51,7 +51,9 @@ bool IsOpaqueTraffic(Protocol protocol, ByteView message) {
     const bool is_m3ua = stated != 0 && (stated == message.size() || (stated + 3) / 4 * 4 == message.size());
     return !is_m3ua || NumberAt(message, 2, 1) == kTransferClass;
   }
-  return ErrandOf(protocol, message) == Errand::kOpaque && Classify(protocol, message).kind == Move::Kind::kOther;
+  if (ErrandOf(protocol, message) != Errand::kOpaque) return false;
+  const Move move = Classify(protocol, message);
+  return move.kind == Move::Kind::kOther || move.procedure == Move::kAnyProcedure;  // An error may be about traffic.
 }
 
 void Readdress(Protocol protocol, ByteView request, Bytes& answer) {

@@ -34,10 +34,11 @@ struct Move {
   Effect effect = Effect::kOpen;
   uint32_t procedure = 0;  // the same for a request and its answer
   uint8_t topic = 0;
-  std::vector<uint32_t> keys;  // sorted; none stands for all
-  bool habitual = true;        // a program that has just started makes this request by itself
-  bool reassures = false;      // an announcement that the destinations in its keys are within reach
-  uint32_t state = 0;          // that any other announcement gives to its keys
+  std::vector<uint32_t> keys;   // sorted; none stands for all
+  bool habitual = true;         // a program that has just started makes this request by itself
+  bool reassures = false;       // an announcement that the destinations in its keys are within reach
+  bool refuses_others = false;  // an acceptance of only those of the request's keys that it has itself
+  uint32_t state = 0;           // that any other announcement gives to its keys
 };
 
 // By the payload protocol identifier or, if that is zero, by an opening request. But for Diameter's, that counts only
@@ -53,6 +54,19 @@ Errand ErrandOf(Protocol protocol, ByteView message);
 bool IsOpaqueTraffic(Protocol protocol, ByteView message);
 // Makes the answer to an earlier request fit a new one.
 void Readdress(Protocol protocol, ByteView request, Bytes& answer);
+
+// The routing context that a signaling gateway has given to a routing key (RFC 4666, 3.6.2).
+struct Grant {
+  uint32_t key = 0;  // the ASP's Local-RK-Identifier
+  uint32_t context = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.key, self.context); }
+};
+// Those of a registration response, and the identifiers of a request's keys. Any other message has none.
+std::vector<Grant> GrantsIn(ByteView response);
+std::vector<uint32_t> RoutingKeysIn(ByteView request);
+// The same request, in which each of those keys names its context.
+Bytes RequestFor(std::span<const Grant> grants, ByteView request);
 
 // One for each protocol.
 Move ClassifyM3ua(ByteView message);
@@ -70,6 +84,10 @@ uint32_t EndToEndOf(ByteView message);
 uint64_t IdentityOfRequest(ByteView request);
 // RFC 6733, 5.5.
 bool IsWatchdogRequest(ByteView message);
+// RFC 6733, 8.16. Zero if the message has none.
+uint32_t OriginStateOf(ByteView message);
+// Changes only a watchdog or its answer, and only one that has a state.
+void SetWatchdogsOriginState(Bytes& message, uint32_t state);
 // What the peer that sent this capabilities request would answer to a watchdog, but for the identifiers.
 Bytes WatchdogAnswerOf(ByteView capabilities);
 

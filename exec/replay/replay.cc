@@ -5,10 +5,14 @@
 namespace hitless::exec {
 
 Replay::Replay(const Transcript& transcript)
-    : protocol_(transcript.protocol()),
-      left_(transcript.steps()),
-      peer_doubts_(transcript.leaves_doubts()),
-      told_(transcript.announced()) {
+    : protocol_(transcript.protocol()), peer_doubts_(transcript.leaves_doubts()), told_(transcript.announced()) {
+  for (const Step& step : transcript.steps()) {
+    Pending& pending = left_.emplace_back(Pending{step});
+    if (const std::vector<Grant> grants = transcript.GrantsOf(step); !grants.empty()) {
+      Bytes& request = pending.from_peer.front().payload;
+      pending.as_asked = std::exchange(request, RequestFor(grants, request));
+    }
+  }
   Advance();
 }
 
@@ -69,9 +73,13 @@ Replay::Verdict Replay::OnRequest(const Move& move, ByteView payload) {
 }
 
 Replay::Verdict Replay::OnAnswer(const Move& move) {
-  const Step& step = left_.front();
+  Pending& step = left_.front();
   if (!awaits_answer_ || (move.procedure != step.procedure && move.procedure != Move::kAnyProcedure)) {
     return Verdict::kPass;
+  }
+  if (move.kind == Move::Kind::kRejection && step.as_asked) {
+    due_.emplace_back(step.from_peer.front()).payload = *std::exchange(step.as_asked, std::nullopt);
+    return Verdict::kSwallow;
   }
   // The keys may be the program's own choice, as with M3UA's registration. The peer goes on using the old ones.
   const bool same_keys = move.keys.empty() || step.keys.empty() || std::ranges::includes(step.keys, move.keys);

@@ -31,6 +31,13 @@ class Replay {
   bool done() const { return left_.empty(); }
 
  private:
+  // The peer goes on using the routing contexts that it was given, so a registration is replayed with those named in
+  // it. A program may take that for a change of a key that it lacks (RFC 4666, 4.4.1). It is then asked as the peer
+  // did.
+  struct Pending : Step {
+    std::optional<Bytes> as_asked;
+  };
+
   void Advance();
   Verdict OnAnnouncement(const Move& move, Letter letter);
   Verdict OnRequest(const Move& move, ByteView payload);
@@ -38,7 +45,7 @@ class Replay {
   Verdict OnWatchdog(ByteView request);
 
   Protocol protocol_;
-  std::vector<Step> left_;
+  std::vector<Pending> left_;
   bool awaits_answer_ = false;  // to the first of them
   bool quiet_ = true;
   bool peer_doubts_;                                            // that some destination is within reach

@@ -29,6 +29,11 @@ Step StepOf(Party asker, const Move& move) {
   return {asker, false, move.effect, move.procedure, move.topic, move.keys};
 }
 
+Keys RoutingKeysOf(Protocol protocol, const Step& step) {
+  if (protocol != Protocol::kM3ua || step.asker != Party::kPeer || step.from_peer.empty()) return {};
+  return RoutingKeysIn(step.from_peer.front().payload);
+}
+
 }  // namespace
 
 Transcript Transcript::Restore(ByteView saved) {
@@ -64,6 +69,8 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   if (move.kind == Move::Kind::kOther) return false;
   if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return false;
   protocol_ = protocol;
+  if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
+    origin_state_ = OriginStateOf(payload);
   Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
@@ -75,6 +82,7 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
   if (changed && Save().size() > kMaxSizeUnmarked) {
     steps_.clear();
+    grants_.clear();
     overflowed_ = true;
   }
   return changed;
@@ -103,11 +111,31 @@ bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter) {
   std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step && !Undoes(move.effect)) return false;
   if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.
-  if (step->keys.empty()) step->keys = move.keys;
+  if (step->keys.empty() || move.refuses_others) step->keys = move.keys;
+  KeepGrants(*step, letter.payload);
   if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
   step->answered = true;
   Apply(*std::move(step));
   return true;
+}
+
+void Transcript::KeepGrants(const Step& step, ByteView answer) {
+  if (RoutingKeysOf(protocol_, step).size() < 2) return;
+  std::erase_if(grants_, [&](const Grant& earlier) {
+    const auto has_it = [&](const Step& each) { return std::ranges::binary_search(each.keys, earlier.context); };
+    return has_it(step) || std::ranges::none_of(steps_, has_it);
+  });
+  std::ranges::copy(GrantsIn(answer), std::back_inserter(grants_));
+}
+
+std::vector<Grant> Transcript::GrantsOf(const Step& step) const {
+  const Keys asked = RoutingKeysOf(protocol_, step);
+  if (asked.size() == 1 && step.keys.size() == 1) return {{asked.front(), step.keys.front()}};
+  std::vector<Grant> grants;
+  std::ranges::copy_if(grants_, std::back_inserter(grants), [&](const Grant& grant) {
+    return std::ranges::count(asked, grant.key) != 0 && std::ranges::binary_search(step.keys, grant.context);
+  });
+  return grants;
 }
 
 // M3UA's Error may be about any message (RFC 4666, 3.8.1). An acceptance that undoes something needs no request.
@@ -167,12 +195,23 @@ std::optional<Step> Transcript::TakeUnanswered(Party asker, const Move& answer) 
 
 void Transcript::Apply(Step step) {
   const bool whole_session = step.effect == Move::Effect::kOpen || step.effect == Move::Effect::kClose;
+  // A party that has opened no session of its own takes part in the other's.
+  const bool is_shared = std::ranges::none_of(
+      steps_, [&](const Step& each) { return each.asker != step.asker && each.effect == Move::Effect::kOpen; });
   const auto is_touched = [&](const Step& earlier) {
-    if (!earlier.answered || earlier.asker != step.asker) return false;
-    if (whole_session) return true;
-    const bool amends = earlier.effect != Move::Effect::kOpen && earlier.topic == step.topic;
+    if (!earlier.answered) return false;
+    if (whole_session) return is_shared || earlier.asker == step.asker;
+    const bool amends =
+        earlier.asker == step.asker && earlier.effect != Move::Effect::kOpen && earlier.topic == step.topic;
     return amends && Overlap(step.keys, earlier.keys);
   };
+  // A step that repeats the last word on its keys takes its place, since later ones may rest on that.
+  const auto last = std::find_if(steps_.rbegin(), steps_.rend(), is_touched);
+  if (last != steps_.rend() && step.effect == Move::Effect::kSet && last->effect == step.effect && !step.keys.empty() &&
+      last->keys == step.keys) {
+    *last = std::move(step);
+    return;
+  }
   // If only a part of an earlier step is undone, both are replayed. Without the peer's words that cannot be done.
   const bool replayable = !step.from_peer.empty();
   std::erase_if(steps_, [&](const Step& earlier) {

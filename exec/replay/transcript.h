@@ -95,11 +95,16 @@ class Transcript {
   // The peer has been told that some destination is out of reach, and not that it is back.
   bool leaves_doubts() const { return !doubted_.empty(); }
   const std::vector<Announced>& announced() const { return announced_; }
+  // The routing contexts that the program has given the peer in that step.
+  std::vector<Grant> GrantsOf(const Step& step) const;
+  // The Origin-State-Id in the program's half of the capabilities exchange, or zero.
+  uint32_t origin_state() const { return origin_state_; }
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
-          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_), Appended(self.forwarded_));
+          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_), Appended(self.forwarded_),
+          Appended(self.grants_), Appended(self.origin_state_));
   }
 
  private:
@@ -111,6 +116,7 @@ class Transcript {
   bool OnRejection(Party asker, const Move& move);
   std::optional<Step> TakeUnanswered(Party asker, const Move& answer);
   void Apply(Step step);
+  void KeepGrants(const Step& step, ByteView answer);
 
   Protocol protocol_ = Protocol::kNone;
   bool overflowed_ = false;
@@ -124,6 +130,8 @@ class Transcript {
   uint16_t rank_ = 0;
   ReadMark read_mark_;
   std::vector<Forwarded> forwarded_;
+  std::vector<Grant> grants_;  // of the registrations of several keys, whose steps do not say which context is whose
+  uint32_t origin_state_ = 0;
 };
 
 }  // namespace hitless::exec

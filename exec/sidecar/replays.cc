@@ -10,6 +10,10 @@ constexpr Duration kQuickestReply = 1ms, kSlowestReply = 20ms;
 constexpr Duration kForSlowReplies = 250ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
 
+bool OpensSession(const Association& association) {
+  return std::ranges::count(association.transcript.steps(), Move::Effect::kOpen, &Step::effect) != 0;
+}
+
 }  // namespace
 
 void Replays::OnResumed() {
@@ -30,8 +34,22 @@ void Replays::Begin(Association& association) {
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
     association.deadline = context_.now + context_.settings.claim_within;
+    if (!OpensSession(association)) return joiners_.push_back(association.shared_from_this());
   }
   Step(association);
+}
+
+// An exchange with no opening joins a session that an older association has opened, as in 3GPP TS 38.412, 7.
+void Replays::BeginJoiners() {
+  if (joiners_.empty()) return;
+  client::Association oldest_opening = UINT64_MAX;
+  for (const Association* const each : context_.associations.awaited) {
+    if (each->up.context == 0 && OpensSession(*each)) oldest_opening = std::min(oldest_opening, each->up.association);
+  }
+  for (AssociationRef& each : std::exchange(joiners_, {})) {
+    if (!each->socket || !each->is_replaying()) continue;
+    each->up.association < oldest_opening ? Step(*each) : joiners_.push_back(std::move(each));
+  }
 }
 
 void Replays::GiveDue(Association& association) {
@@ -56,8 +74,10 @@ void Replays::Step(Association& association) {
   context_.inflow.Pump(association);
 }
 
-bool Replays::Swallow(Association& association, const Write& write) {
+bool Replays::Swallow(Association& association, Write& write) {
   if (!association.replay) return false;
+  // A Diameter peer ends a link on which a watchdog has another state than the capabilities exchange had.
+  if (const uint32_t state = association.transcript.origin_state()) SetWatchdogsOriginState(write.payload, state);
   const bool was_replaying = association.is_replaying();
   const Replay::Verdict verdict =
       association.replay->OnWritten(write.payload, ntohl(write.info.sinfo_ppid), write.info.sinfo_stream);
@@ -87,15 +107,15 @@ Instant Replays::ReleaseHeld() {
   return kNever;
 }
 
-// The peer will open a new association, and begin again. The program may still make something of the messages.
+// The peer will open a new association, and begin again. Its messages so far are set aside.
 void Replays::Fail(Association& association, std::string_view why) {
   ++context_.counters.replays_failed;
   association.replay.reset();
+  association.failed_replay = true;
   association.deadline = kNever;
   context_.associations.awaited.erase(&association);
   if (association.down) return context_.inflow.Pump(association);
   Log("The program {}. Aborting the association with {}.", why, association.Describe());
-  association.failed_replay = true;
   association.dues.ending = Ending::kAbort;
   context_.uplink->Note(association);
 }
@@ -111,6 +131,7 @@ void Replays::OnDeadline(Association& association) {
 }
 
 Instant Replays::Turn() {
+  BeginJoiners();
   const Instant release_due = ReleaseHeld();
   Replaying* const replaying = context_.succession.As<Replaying>();
   if (!replaying) return release_due;

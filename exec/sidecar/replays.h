@@ -14,8 +14,9 @@ class Replays {
   void OnResumed();
   void NoteClaimed(const Socket& socket);
   void Begin(Association& association);
-  // Returns whether the write is part of a replay, and so not for the peer.
-  bool Swallow(Association& association, const Write& write);
+  // Returns whether the write is part of a replay, and so not for the peer. Any other is made to agree with the opening
+  // exchange that the peer has seen.
+  bool Swallow(Association& association, Write& write);
   void BeforeDelivery(const Association& association, const client::Event& event);
   void OnDeadline(Association& association);
 
@@ -24,6 +25,7 @@ class Replays {
   Instant last_step() const { return last_step_; }
 
  private:
+  void BeginJoiners();
   void GiveDue(Association& association);
   void Step(Association& association);
   void Fail(Association& association, std::string_view why);
@@ -34,6 +36,7 @@ class Replays {
 
   Context& context_;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last
+  std::vector<AssociationRef> joiners_;                // whose replay has not begun
   Instant last_step_ = kLongAgo;
   Instant quiet_ends_ = kNever;
   Instant held_since_;

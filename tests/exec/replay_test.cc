@@ -32,6 +32,39 @@ Bytes Registered(uint32_t context) {
   return message;
 }
 
+// Each key is for the point code 100 higher. A context of zero is left out.
+Bytes Register(const std::vector<Grant>& keys) {
+  Bytes message = M3ua(0x0901);
+  for (const auto& [key, context] : keys) {
+    for (const uint32_t word : {context != 0 ? 0x0207001cu : 0x02070014u, 0x020a0008u, key}) Put(message, word, 4);
+    if (context != 0) Put(message, 0x00060008, 4), Put(message, context, 4);
+    for (const uint32_t word : {0x020b0008u, key + 100}) Put(message, word, 4);
+  }
+  message[7] = message.size();
+  return message;
+}
+
+// A context of zero stands for a refusal.
+Bytes Results(const std::vector<Grant>& grants, uint32_t status = 0) {
+  Bytes message = M3ua(0x0902);
+  for (const auto& [key, context] : grants) {
+    for (const uint32_t word :
+         {0x0208001cu, 0x020a0008u, key, 0x02120008u, context != 0 ? status : 11, 0x00060008u, context})
+      Put(message, word, 4);
+  }
+  return message;
+}
+
+// A context of zero stands for a refusal.
+Bytes Deregistered(const std::vector<uint32_t>& contexts) {
+  Bytes message = M3ua(0x0904);
+  for (const uint32_t context : contexts) {
+    for (const uint32_t word : {0x02090014u, 0x00060008u, context, 0x02130008u, context != 0 ? 0u : 5u})
+      Put(message, word, 4);
+  }
+  return message;
+}
+
 Bytes Diameter(uint32_t command, uint32_t identifier, uint32_t result = 0) {
   Bytes message = {1, 0, 0, 0, static_cast<uint8_t>(result == 0 ? 0x80 : 0)};
   Put(message, command, 3);
@@ -196,6 +229,56 @@ TEST_F(Succession, ReplayFailsIfTheProgramRejectsOrRegistersAnotherContext) {
   }
 }
 
+TEST_F(Succession, RegistrationIsReplayedWithTheContextThatThePeerWasGiven) {
+  for (const uint32_t status : {0, 12}) {
+    transcript = {};
+    Asks(kPeer, Register({{1, 0}}), Results({{1, 7}}, status));
+    Replay replay(transcript);
+    EXPECT_EQ(Due(replay), Messages{Register({{1, 7}})});
+    EXPECT_EQ(replay.OnWritten(Results({{1, 7}})), Verdict::kSwallow);
+    EXPECT_TRUE(replay.done());
+  }
+}
+
+TEST_F(Succession, EachOfSeveralKeysKeepsItsOwnContext) {
+  Asks(kPeer, Register({{1, 0}, {2, 0}, {3, 0}}), Results({{3, 4}, {2, 0}, {1, 9}}));
+  Asks(kPeer, Register({{1, 0}, {2, 0}}), Results({{1, 5}, {2, 6}}));
+  Replay replay(transcript);
+  EXPECT_EQ(Due(replay), (Messages{Register({{1, 9}, {2, 0}, {3, 4}})}));
+  EXPECT_EQ(replay.OnWritten(Results({{1, 9}, {2, 0}, {3, 4}})), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), (Messages{Register({{1, 5}, {2, 6}})}));
+}
+
+TEST_F(Succession, ProgramThatRefusesANamedContextIsAskedAsThePeerDid) {
+  Asks(kPeer, Register({{1, 0}}), Results({{1, 7}}));
+  for (const uint32_t context : {7, 8, 0}) {
+    Replay replay(transcript);
+    Due(replay);
+    EXPECT_EQ(replay.OnWritten(Results({{1, 0}})), Verdict::kSwallow);
+    EXPECT_EQ(Due(replay), Messages{Register({{1, 0}})});
+    EXPECT_EQ(replay.OnWritten(Results({{1, context}})), context == 7 ? Verdict::kSwallow : Verdict::kFailed);
+  }
+}
+
+TEST_F(Succession, DeregistrationUndoesOnlyTheKeysThatItIsGrantedFor) {
+  for (const uint32_t key : {1, 2}) Asks(kPeer, Register({{key, key}}), Results({{key, key}}));
+  Asks(kPeer, M3ua(0x0903, {1, 2}), Deregistered({0, 0}));
+  ASSERT_EQ(transcript.steps().size(), 2u);
+  Asks(kPeer, M3ua(0x0903, {1, 2}), Deregistered({1, 0}));
+  ASSERT_EQ(transcript.steps().size(), 1u);
+  EXPECT_EQ(transcript.steps()[0].from_peer[0].payload, Register({{2, 2}}));
+}
+
+TEST_F(Succession, RepeatedRegistrationStaysAheadOfTheActivationThatNeedsIt) {
+  Asks(kPeer, Register({{1, 7}}), Results({{1, 7}}));
+  Asks(kPeer, Active({7}), ActiveAck({7}));
+  Asks(kPeer, Register({{2, 7}}), Results({{2, 7}}));
+  Replay replay(transcript);
+  EXPECT_EQ(Due(replay), Messages{Register({{2, 7}})});
+  replay.OnWritten(Results({{2, 7}}));
+  EXPECT_EQ(Due(replay), Messages{Active({7})});
+}
+
 TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
   Asks(kProgram, kUp, kUpAck);
   Says(kPeer, kAsInactive);
@@ -305,6 +388,26 @@ TEST_F(Succession, NgSetupIsFollowedByTheUpdatesThatStillCount) {
   Asks(kPeer, setup, Ngap(1, 21));
   EXPECT_FALSE(transcript.overflowed());
   EXPECT_EQ(Replayed(), Messages{setup});
+}
+
+TEST_F(Succession, NgapRequestThatDrewAnErrorIndicationIsNotReplayed) {
+  protocol = Protocol::kNgap;
+  const Bytes error = Ngap(0, 9, {15}), setup = Ngap(0, 21, {27});
+  Asks(kPeer, Ngap(0, 35, {82}), error);
+  Asks(kPeer, Ngap(0, 21, {82}), error);
+  Asks(kPeer, setup, Ngap(1, 21));
+  EXPECT_EQ(Replayed(), Messages{setup});
+  EXPECT_TRUE(IsOpaqueTraffic(protocol, error));
+}
+
+TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {
+  protocol = Protocol::kNgap;
+  Asks(kProgram, Ngap(0, 21), Ngap(1, 21, {1}));
+  Asks(kPeer, Ngap(0, 0, {1}), Ngap(1, 0));
+  Asks(kProgram, Ngap(0, 21), Ngap(1, 21, {1}, 3));
+  Replay replay(transcript);
+  replay.OnWritten(Ngap(0, 21));
+  EXPECT_EQ(Due(replay), Messages{Ngap(1, 21, {1}, 3)});
 }
 
 TEST_F(Succession, MessagesThatAreCutShortOrDamagedKeepItWithinItsLimit) {

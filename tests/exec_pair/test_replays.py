@@ -2,6 +2,7 @@
 
 import struct
 
+import hitless
 from lab import eventually
 from test_reads import ASP_UP, ASP_UP_ACK
 
@@ -75,3 +76,53 @@ def test_a_diameter_relay_has_its_first_watchdogs_answered_before_it_is_given_a_
     assert second.await_saying("request") == ["2"]
     assert second.said("watchdog") == answers
     assert len(peer.got()) == 4
+
+
+# It accepts one link, and answers all there with its Origin-State-Id.
+NEIGHBOUR = """
+import struct
+door = listening()
+%s
+link = door.accept()[0]
+while got := link.recv(200):
+    avps = struct.pack("!6I", 268, 12, 2001, 278, 12, %d)
+    link.send(struct.pack("!IB", 1 << 24 | 20 + len(avps), 0) + got[5:20] + avps)
+"""
+
+
+def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened_with(run, peer, port):
+    program, association = run(NEIGHBOUR % ("", 1)), peer.connect(port)
+    peer.send(association, diameter(0x80, 257, bytes(8)))
+    peer.await_messages(1)
+    for state in 2, 3:
+        program.stop()
+        program = run(NEIGHBOUR % ("", state))
+        for command in 280, 271:
+            peer.send(association, diameter(0x80, command, bytes(8)))
+        answers = peer.await_messages(2 * state - 1)
+    assert [each[-1] for each in answers] == [1, 1, 2, 1, 3]
+
+
+# It reads its youngest link first, and refuses an update before it has had an NG Setup.
+AMF = """
+door, is_set_up = listening(), False
+links = [door.accept()[0], door.accept()[0]]
+while True:
+    link = max(select.select(links, [], [])[0], key=links.index)
+    procedure = link.recv(100)[1]
+    is_set_up |= procedure == 21
+    link.send(bytes([0x20 if is_set_up else 0x40, procedure, 0, 3, 0, 0, 0]))
+"""
+
+
+def test_a_nodes_second_ngap_association_is_replayed_after_the_setup_on_its_first(run, peer, port):
+    request = lambda procedure: bytes([0, procedure, 0, 8, 0, 0, 1, 0, 27, 0, 1, 1])
+    first, associations = run(AMF, "--replay", "ngap"), [peer.connect(port), peer.connect(port)]
+    for count, (association, procedure) in enumerate(zip(associations, [21, 35]), 1):
+        peer.send(association, request(procedure))
+        peer.await_messages(count)
+    first.stop()
+    peer.send(associations[1], request(46))
+    run(AMF.replace("while True:", "while not time.sleep(0.1):"), "--replay", "ngap")
+    eventually(lambda: len(peer.got()) == 3 or peer.of(hitless.Down))
+    assert not peer.of(hitless.Down)

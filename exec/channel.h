@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000e;
+inline constexpr uint32_t kChannelVersion = 0x48580010;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -289,12 +289,13 @@ enum class Call : uint32_t {
   kClosed,     // a descriptor of the socket has just been closed
   kGetOption,  // level, name; the argument goes both ways
   kSetOption,
-  kComplain,    // a sentence, to be logged once
-  kRoom,        // association, or zero for all, and stream; answered once each has credit, or the socket is full
-  kFence,       // answered once all writes so far are safe, or never will be
-  kJoin,        // this process is about to read or send for the first time
-  kAwaitInput,  // a value of Commons::feeds; the connection is closed once that has changed
-  kExit,        // whether it has finished all its messages
+  kComplain,       // a sentence, to be logged once
+  kRoom,           // association, or zero for all, and stream; answered once each has credit, or the socket is full
+  kFence,          // answered once all writes so far are safe, or never will be
+  kJoin,           // this process is about to read or send for the first time
+  kAwaitInput,     // a value of Commons::feeds; the connection is closed once that has changed
+  kExit,           // whether it has finished all its messages
+  kConfirmCloses,  // this process exits with the status 0, so it has meant its closes
 };
 
 using Token = std::array<char, 32>;

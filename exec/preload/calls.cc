@@ -168,12 +168,13 @@ Result SetOption(const Handle& handle, int level, int name, const void* value, s
   return Ask(handle, {Call::kSetOption, level, name, argument}).result();
 }
 
-// The sidecar sees the last descriptor go in any case. This tells it that no crash was the cause.
+// The sidecar sees the last descriptor go in any case. This tells it that a call was the cause.
 Result Close(const Handle& handle) {
   CopyForHolders(handle);
   ++handle.slot().closers;
   const Result result = Checked(syscall(SYS_close, handle.descriptor));
   ForgetPolled(handle.descriptor);
+  NoteClose();
   Ask(handle, {Call::kClosed});
   return result;
 }

@@ -35,6 +35,7 @@ void EndTurn();  // It has written.
 void ForgetWorkBeforeExec();
 // Before this process reads or sends, so that the sidecar will notice if it dies.
 void Join();
+void NoteClose();
 
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);

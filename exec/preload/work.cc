@@ -13,10 +13,12 @@ thread_local pid_t working_thread = 0;
 thread_local Turn turn;
 thread_local uint64_t unanswered_reads = 0, reads_in_a_row = 0;
 std::atomic<pid_t> joined = 0;  // A child of vfork shares this with its parent.
+std::atomic<bool> has_closed = false;
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
 
 void NoteExit(int status) {
+  if (status == 0 && has_closed) Ask({}, {Call::kConfirmCloses});
   if (joined != getpid()) return;
   joined = 0;
   EndWork();
@@ -31,6 +33,7 @@ void NoteExit(int status) {
   const auto in_child = [] {
     work_entry = nullptr;
     joined = 0;
+    has_closed = false;
   };
   pthread_atfork(nullptr, in_parent, in_child);
   on_exit([](int status, void*) { NoteExit(status); }, nullptr);
@@ -43,6 +46,8 @@ void Join() {
   joined = getpid();
   Ask({}, {.call = Call::kJoin, .is_news = true});
 }
+
+void NoteClose() { has_closed = true; }
 
 void BeginWork(uint32_t socket) {
   if (work_entry) return work_entry->store({working_thread, socket});

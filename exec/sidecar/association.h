@@ -22,7 +22,8 @@ struct Write {
   uint64_t step = 0;
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
   bool by_address = false;
-  bool early = false;  // its send has returned during the handshake
+  bool early = false;        // its send has returned during the handshake
+  bool is_sidecars = false;  // so it answers nothing that the program has read
   Turn turn;
 
   size_t charge() const { return payload.size() + sizeof *this; }
@@ -51,7 +52,6 @@ struct Association : std::enable_shared_from_this<Association> {
 
   // What becomes of the messages that are unread when it loses its socket.
   enum class Unread {
-    kDiscarded,
     kSetAside,
     kToBeLeft,  // to a successor
     kLeft,      // there has been one, so none of its events is consumed any more
@@ -140,13 +140,13 @@ struct Association : std::enable_shared_from_this<Association> {
   bool has_streamed = false;  // then, whatever stall has come since
   std::vector<uint16_t> next_ssn;
 
-  Unread unread = Unread::kDiscarded;
+  Unread unread = Unread::kSetAside;
   std::deque<client::Event> waiting;  // not yet given to the socket
   uint64_t up_sequence = 0;           // zero if a predecessor has consumed its Up
   uint64_t last_sequence = 0;
   uint64_t had_through = 0;          // the last event that has gone into its Reads
   size_t records = 0;                // in some pipe
-  std::vector<uint64_t> overtaking;  // events that are consumed once those are
+  std::vector<uint64_t> overtaking;  // events without a record, each consumed once the records before it are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
   bool is_read_since_rest = false;

@@ -61,15 +61,24 @@ void Calls::OnVisit(Visit visit) {
     case Call::kJoin:
       if (!context_.threads.Join(visit.process)) context_.commits.OnProcessDied();
       return;
+    case Call::kConfirmCloses:
+      context_.closes.CarryOutThoseOf(visit.process);
+      return visit.caller.Finish();
     case Call::kExit:
       if (request.first != 0) context_.threads.Leave(visit.process);
       context_.commits.OnExit(/*has_finished=*/request.first != 0);
       return visit.caller.Finish();
+    case Call::kBind:
+    case Call::kListen:
+    case Call::kConnect:
+      context_.closes.CarryOutAll();  // A closed socket may be in the way.
+      break;
     default:
       break;
   }
   Socket* const socket = context_.sockets.Find(request.socket);
   if (!socket || socket->slot.cookie != request.cookie) return visit.caller.Finish(EBADF);
+  if (socket->is_close_put_off && request.call != Call::kClosed) return visit.caller.Finish(EBADF);
   if (request.call != Call::kRoom) socket->last_caller = visit.process;
   OnSocketCall(*socket, visit);
 }
@@ -179,7 +188,14 @@ void Calls::StopListening(Socket& socket) {
   socket.Publish();
   absl::erase_if(listening_, [&](const auto& entry) { return entry.second == &socket; });
   for (const AssociationRef& arrival : std::exchange(socket.arrivals, {})) {
-    context_.lifecycle.Abandon(*arrival, arrival->waiting.empty() ? Ending::kShutdown : Ending::kAbort);
+    if (arrival->inherited) {
+      // The program has never had it, so it waits for another socket, or for a successor.
+      arrival->state = Association::State::kUnclaimed;
+      arrival->deadline = context_.now + context_.settings.claim_within;
+      context_.associations.unclaimed.emplace(arrival->up.association, arrival);
+    } else {
+      context_.lifecycle.Abandon(*arrival, arrival->waiting.empty() ? Ending::kShutdown : Ending::kAbort);
+    }
   }
   ReleasePort(socket.port);
 }
@@ -373,6 +389,8 @@ void Calls::OnOption(Socket& socket, Visit& visit) {
 void Calls::OnClosed(Socket& socket, Visit& visit) {
   --socket.slot.closers;
   if (!socket.pipe.IsHungUp() || context_.succession.Is<Settling>()) return visit.caller.Finish();
+  context_.outflow.Drain(socket);
+  if (context_.closes.PutOff(socket)) return visit.caller.Finish();
   const linger lingering = socket.options.lingering;
   std::vector<AssociationRef> ending = Close(socket);
   if (lingering.l_onoff == 0 || lingering.l_linger == 0 || std::ranges::none_of(ending, &Association::is_up)) {
@@ -393,7 +411,6 @@ std::vector<AssociationRef> Calls::Close(Socket& socket, Closing closing) {
   const auto leave = [&](Association& association, bool has_messages) {
     using enum Association::Unread;
     if (association.unread == kLeft) return;
-    if (closing == Closing::kWithProcess) association.unread = kSetAside;
     if (closing == Closing::kWithAll || (stopping && has_messages)) association.unread = kToBeLeft;
   };
   for (const AssociationRef& arrival : socket.arrivals) leave(*arrival, arrival->has_messages());

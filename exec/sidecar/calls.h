@@ -14,8 +14,8 @@ class Calls {
  public:
   // What becomes of the messages that are unread when a socket goes.
   enum class Closing {
-    kByCall,       // They are discarded, as on Linux.
-    kWithProcess,  // They are set aside.
+    kByCall,       // They are set aside.
+    kWithProcess,  // So are the requests that were open.
     kWithAll,      // The program has no socket left, so they are a successor's.
   };
 

@@ -65,6 +65,8 @@ class Commits {
   bool has_exited() const { return exit_ != Exit::kNone; }
   Mark collected() const { return collected_; }
   Instant last_stir() const { return last_stir_; }
+  Instant last_read() const { return last_read_; }
+  bool is_awaited() const { return awaited_ > safe_; }  // by some thread
   bool is_pair_stalled() const;
   // Output has come since the last turn, which that could not take into account.
   bool has_news() const;

@@ -3,6 +3,7 @@
 #include "sidecar/association_table.h"
 #include "sidecar/calls.h"
 #include "sidecar/clearance.h"
+#include "sidecar/closes.h"
 #include "sidecar/commits.h"
 #include "sidecar/diameter_answers.h"
 #include "sidecar/forwards.h"
@@ -60,6 +61,7 @@ struct Context {
   Replays replays{*this};
   DiameterAnswers answers{*this};
   Calls calls{*this};
+  Closes closes{*this};
   Ownership ownership{*this};
   SetAside aside{*this};
   Unfinished unfinished{*this};

@@ -32,7 +32,6 @@ struct Counters {
   uint64_t reads_maybe_repeated = 0;
   uint64_t writes_lost = 0;
   uint64_t unread_handed_over = 0;
-  uint64_t unread_discarded = 0;
 
   static void Each(auto& self, auto&& visit) {
     visit("messages_read", "Messages from peers that the program has read", self.messages_read);
@@ -67,7 +66,6 @@ struct Counters {
     visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
           self.writes_lost);
     visit("unread_handed_over", "Unread messages left to a successor", self.unread_handed_over);
-    visit("unread_discarded", "Messages for a socket that was closed, or never opened", self.unread_discarded);
   }
 };
 

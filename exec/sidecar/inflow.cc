@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kLookForReads = 2ms;
 constexpr Duration kLookForHunger = 100us;  // while more waits for a program that is given only what it keeps up with
 
+// A message that the operator has fed back is sent only in its turn, so that one commit sends it and consumes its
+// event.
+bool AwaitsEarlierReads(const Association& association, const client::Event& event) {
+  const auto* const failed = event.As<client::SendFailed>();
+  return failed && failed->context == mailbox::kFedBackContext && association.records != 0 && !association.down;
+}
+
 }  // namespace
 
 void Inflow::OnEvent(client::Association id, client::Event event) {
@@ -54,6 +61,7 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
     const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
                      (context_.succession.Is<Waiting>() && association.lost);
     return association.state == Association::State::kOpen && !association.is_next && (due || at_once) &&
+           !AwaitsEarlierReads(association, association.waiting.front()) &&
            context_.answers.Admits(association, association.waiting.front()) &&
            context_.clearance.Admits(association, association.waiting.front());
   };
@@ -119,7 +127,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
         AddressChange(*socket, association, address, path->up ? SCTP_ADDR_AVAILABLE : SCTP_ADDR_UNREACHABLE);
     record.sequence = event.sequence;
     context_.sockets.Give(*socket, std::move(record));
-  } else if (message && !socket->discards) {
+  } else if (message && !socket->discards && !association.failed_replay) {
     if (association.replay) association.replay->OnArriving(message->payload);
     if (IsAnswer(message->payload)) context_.forwards.Readdress(association.up.association, message->payload);
     if (!context_.unfinished.has_had_traffic()) {
@@ -137,7 +145,7 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     association.last_used = context_.now;
     context_.sockets.Give(*socket, std::move(record));
   } else {
-    context_.counters.unread_discarded += message ? 1 : 0;
+    if (message) GiveUp(association, *message);
     context_.sockets.Give(
         *socket,
         {.role = Record::Role::kSilent, .association = association.shared_from_this(), .sequence = event.sequence});
@@ -236,6 +244,7 @@ void Inflow::Drop(Record& record) {
 void Inflow::OnRead(Record& record) {
   if (!record.association) return;
   Association& association = *record.association;
+  PassOvertaking(association, record.sequence);
   if (record.is_message()) {
     OnMessageRead(record);
   } else {
@@ -244,7 +253,17 @@ void Inflow::OnRead(Record& record) {
     if (MayConsume(association, record.sequence)) association.reads.OnPassed(record.sequence);
   }
   if (--association.records != 0) return;
-  for (const uint64_t sequence : std::exchange(association.overtaking, {})) Skip(association, sequence);
+  PassOvertaking(association, UINT64_MAX);
+  const bool may_have_waited = !association.waiting.empty() && association.waiting.front().As<client::SendFailed>();
+  if (may_have_waited && !std::exchange(association.has_backlog, true)) backlogs_.push_back(record.association);
+}
+
+void Inflow::PassOvertaking(Association& association, uint64_t before) {
+  std::erase_if(association.overtaking, [&](uint64_t sequence) {
+    if (sequence >= before) return false;
+    if (MayConsume(association, sequence)) association.reads.OnPassed(sequence);
+    return true;
+  });
 }
 
 void Inflow::OnMessageRead(Record& record) {
@@ -276,10 +295,8 @@ void Inflow::OnMessageRead(Record& record) {
 
 // For a message that this program will not read. One that the gateway has lost has been set aside already.
 void Inflow::GiveUp(Association& association, const client::Message& message) {
-  if (association.lost) return;
-  if (association.unread == Association::Unread::kDiscarded) {
-    ++context_.counters.unread_discarded;
-  } else if (association.unread == Association::Unread::kSetAside) {
+  if (association.lost || association.forgotten) return;
+  if (association.unread == Association::Unread::kSetAside) {
     context_.aside.Add(association, message, Reason::kUnread);
   } else {
     association.unread = Association::Unread::kLeft;

@@ -44,6 +44,7 @@ class Inflow {
   bool FeedSuspect(Socket& socket);
   void OnRead(Record& record);
   void OnMessageRead(Record& record);
+  void PassOvertaking(Association& association, uint64_t before);
   void GiveUp(Association& association, const client::Message& message);
   bool MayConsume(Association& association, uint64_t sequence);
 

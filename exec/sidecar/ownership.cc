@@ -199,7 +199,9 @@ void Ownership::StepDraining(Draining& draining) {
     }
   }
   if (stage == kOutOfTime && has_read) CutOffUnfinished(draining);
-  if (stage == kFinished || stage == kOutOfTime) BeginSettling(Parted::kLivesOn);
+  if (stage != kFinished && stage != kOutOfTime) return;
+  context_.closes.CarryOutAll();
+  BeginSettling(Parted::kLivesOn);
 }
 
 // The rest of an answer has nowhere to wait, so the peer gets what was accepted and then the end, and no stream with a

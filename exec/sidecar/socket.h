@@ -77,7 +77,8 @@ struct Socket {
   Instant dropped_at = kNever;
   bool was_dying = false;  // the program, at the last look. It has the whole of its grace after that.
   pid_t last_caller = 0;
-  bool went_with_all = false;  // the program had no socket left then
+  bool is_close_put_off = false;  // see Closes
+  bool went_with_all = false;     // the program had no socket left then
 };
 
 // Notifications, as RFC 6458, 6.1 lays them out. Each is a silent record unless the socket has subscribed to it.

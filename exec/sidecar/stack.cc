@@ -103,10 +103,11 @@ Instant Stack::Turn() {
   context_.commons.outbox.SetAttention(WriteOutbox::Attention::kAtOnce);
   AtPresent().outflow.ReleaseFull();
   if (context_.now >= next_tick_) Tick();
+  const Instant closes_due = context_.closes.Turn();
   const Instant commit_due = context_.commits.Turn();
   const Instant due =
-      std::min({next_tick_, commit_due, context_.replays.Turn(), context_.ownership.Turn(), context_.aside.Turn(),
-                PaceGateway(), context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
+      std::min({next_tick_, closes_due, commit_due, context_.replays.Turn(), context_.ownership.Turn(),
+                context_.aside.Turn(), PaceGateway(), context_.inflow.PumpBacklogs(), AtPresent().inflow.Feed()});
   const bool has_more = !context_.sockets.readable.empty() || context_.commits.has_news();
   context_.sockets.WakePollers();
   return has_more || !context_.outflow.MaySleepUntil(due) ? context_.now : due;
@@ -144,7 +145,7 @@ bool Stack::IsOrphaned() const {
 void Stack::CloseDropped() {
   std::optional<bool> dying;
   for (Socket& socket : context_.sockets.all()) {
-    if (socket.dropped_at > context_.now - kDropGrace) continue;
+    if (socket.is_close_put_off || socket.dropped_at > context_.now - kDropGrace) continue;
     if (!dying) dying = program_.IsDying();
     if (std::exchange(socket.was_dying, *dying) || *dying) {
       socket.dropped_at = context_.now;

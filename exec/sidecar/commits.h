@@ -68,6 +68,7 @@ class Commits {
   Instant last_read() const { return last_read_; }
   bool is_awaited() const { return awaited_ > safe_; }  // by some thread
   bool is_pair_stalled() const;
+  bool is_jammed() const { return is_jammed_; }  // More input would only add to the commit that must wait.
   // Output has come since the last turn, which that could not take into account.
   bool has_news() const;
 
@@ -115,6 +116,7 @@ class Commits {
 
   bool sees_effects_ = true;
   bool expects_answers_ = true;
+  bool is_jammed_ = false;
   bool is_effect_due_ = false;
   bool has_uncommitted_reads_ = false;
   // Since the last rest:

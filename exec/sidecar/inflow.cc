@@ -158,7 +158,7 @@ Instant Inflow::Feed() {
   Cadence& cadence = context_.commits.cadence();
   const bool feeds = !context_.succession.Is<Draining, Settling>();
   const bool was_clear = cadence.is_clear();
-  size_t allowance = feeds ? cadence.Allowance(context_.now) : 0;
+  size_t allowance = feeds && !context_.commits.is_jammed() ? cadence.Allowance(context_.now) : 0;
   bool goes_on = allowance != 0 || (feeds && !context_.succession.Is<Serving>());
   while (std::exchange(goes_on, false) && sockets.waiting_for_feeding() != 0) {
     const size_t share = std::max<size_t>(allowance / sockets.waiting_for_feeding(), 1);

@@ -34,8 +34,8 @@ class Uplink {
   };
   enum class Outcome {
     kAsAsked,
-    kDoubtful,  // The gateway has no room for some writes, so no read counts as finished.
-    kJammed,    // The library takes nothing at present.
+    kDoubtful,  // Some send queue has no room for its writes, so no read counts as finished.
+    kJammed,    // The library takes nothing at present, as behind an overloaded gateway.
   };
 
   // `on_consumed` is called for an association that has ended, when it has no unconsumed reads left.

@@ -181,10 +181,14 @@ class Backlog {
 };
 
 struct SocketSlot {
+  // For SO_ERROR. A program takes an error there for that of its connect, and would close the socket unread.
+  int TakeError() { return awaits_first_receive ? 0 : error.exchange(0); }
+
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
   Latch ready;                   // opened when the call that has made the socket is done
   std::atomic<int> error;        // SO_ERROR
   std::atomic<int> early_error;  // for a send, while `error` waits behind what is still to be received
+  std::atomic<bool> awaits_first_receive;  // Its connect was given an association that has ended, for the messages.
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
   std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait
@@ -204,6 +208,9 @@ struct SocketSlot {
   std::atomic<uint64_t> last_read_began;   // in that step; it is stored only after `last_read`
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
+  std::atomic<uint64_t> batch;             // that the last message went into; see Commons::batches
+  std::atomic<uint64_t> batch_from;        // the first serial of this socket in that batch
+  std::atomic<bool> was_empty;  // at the last receive, so a thread that never waits has come round to it again
   // The socket holds at least so many records. Each is a message of at most that size, unless the size is kMixed.
   static constexpr uint32_t kMixed = UINT32_MAX;
   std::atomic<int32_t> records;
@@ -253,6 +260,9 @@ struct Commons {
   std::atomic<bool> muted;   // the associations are another's, or about to be
   std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
   std::array<std::atomic<Work>, 1 << 14> at_work;
+  // For each of those, its *batch*: what the thread has read since it last offered to wait. A batch is named by the
+  // serial of its first message.
+  std::array<std::atomic<uint64_t>, 1 << 14> batches;
   std::atomic<bool> has_goroutines;  // so the way in which a thread waits says nothing of what it holds
   std::atomic<uint32_t> forks;
   std::atomic<uint32_t> waits;       // counts each time that a thread is about to sleep until the sidecar answers

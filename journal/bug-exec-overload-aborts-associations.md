@@ -7,7 +7,7 @@
 The outside check killed `hitless exec` while the pair's link was too slow for the load. The successor aborted 273 and 361 of 400 associations, logged nothing, and set 288 messages aside.
 
 The library refuses a commit in the same words for one full send queue and for its full request window. The sidecar took both for a peer that does not read. So it committed the reads without their writes, and marked each association as one that lacks writes, which a successor must abort.
-It now commits nothing while the gateway has yet to accept earlier commits, and gives the program no more meanwhile. A death then undoes the step, as at any other time. The scenario `exec-overloaded` passes with nothing set aside.
+It now commits nothing while the gateway has yet to accept earlier commits, and gives the program no more meanwhile. A death then undoes the step, as at any other time. `UplinkTest.AStepWaitsWholeForAnOverloadedGateway` shows it.
 
 If all is accepted and there is still no room, peers have filled the send memory. To wait then could be for ever, and the program could not even abort them. That case is handled as before, and the successor now logs each such abort.
 

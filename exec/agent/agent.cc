@@ -24,7 +24,7 @@ Result TryConnect(const Handle& handle, std::span<const char> addresses, sctp_as
     if (begun != -EINPROGRESS) return begun;
   }
   if (pollfd watch{handle.descriptor, POLLOUT}; poll(&watch, 1, 0) <= 0) return -EAGAIN;
-  const int error = handle.slot().error.exchange(0);
+  const int error = handle.slot().TakeError();
   return error != 0 ? -error : id;
 }
 

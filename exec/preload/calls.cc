@@ -120,7 +120,7 @@ Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sct
   PlugIfAsked(handle, begun.reply);
   if (MustNotWait(handle.descriptor)) return -EINPROGRESS;
   const Result result = Ask(handle, {.call = Call::kAwait, .first = id, .interruptible = true}).result();
-  if (result != -EAGAIN && result != -EINTR) handle.slot().error = 0;  // The caller has it now.
+  if (result != -EAGAIN && result != -EINTR) handle.slot().TakeError();  // The caller has it now.
   return result == -EAGAIN ? -EINPROGRESS : std::min<Result>(result, 0);
 }
 

@@ -26,6 +26,8 @@ Result NextSize(const Handle& handle);  // FIONREAD
 
 // work.cc: whether this thread has read a message, and has not come back to wait for the next.
 void BeginWork(uint32_t socket);
+void AddToBatch(SocketSlot& slot, uint64_t serial);
+void EndBatch();
 bool IsAtWork();
 void EndWork();
 std::atomic<Work>* PassWorkOn();         // It lasts until the caller clears that entry. Null if there is none.

@@ -17,11 +17,13 @@ std::atomic<bool> has_closed = false;
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
 
+std::atomic<uint64_t>& OwnBatch() { return TheCommons().batches[work_entry - TheCommons().at_work.data()]; }
+
 void NoteExit(int status) {
   if (status == 0 && has_closed) Ask({}, {Call::kConfirmCloses});
   if (joined != getpid()) return;
   joined = 0;
-  EndWork();
+  if (status == 0) EndWork();
   const auto is_ours = [](Work work) { return work.thread != 0 && tgkill(getpid(), work.thread, 0) == 0; };
   Ask({}, {Call::kExit, status == 0 && std::ranges::none_of(EntriesUsed(), is_ours)});
 }
@@ -60,8 +62,22 @@ void BeginWork(uint32_t socket) {
     }
     if (Work none; !commons.at_work[index].compare_exchange_strong(none, {working_thread, socket})) continue;
     work_entry = &commons.at_work[index];
-    return;
+    return EndBatch();
   }
+}
+
+void AddToBatch(SocketSlot& slot, uint64_t serial) {
+  if (!work_entry) return;
+  std::atomic<uint64_t>& batch = OwnBatch();
+  if (batch == 0) batch.store(serial, std::memory_order_release);
+  if (slot.batch == batch && !slot.was_empty) return;
+  slot.was_empty.store(false, std::memory_order_release);
+  slot.batch.store(batch, std::memory_order_release);
+  slot.batch_from.store(serial, std::memory_order_release);
+}
+
+void EndBatch() {
+  if (work_entry) OwnBatch().store(0, std::memory_order_release);
 }
 
 bool IsAtWork() { return work_entry != nullptr; }

@@ -74,6 +74,7 @@ struct Association : std::enable_shared_from_this<Association> {
     return Recognize(payload, payload_protocol, up.local_port, up.peer_port);
   }
   std::string Describe() const { return fmt::format("{} port {}", peers.front().ToString(), up.peer_port); }
+  uint32_t last_slot() const { return last_socket ? last_socket->first : 0; }
   bool is_held_back() const { return behind && (behind->socket || behind->records != 0); }
   bool Lists(const IpAddress& ip) const { return std::ranges::find(peers, ip) != peers.end(); }
   const client::PathFigures* PathTo(const IpAddress& ip) const {
@@ -150,8 +151,9 @@ struct Association : std::enable_shared_from_this<Association> {
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   bool lost = false;                 // with the gateway's state, so no successor can get its messages
   bool is_read_since_rest = false;
-  bool has_backlog = false;      // so the Inflow will come back to it
-  uint64_t cleared_through = 0;  // see Clearance
+  bool has_answered_requests = false;  // that may not be finished
+  bool has_backlog = false;            // so the Inflow will come back to it
+  uint64_t cleared_through = 0;        // see Clearance
   size_t clearance_window = 0;
   Reads reads;
   Dues dues;

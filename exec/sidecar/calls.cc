@@ -436,6 +436,7 @@ std::vector<AssociationRef> Calls::Close(Socket& socket, Closing closing) {
   for (const AssociationRef& association : ending) {
     const bool pointless = association->state == Association::State::kConnecting && association->dues.writes.empty();
     context_.lifecycle.Abandon(*association, abort || pointless ? Ending::kAbort : Ending::kShutdown);
+    if (closing != Closing::kByCall) context_.commits.SetUnfinishedAside(*association);
     if (pointless && !context_.succession.is_owner()) context_.associations.connecting.erase(association->up.context);
   }
   for (Record& record : unread) context_.inflow.Drop(record);

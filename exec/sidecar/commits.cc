@@ -20,6 +20,8 @@ constexpr Duration kDeathSpreadsWithin = 50ms;
 constexpr Duration kHungAfter = 1s;
 constexpr Duration kRetryAfter = 1ms;
 constexpr Duration kStalledAfter = 20ms;
+constexpr Duration kRequestsLast = 30s;  // RFC 3539's watchdog
+constexpr Commits::Mark kBarred = UINT64_MAX;
 
 void ListUndone(const Association& association, size_t reads, std::span<const Write> writes, size_t& lines_left) {
   constexpr size_t kBytesShown = 16;
@@ -43,12 +45,15 @@ Commits::Commits(Context& context)
 }
 
 Commits::Mark Commits::Await(Urgency urgency) {
+  if (urgency == Urgency::kEffect && barred_until_) return kBarred;
   is_effect_due_ |= urgency == Urgency::kEffect;
   if (urgency == Urgency::kEffect) {
     const bool has_open_sends = HasOpenSends();
     const bool has_answered = std::exchange(written_at_effect_, written_) != written_;
     const bool waits_for_reads_alone = has_had_effect_ && !has_answered && sees_effects_ && !has_open_sends;
     const Mark mark = Hurry();
+    if (!cadence_.is_clear() || context_.unfinished.balance().has_unrested())
+      context_.unfinished.hands().OnEffect(context_.now, waits_.size());
     if (waits_for_reads_alone && context_.succession.Is<Serving>()) context_.inflow.MarkUnread();
     return mark;
   }
@@ -73,7 +78,7 @@ Commits::Mark Commits::Hasten() {
 }
 
 Commits::Fate Commits::FateOf(Mark mark) const {
-  if (mark > void_.first && mark <= void_.second) return Fate::kVoid;
+  if (mark == kBarred || (mark > void_.first && mark <= void_.second)) return Fate::kVoid;
   return mark <= safe_ ? Fate::kSafe : Fate::kOpen;
 }
 
@@ -227,13 +232,23 @@ bool Commits::Expose(bool has_effect) {
       context_.uplink->Note(*begun->association);
     }
   }
-  if (!has_effect && !unanswered_.has_requests()) return is_all;
+  return ExposeRequests(has_effect) && is_all;
+}
+
+bool Commits::ExposeRequests(bool has_effect) {
+  if (!has_effect && !unanswered_.has_requests()) return true;
+  bool is_all = true;
   if (has_effect) context_.forwards.OnEffect();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
     if (has_effect && association->reads.OnEffect()) context_.uplink->Note(*association);
     is_all = is_all && !association->reads.HasRepeatable();
   }
   return is_all;
+}
+
+bool Commits::HasRepeatable() const {
+  const auto has_one = [](const AssociationRef& each) { return each->reads.HasRepeatable(); };
+  return context_.uplink && std::ranges::any_of(context_.uplink->Unconsumed(), has_one);
 }
 
 void Commits::Commit(Kind kind) {
@@ -244,6 +259,7 @@ void Commits::Commit(Kind kind) {
   if (context_.can_commit()) {
     Uplink& uplink = *context_.uplink;
     if (!context_.succession.is_over()) is_exposed = Expose(is_effect_due_ || !sees_effects_);
+    if (parted_ == Parted::kLivesOn) is_exposed = ExposeRequests(is_effect_due_ || !sees_effects_);
     const bool has_all_writes = context_.now > retry_at_ + kStalledAfter && !uplink.has_writes_left_out();
     if (!has_rested && has_all_writes && !context_.succession.is_over()) context_.unfinished.FinishAnsweredInTurn();
     context_.unfinished.BeforeCommit(has_rested);
@@ -284,7 +300,7 @@ void Commits::Commit(Kind kind) {
 void Commits::PollSafety() {
   const Mark before = safe_;
   safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
-  if (void_.second != UINT64_MAX && exposed_ >= safe_) context_.commons.safe_steps = safe_;
+  if (void_.second != UINT64_MAX && !barred_until_ && exposed_ >= safe_) context_.commons.safe_steps = safe_;
   if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
   while (!waits_.empty() && waits_.front() <= safe_) waits_.pop_front();
   for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
@@ -298,6 +314,7 @@ void Commits::Tick() {
     void_.second = context_.commons.steps++;
   }
   if (!context_.can_commit() || context_.succession.is_over()) return;
+  if (barred_until_ && context_.now >= *barred_until_) barred_until_.reset();
   // Only writes that the library has taken can answer a read.
   if (context_.now > retry_at_ + kStalledAfter && context_.unfinished.Tick(last_read_)) deadline_ = context_.now;
 }
@@ -306,26 +323,54 @@ void Commits::Tick() {
 void Commits::SetFreshReadsAside() {
   died_at_ = kNever;
   if (!context_.can_commit() || context_.succession.is_over()) return;
-  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
-    association->reads.TakeUnfinished([&](const Reads::Entry& entry) {
-      const bool is_held = entry.state == Reads::Entry::State::kHeld;
-      context_.aside.Add(*association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt);
-    });
-    context_.uplink->Note(*association);
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) SetUnfinishedAside(*association);
+}
+
+void Commits::SetUnfinishedAside(Association& association) {
+  if (!context_.can_commit() || association.forgotten || association.lost) return;
+  association.reads.TakeUnfinished([&](const Reads::Entry& entry) {
+    const bool is_held = entry.state == Reads::Entry::State::kHeld;
+    context_.aside.Add(association, entry.message, is_held ? Reason::kUnanswered : Reason::kInDoubt);
+  });
+  context_.uplink->Note(association);
+}
+
+// A program may have acted on a part of a message, or on a peek, and may have died of that.
+void Commits::TakeBegunAsRead() {
+  for (Socket* const socket : context_.sockets.unread) {
+    const Record* const begun = socket->pipe.begun();
+    if (!begun || begun->header.serial <= socket->slot.last_read) continue;
+    socket->slot.last_read = begun->header.serial;
+    --context_.counters.messages_read;  // which counts only whole ones
   }
+  context_.inflow.CollectReads();
+}
+
+Reads::Culprit Commits::FindCulprit() const {
+  size_t undone = 0;
+  bool has_suspect = false;
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+    undone += association->reads.CountUndone();
+    has_suspect |= association->reads.HasUndoneSuspect();
+  }
+  return undone == 1 && has_suspect ? Reads::Culprit::kLastRead : Reads::Culprit::kOpenRequests;
 }
 
 // A program that lives on may yet have an effect, so only a dead one's reads can be undone.
 void Commits::Conclude(Parted parted) {
   const bool has_ended = parted != Parted::kLivesOn;
   HITLESS_ASSERT(context_.commons.muted);
+  parted_ = parted;
   Collect();
+  const bool has_failed = has_ended && exit_ != Exit::kFinished;
+  if (has_failed) TakeBegunAsRead();
   const bool has_finished = has_ended && exit_ == Exit::kFinished && balance_ <= 0 && !context_.threads.has_members() &&
                             context_.unfinished.CanExitFinish() && died_at_ == kNever &&
                             !context_.uplink->has_writes_left_out();
   died_at_ = kNever;
   if (!context_.can_commit()) return;
   if (!has_ended && !context_.uplink->has_output()) context_.unfinished.Tick(last_read_);
+  context_.unfinished.NoteAnsweredRequests();
   const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit;
   if (undoes && has_uncommitted_reads_) {
     Undo();
@@ -338,14 +383,21 @@ void Commits::Conclude(Parted parted) {
   }
   context_.clearance.TakeBack();
   if (!undoes) Expose(/*has_effect=*/!sees_effects_);
+  // Only a program that is about to be stopped can be watched for an effect.
+  if (!has_ended && !context_.succession.Is<Draining>()) ExposeRequests(/*has_effect=*/true);
+  if (!has_failed || !may_have_died_of_read_) return;
+  const Reads::Culprit culprit = FindCulprit();
+  for (const AssociationRef& association : context_.uplink->Unconsumed()) {
+    if (!association->reads.HasRepeatable()) continue;
+    association->reads.OnDeath(culprit);
+    context_.uplink->Note(*association);
+  }
 }
 
 void Commits::Undo() {
   constexpr size_t kMostLines = 4096;
   size_t lines_left = kMostLines;
-  const std::vector<AssociationRef> unconsumed = context_.uplink->Unconsumed();
-  const auto has_undone = [](const AssociationRef& each) { return each->reads.CountUndone() != 0; };
-  const bool is_one = std::ranges::count_if(unconsumed, has_undone) == 1;
+  const Reads::Culprit culprit = FindCulprit();
   const Counters before = context_.counters;
   const auto undo = [&](Association& association) {
     Dues& dues = association.dues;
@@ -360,12 +412,13 @@ void Commits::Undo() {
     ListUndone(association, reads, writes, lines_left);
     if (association.up.association == 0) return;
 
-    association.reads = Reads(reads != 0 && may_have_died_of_read_ ? association.reads.MarkAfterDeath(is_one)
-                                                                   : association.reads.committed_mark());
+    const Reads& old = association.reads;
+    ReadMark mark = may_have_died_of_read_ ? old.MarkAfterDeath(culprit) : old.committed_mark();
+    dues.transcript_changed = reads != 0 || mark != old.committed_mark();
+    association.reads = Reads(std::move(mark));
     association.transcript = Transcript::Restore(association.up.checkpoint);
     association.transcript.read_mark() = {};
     association.unread = Association::Unread::kLeft;
-    dues.transcript_changed = reads != 0;
     // Its checkpoint reaches a successor only if its Up is consumed. But one that the program has connected must not
     // begin without the first writes.
     if (association.up_sequence != 0 && association.up.context == 0)
@@ -393,6 +446,10 @@ void Commits::WriteOff(bool is_undone) {
   PollSafety();
   const bool is_open = has_uncommitted_reads_ || context_.uplink->has_output() || committed_ > safe_;
   if (is_undone && is_open) VoidUntilRest();
+  if (is_undone && parted_.value_or(Parted::kLivesOn) == Parted::kLivesOn && HasRepeatable()) {
+    barred_until_ = context_.now + kRequestsLast;
+    ++context_.commons.steps;
+  }
   context_.uplink->WriteOff();
   committed_ = collected_ = context_.commons.steps;
   safe_ = std::max(safe_, committed_);

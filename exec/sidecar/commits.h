@@ -55,6 +55,8 @@ class Commits {
   void Tick();
   void CommitNow();
 
+  void SetUnfinishedAside(Association& association);  // Its reader has died.
+
   // The last commit of a program that has handed over, or is gone. It must be muted.
   void Conclude(Parted parted);
   // Whatever is not accepted never will be.
@@ -62,6 +64,8 @@ class Commits {
 
   Cadence& cadence() { return cadence_; }
   Unanswered& unanswered() { return unanswered_; }
+  // It has handed over with requests open, and lives on. An effect would keep those from its successor.
+  bool may_expose_requests() const { return parted_ == Parted::kLivesOn && HasRepeatable(); }
   bool has_exited() const { return exit_ != Exit::kNone; }
   Mark collected() const { return collected_; }
   Instant last_stir() const { return last_stir_; }
@@ -83,6 +87,10 @@ class Commits {
   bool MayRest() const;
   void Commit(Cadence::Commit kind);
   bool Expose(bool has_effect);
+  bool ExposeRequests(bool has_effect);
+  bool HasRepeatable() const;
+  void TakeBegunAsRead();
+  Reads::Culprit FindCulprit() const;
   void PollSafety();
   void SetFreshReadsAside();
   void Undo();
@@ -95,6 +103,11 @@ class Commits {
   Instant last_stir_ = kLongAgo;
   Instant last_read_ = kLongAgo;
   bool may_have_died_of_read_ = true;
+
+  std::optional<Parted> parted_;
+  // A successor has been given requests that this program may still hold, so it may have no effect. That lasts until it
+  // is the owner again, and at least until this time.
+  std::optional<Instant> barred_until_;
 
   Mark collected_;
   Mark committed_;

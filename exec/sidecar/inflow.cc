@@ -133,7 +133,9 @@ void Inflow::Deliver(Association& association, client::Event& event) {
     if (!context_.unfinished.has_had_traffic()) {
       const Protocol protocol =
           association.ProtocolOf(context_.settings.replay, message->payload, message->payload_protocol);
-      if (IsOpaqueTraffic(protocol, message->payload)) context_.unfinished.BeforeTraffic();
+      if (IsOpaqueTraffic(protocol, message->payload) || IsRepeatableRequest(protocol, message->payload)) {
+        context_.unfinished.BeforeTraffic();
+      }
     }
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
@@ -270,7 +272,11 @@ void Inflow::OnMessageRead(Record& record) {
   Association& association = *record.association;
   const sctp_sndrcvinfo& info = record.header.info;
   const Protocol protocol = association.ProtocolOf(context_.settings.replay, record.payload, ntohl(info.sinfo_ppid));
-  const Errand errand = ErrandOf(protocol, record.payload);
+  // No answer can name a request whose association has ended, so that is counted like a message of any other protocol.
+  const bool is_repeatable = IsRepeatableRequest(protocol, record.payload);
+  const bool is_request = is_repeatable && association.socket && !association.down;
+  const bool is_unanswerable = is_repeatable && !is_request;
+  const Errand errand = is_unanswerable ? Errand::kOpaque : ErrandOf(protocol, record.payload);
   ++context_.counters.messages_read;
   context_.counters.reads_maybe_repeated += record.maybe_seen && context_.ownership.may_repeat_effects() ? 1 : 0;
   context_.commits.OnRead(association, /*is_message=*/true, errand);
@@ -284,11 +290,12 @@ void Inflow::OnMessageRead(Record& record) {
   const bool answers_forward =
       errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
-  const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
   if (is_request) context_.forwards.OnRequestRead(record.payload);
-  const Balance::Ordinal ordinal =
-      IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association, record.header.serial) : 0;
-  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);
+  const Balance::Ordinal ordinal = is_unanswerable || IsOpaqueTraffic(protocol, record.payload)
+                                       ? context_.unfinished.OnRead(association, record.header.serial)
+                                       : 0;
+  association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal,
+                           context_.unfinished.hands().OnRead(record.header.serial));
   // Its request stays open until this has been relayed, and would bring another answer.
   if (answers_forward) association.reads.FinishLast();
 }

@@ -53,7 +53,11 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   context_.answers.Inherit(*association);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
-  if (association->transcript.lacks_writes()) association->dues.ending = Ending::kAbort;
+  if (association->transcript.lacks_writes()) {
+    Log("The predecessor has gone with writes for {} that the pair had not taken. Aborting the association.",
+        association->Describe());
+    association->dues.ending = Ending::kAbort;
+  }
   if (parting.closed) return Abandon(*association, parting.ending);
   if (association->is_ending()) context_.uplink->Note(*association);
   if (inherited && !association->is_ending()) context_.associations.awaited.insert(association.get());
@@ -89,7 +93,7 @@ void Lifecycle::OnDown(Association& association) {
   if (association.socket) context_.commons.SlotOf(association.id).peer = {};  // The address may soon mean another.
   if (!association.has_messages() && !association.is_replaying()) association.replay.reset();
   context_.associations.awaited.erase(&association);
-  if (association.reads.OnUnanswerable()) context_.uplink->Note(association);
+  if (context_.unfinished.OnUnanswerable(association)) context_.uplink->Note(association);
   association.dues.charge = 0;
   association.dues.ending = Ending::kNone;
   for (Write& write : std::exchange(association.dues.writes, {})) {
@@ -349,6 +353,7 @@ void Lifecycle::Replace(Association& old, Association& successor, sctp_sac_state
     successor.transcript.SetRank(old.transcript.rank());
     successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
+    socket->slot.awaits_first_receive = was_connecting && successor.is_ending() && successor.has_messages();
     context_.associations.Attach(successor, *socket);
     Open(successor, announcement);
   }
@@ -474,7 +479,7 @@ void Lifecycle::Detach(Association& association) {
   if (association.state != State::kConnecting) association.state = State::kDetached;
   association.deadline = kNever;
   association.replay.reset();
-  if (association.reads.OnUnanswerable() && context_.succession.is_owner() && !association.forgotten)
+  if (context_.unfinished.OnUnanswerable(association) && context_.succession.is_owner() && !association.forgotten)
     context_.uplink->Note(association);
   context_.associations.awaited.erase(&association);
   if (Socket* const socket = std::exchange(association.socket, nullptr)) {

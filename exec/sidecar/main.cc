@@ -134,8 +134,8 @@ class Supervisor : private OpenWork {
   }
 
   void OnEnded(Parted parted) {
-    if (stack_->is_over()) return;
-    if (!fence_.may_have_sent_kill() && program_.WasKilled()) stack_->commits().OnKilledByAnother();
+    if (!stack_->is_over() && !fence_.may_have_sent_kill() && program_.WasKilled())
+      stack_->commits().OnKilledByAnother();
     stack_->ownership().OnProgramEnded(parted);
   }
 
@@ -180,7 +180,8 @@ class Supervisor : private OpenWork {
     if (fence_.must_end_program()) program_.Refuse();
     NoteFailedStart();
     if (program_.has_ended()) OnEnded(Parted::kDied);
-    if (stack_->has_left() && std::exchange(owes_signal_, false)) {
+    if (owes_signal_ && stack_->may_stop_program()) {
+      owes_signal_ = false;
       is_told_to_stop_ |= program_.is_running();
       program_.Signal(SIGTERM);
       kill_at_ = std::min(kill_at_, Now() + settings_.stop_within);

@@ -275,7 +275,7 @@ int GetSocketOption(OptionCall& call) {
   const Socket& socket = call.socket;
   switch (call.name) {
     case SO_ERROR:
-      return GiveNumber(call, socket.slot.error.exchange(0));
+      return GiveNumber(call, socket.slot.TakeError());
     case SO_TYPE:
       return GiveNumber(call, socket.style == Socket::Style::kOneToOne ? SOCK_STREAM : SOCK_SEQPACKET);
     case SO_DOMAIN:

@@ -181,7 +181,8 @@ void Ownership::StepDraining(Draining& draining) {
   const Draining::Facts facts{
       .is_clear = commits.cadence().is_clear(),
       .sender_waits = !context_.sockets.backed_up.empty(),
-      .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed(),
+      .has_unanswered = unanswered.opaque() != 0 || unanswered.requests() > left || balance.has_owed() ||
+                        context_.unfinished.hands().are_helpers_busy(),
       .has_open_requests = unanswered.has_requests(),
       .is_pair_stalled = commits.is_pair_stalled(),
       .has_input = !context_.sockets.unread.empty(),
@@ -232,6 +233,7 @@ void Ownership::CutOffUnfinished(const Draining& draining) {
 }
 
 void Ownership::OnProgramEnded(Parted parted) {
+  if (Settling* const settling = context_.succession.As<Settling>()) settling->last_effects_until = kLongAgo;
   if (context_.succession.is_over()) return;
   if (!context_.succession.is_owner()) return Leave();
   for (Socket& socket : context_.sockets.all()) {
@@ -256,6 +258,7 @@ void Ownership::BeginSettling(Parted parted) {
 
 void Ownership::StepSettling(const Settling& settling) {
   if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
+  if (context_.now < settling.last_effects_until && context_.commits.may_expose_requests()) return;
   const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
   const bool is_settled = has_lost_state() || (context_.uplink->is_settled() && context_.aside.is_settled() &&
                                                std::ranges::none_of(context_.associations.connecting, has_writes));

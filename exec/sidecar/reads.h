@@ -9,15 +9,16 @@
 #include "hitless/types.h"
 #include "replay/read_mark.h"
 #include "sidecar/balance.h"
+#include "sidecar/hands.h"
 
 namespace hitless::exec {
 
 // The events of one association that the program has had, and that the gateway has not been told to consume.
 //
 // A message is finished once the program has rested after reading it, and by the Balance owes nothing for it; a
-// Diameter request, once it is answered. Events are consumed in their order, up to the first unfinished message. A
-// commit that leaves any unconsumed carries a ReadMark, so that a successor neither repeats an effect nor drops a
-// message.
+// Diameter request, once it is answered. None is finished while it is in hand (see Hands). Events are consumed in their
+// order, up to the first unfinished message. A commit that leaves any unconsumed carries a ReadMark, so that a
+// successor neither repeats an effect nor drops a message.
 class Reads {
  public:
   struct Terms {
@@ -33,6 +34,11 @@ class Reads {
   };
   // Of the fresh messages.
   enum class Spared { kNone, kLast, kAll };
+  // Which suspect a death convicts.
+  enum class Culprit {
+    kLastRead,  // The program's only uncommitted read is a suspect.
+    kOpenRequests,
+  };
   struct Entry {
     enum class State : uint8_t {
       kNoMessage,
@@ -47,10 +53,15 @@ class Reads {
     State state = State::kNoMessage;
     bool is_committed = false;  // A successor would know that it has been read.
     bool was_exposed = false;   // while kAnswered
+    bool is_in_hand = false;
+    Hands::Read read;
     Instant read_at;
     Balance::Ordinal ordinal = 0;
     uint64_t answered_in = 0;  // the step of that write
     client::Message message;   // unless it was finished from the start
+
+    bool is_open() const { return state == State::kOpen || state == State::kExposed; }
+    bool is_answered_in_hand() const { return state == State::kAnswered && is_in_hand; }
   };
 
   Reads() = default;
@@ -62,7 +73,8 @@ class Reads {
 
   // These three take the events in their order.
   void OnPassed(uint64_t sequence);  // It is no message, or one that the program will not act on.
-  void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal = 0);
+  void OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal = 0,
+              Hands::Read read = {});
   void FinishLast() { Finish(entries_.back()); }
   // The program has seen a part of the next message, and has had an effect. Returns whether that is news.
   bool OnBegun(uint64_t sequence);
@@ -79,7 +91,10 @@ class Reads {
   // Each of these returns whether the next commit has more to say.
   bool OnEffect();
   bool OnRest(const Balance& balance);  // before a clean commit
-  bool OnUnanswerable();                // The association has ended.
+  // The association has ended, so no answer can name a request. Each open one gets its place in the Balance from `owe`.
+  bool OnUnanswerable(const std::function<Balance::Ordinal(const Entry&)>& owe);
+  bool NoteHands(const Hands& hands, uint32_t socket);
+  bool HasAnswered() const;  // a request that is not finished
   bool HasRepeatable() const;
   bool has_fresh() const { return fresh_ != 0; }
   size_t CountUnfinished(const std::function<bool(Balance::Ordinal)>& which = {}) const;  // of the fresh and the held
@@ -91,10 +106,11 @@ class Reads {
   bool Review(Instant now, const Balance& balance, size_t threads, Spared spared,
               const std::function<void(const Entry&)>& park);
   bool FinishAnsweredInTurn(const Balance& balance, bool spares_last);  // Returns whether there was any.
-  // Has the fresh and the held messages count as finished, and hands each to `take`.
+  // Has all messages but the open requests count as finished, and hands each to `take`.
   void TakeUnfinished(auto&& take) {
     for (Entry& entry : entries_) {
-      if (entry.state != Entry::State::kFresh && entry.state != Entry::State::kHeld) continue;
+      if (entry.state != Entry::State::kFresh && entry.state != Entry::State::kHeld && !entry.is_answered_in_hand())
+        continue;
       take(entry);
       Finish(entry);
     }
@@ -102,8 +118,10 @@ class Reads {
 
   // After the program's death, with nothing of its last step committed.
   size_t CountUndone() const;
-  // `is_alone`: no other association has an undone read.
-  ReadMark MarkAfterDeath(bool is_alone) const;
+  bool HasUndoneSuspect() const;
+  ReadMark MarkAfterDeath(Culprit culprit) const { return Accuse(committed_, culprit); }
+  // After a death whose last step is committed. A successor still reads the open requests again.
+  void OnDeath(Culprit culprit);
 
   bool empty() const { return entries_.empty(); }
   const std::deque<Entry>& entries() const { return entries_; }
@@ -111,10 +129,12 @@ class Reads {
 
  private:
   void Finish(Entry& entry);
+  ReadMark Accuse(ReadMark mark, Culprit culprit) const;
   ReadMark MarkFor(const Terms& terms, size_t consumed) const;
 
   ReadMark inherited_;
   ReadMark committed_;
+  std::vector<ReadMark::Span> convicted_;
   std::deque<Entry> entries_;
   uint64_t last_sequence_ = 0;
   uint64_t begun_ = 0;

@@ -64,9 +64,9 @@ void SetAside::SaveLastCopies() {
     for (const Reads::Entry& entry : association->reads.entries()) {
       if (entry.state == Reads::Entry::State::kNoMessage) continue;
       last_copies_read_.insert(entry.message.name);
-      if (entry.state != Reads::Entry::State::kFresh && entry.state != Reads::Entry::State::kHeld) continue;
+      if (entry.state == Reads::Entry::State::kFinished) continue;
       Add(*association, entry.message, Reason::kStateLost);
-      in_progress_.push_back(NameOf(entry.message.name));
+      if (!entry.is_open()) in_progress_.push_back(NameOf(entry.message.name));
     }
   }
   for (const Socket& socket : context_.sockets.all()) {

@@ -28,6 +28,7 @@ class Stack {
   OpenWork::Fate FateOf(Commits::Mark mark) const { return context_.commits.FateOf(mark); }
   bool is_owner() const { return context_.succession.is_owner(); }
   bool is_over() const { return context_.succession.is_over(); }
+  bool may_stop_program() const { return has_left() || context_.commits.may_expose_requests(); }
   bool has_left() const { return context_.succession.Is<Left>(); }
   const Counters& counters() const { return context_.counters; }
 

@@ -19,6 +19,11 @@ class Unanswered {
     if (errand == Errand::kOpaque && opaque_ != 0) --opaque_;
     if (errand == Errand::kAnswer && requests_ != 0) --requests_;
   }
+  // Its association has ended, so its answer will be a late send like any other.
+  void OnUnanswerable() {
+    OnWritten(Errand::kAnswer);
+    OnRead(Errand::kOpaque);
+  }
   // They are no answer to what is `still_owed` on the associations that go on.
   void OnLateSends(uint64_t count, uint64_t still_owed) {
     if (opaque_ > still_owed) opaque_ -= std::min(opaque_ - still_owed, count);

@@ -11,7 +11,8 @@ constexpr size_t kMostParked = 32768, kMostParkedBytes = 16 * kMiB;
 
 }  // namespace
 
-Unfinished::Unfinished(Context& context) : context_(context), balance_(context.settings.one_way) {}
+Unfinished::Unfinished(Context& context)
+    : context_(context), balance_(context.settings.one_way), hands_(context.commons) {}
 
 void Unfinished::BeforeTraffic() {
   has_had_traffic_ = true;
@@ -39,12 +40,38 @@ void Unfinished::OnWritten(Association& association, const Write& write) {
 
 void Unfinished::OnDiameterAnswer(Association& association, const Write& answer) {
   const auto request = parked_requests_.find({association.up.association, HopByHopOf(answer.payload)});
-  if (request == parked_requests_.end()) return association.reads.OnAnswer(answer.payload, answer.step);
-  Release(parked_requests_.extract(request).mapped());
+  if (request != parked_requests_.end()) return parked_.push_back(parked_requests_.extract(request).mapped());
+  association.reads.OnAnswer(answer.payload, answer.step);
+  if (!std::exchange(association.has_answered_requests, true)) {
+    with_answered_requests_.push_back(association.shared_from_this());
+  }
+}
+
+bool Unfinished::OnUnanswerable(Association& association) {
+  return association.reads.OnUnanswerable([&](const Reads::Entry& request) -> Balance::Ordinal {
+    if (association.forgotten || association.lost) return 0;
+    context_.commits.unanswered().OnUnanswerable();
+    return OnRead(association, request.read.serial);
+  });
+}
+
+bool Unfinished::NoteHands(Association& association) {
+  const bool has_news = association.reads.NoteHands(hands_, association.last_slot());
+  if (has_news) context_.uplink->Note(association);
+  return has_news;
+}
+
+void Unfinished::NoteAnsweredRequests() {
+  if (with_answered_requests_.empty()) return;
+  hands_.Look(context_.now);
+  std::erase_if(with_answered_requests_, [&](const AssociationRef& each) {
+    NoteHands(*each);
+    return !(each->has_answered_requests = each->reads.HasAnswered());
+  });
 }
 
 bool Unfinished::ConfirmRest() {
-  const Finding finding = balance_.has_unrested() && !context_.commons.has_goroutines
+  const Finding finding = has_unrested() && !context_.commons.has_goroutines
                               ? sleepers_.Look(context_.now, context_.threads.Ids(), Sleepers::Moment::kAtRest)
                               : Finding::kIdle;
   rest_ = finding == Finding::kSleeper ? Balance::Rest::kBesideSleeper : Balance::Rest::kWhole;
@@ -57,43 +84,58 @@ void Unfinished::FinishAnsweredInTurn() {
   finished_at_ = context_.now;
   std::vector<uint32_t> at_work = context_.threads.SocketsAtWork();
   std::ranges::sort(at_work);
+  hands_.Look(context_.now);
   std::erase_if(read_since_rest_, [&](const AssociationRef& each) {
     const bool is_at_work = each->last_socket && std::ranges::binary_search(at_work, each->last_socket->first);
+    NoteHands(*each);
     if (each->reads.FinishAnsweredInTurn(balance_, is_at_work)) context_.uplink->Note(*each);
     return !(each->is_read_since_rest = each->reads.has_fresh());
   });
 }
 
 void Unfinished::BeforeCommit(bool has_rested) {
-  const bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
+  bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
   maybe_held_ += balance_.unsure_turns();
   NoteMaybeLost();
+  if (has_rested && rest_ == Balance::Rest::kWhole) has_answered_earlier |= hands_.OnIdle();
+  if (has_rested && rest_ == Balance::Rest::kBesideSleeper) hands_.OnSleeper(context_.now);
+  if (!context_.succession.is_over()) NoteAnsweredRequests();
   if (!has_rested) return;
+  hands_.Look(context_.now);
   for (const AssociationRef& association : read_since_rest_) association->is_read_since_rest = false;
   if (has_answered_earlier) {
     read_since_rest_ = context_.uplink->Unconsumed();
     ReleaseAnswered();
   }
   for (const AssociationRef& association : read_since_rest_) {
+    NoteHands(*association);
     if (association->reads.OnRest(balance_)) context_.uplink->Note(*association);
   }
   read_since_rest_.clear();
 }
 
 bool Unfinished::Tick(Instant last_read) {
-  if (balance_.has_unrested()) {
+  if (context_.commits.is_pair_stalled()) hands_.OnStillWaiting(context_.now);
+  if (has_unrested()) {
     const std::vector<pid_t> threads = context_.threads.Ids();
     threads_ = threads.size();
     const Finding finding = context_.commons.has_goroutines
                                 ? Finding::kIdle
                                 : sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
-    if (finding == Finding::kSleeper) balance_.OnSleeper(context_.now);
+    if (finding == Finding::kSleeper) {
+      balance_.OnSleeper(context_.now);
+      hands_.OnSleeper(context_.now);
+    }
     // A sleeper that has just woken, and waits for us, looks idle once.
     const bool is_idle = finding == Finding::kIdle && context_.commits.cadence().is_clear() &&
                          context_.threads.Look() == Activity::kAtRest;
-    if (is_idle && idle_at_ > context_.commits.last_stir()) balance_.OnIdle();
+    if (is_idle && idle_at_ > context_.commits.last_stir()) {
+      balance_.OnIdle();
+      hands_.OnIdle();
+    }
     idle_at_ = is_idle ? context_.now : kLongAgo;
   }
+  hands_.Look(context_.now);
   const size_t parked = parked_.size();
   if (ReviewBalance()) {
     context_.counters.reads_written_off += parked - parked_.size();
@@ -143,16 +185,18 @@ bool Unfinished::Review(Association& association, Instant now, bool is_at_work) 
   const Cadence& cadence = context_.commits.cadence();
   const Reads::Spared spared = !cadence.is_restless() ? kAll : is_at_work ? kLast : kNone;
   const auto park = [&](const Reads::Entry& entry) { Park(association, entry); };
-  if (!association.reads.Review(now, balance_, threads_, spared, park)) return false;
+  const bool has_news = NoteHands(association);
+  if (!association.reads.Review(now, balance_, threads_, spared, park)) return has_news;
   context_.uplink->Note(association);
   return true;
 }
 
 void Unfinished::Park(const Association& association, const Reads::Entry& entry) {
-  const Parked parked{entry.message.name, entry.ordinal, entry.message.payload.size(), association.shared_from_this()};
+  const Parked parked{entry.message.name, entry.ordinal, entry.read, entry.message.payload.size(),
+                      association.shared_from_this()};
   context_.aside.Park(association, entry.message);
   parked_bytes_ += parked.size;
-  if (entry.ordinal != 0) return parked_.push_back(parked);
+  if (!entry.is_open()) return parked_.push_back(parked);
   parked_requests_.emplace(RequestId{association.up.association, HopByHopOf(entry.message.payload)}, parked);
 }
 
@@ -161,10 +205,15 @@ void Unfinished::Release(const Parked& parked) {
   context_.aside.Unpark(parked.name);
 }
 
+bool Unfinished::IsOwed(const Parked& parked) const {
+  return parked.association->reads.StandingOf(parked.ordinal, balance_, threads_) == Balance::Standing::kOwed;
+}
+
 void Unfinished::ReleaseAnswered() {
   std::erase_if(parked_, [&](const Parked& parked) {
-    if (parked.association->reads.StandingOf(parked.ordinal, balance_, threads_) == Balance::Standing::kOwed)
+    if (IsOwed(parked) || hands_.Has(parked.read, parked.association->last_slot())) {
       return false;
+    }
     Release(parked);
     return true;
   });
@@ -175,6 +224,15 @@ void Unfinished::KeepWithinLimits() {
   const auto is_over = [&] {
     return parked_.size() + parked_requests_.size() > kMostParked || parked_bytes_ > kMostParkedBytes;
   };
+  if (!is_over()) return;
+  // Those that are only in hand make room first, the oldest first.
+  std::erase_if(parked_, [&, count = parked_.size()](const Parked& parked) mutable {
+    const bool lacks_room = count + parked_requests_.size() > kMostParked || parked_bytes_ > kMostParkedBytes;
+    if (!lacks_room || IsOwed(parked)) return false;
+    --count;
+    Release(parked);
+    return true;
+  });
   while (is_over() && !parked_.empty() && balance_.PresumeSooner()) ReviewBalance();
   if (!is_over()) return;
   if (!parked_.empty()) {
@@ -197,7 +255,7 @@ bool Unfinished::CanExitFinish() const {
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
     unfinished += association->reads.CountUnfinished();
   }
-  return balance_.is_even() && (unfinished <= 1 || balance_.is_one_for_one());
+  return balance_.is_even() && !hands_.are_helpers_busy() && (unfinished <= 1 || balance_.is_one_for_one());
 }
 
 void Unfinished::FinishAll() {
@@ -211,6 +269,8 @@ void Unfinished::FinishAll() {
 void Unfinished::Abandon() {
   for (const AssociationRef& association : std::exchange(read_since_rest_, {})) association->is_read_since_rest = false;
   balance_ = Balance(context_.settings.one_way);
+  hands_.Forget();
+  for (const AssociationRef& each : std::exchange(with_answered_requests_, {})) each->has_answered_requests = false;
   maybe_held_for_good_ += std::exchange(maybe_held_, 0);
   parked_.clear();
   parked_requests_.clear();

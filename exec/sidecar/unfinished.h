@@ -2,6 +2,7 @@
 
 #include "sidecar/association.h"
 #include "sidecar/balance.h"
+#include "sidecar/hands.h"
 #include "sidecar/sleepers.h"
 
 namespace hitless::exec {
@@ -23,10 +24,12 @@ class Unfinished {
   void OnWritten(Association& association, const Write& write);
   void OnFailedAnswer(const Turn& turn) { balance_.OnTurnEnded(turn); }
   void OnDiameterAnswer(Association& association, const Write& answer);
+  bool OnUnanswerable(Association& association);  // Returns whether the next commit has more to say.
 
   bool ConfirmRest();  // False if a thread has woken since the program was found at rest.
   // For a program that does not rest. The library must have taken all writes up to the last commit.
   void FinishAnsweredInTurn();
+  void NoteAnsweredRequests();  // which of them are still in hand
   void BeforeCommit(bool has_rested);
   // Returns whether a commit is due.
   bool Tick(Instant last_read);
@@ -37,27 +40,33 @@ class Unfinished {
   bool CanExitFinish() const;
   void FinishAll();
   const Balance& balance() const { return balance_; }
+  Hands& hands() { return hands_; }
 
  private:
   struct Parked {
     client::MessageName name;
     Balance::Ordinal ordinal = 0;
+    Hands::Read read;
     size_t size = 0;
     std::shared_ptr<const Association> association;
   };
   using RequestId = std::pair<client::Association, uint32_t>;  // with the hop-by-hop identifier
 
+  bool has_unrested() const { return balance_.has_unrested() || hands_.may_have_helpers(); }
+  bool NoteHands(Association& association);
   bool ReviewBalance();
   void NoteMaybeLost();
   bool Review(Association& association, Instant now, bool is_at_work);
   void Park(const Association& association, const Reads::Entry& entry);
   void Release(const Parked& parked);
+  bool IsOwed(const Parked& parked) const;
   void ReleaseAnswered();
   void KeepWithinLimits();
   void WriteOff(const Parked& parked);
 
   Context& context_;
   Balance balance_;
+  Hands hands_;
   Sleepers sleepers_;
   bool answers_by_link_ = true;  // Each write so far has gone to a peer that was owed one, so it is no relay.
   bool has_had_traffic_ = false;
@@ -66,6 +75,7 @@ class Unfinished {
   Instant finished_at_ = kLongAgo;
   size_t threads_ = 1;
   std::vector<AssociationRef> read_since_rest_;
+  std::vector<AssociationRef> with_answered_requests_;
   std::deque<Parked> parked_;
   std::multimap<RequestId, Parked> parked_requests_;
   size_t parked_bytes_ = 0;

@@ -109,7 +109,7 @@ time.sleep(100)
     assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
 
 
-def test_the_messages_of_an_association_whose_replay_fails_are_still_read(run, peer, port):
+def test_the_messages_of_an_association_whose_replay_fails_are_set_aside(run, peer, port, aside):
     first = run(ECHO % f"message = {ASP_UP_ACK}", "--replay", "m3ua")
     association = peer.connect(port)
     peer.send(association, ASP_UP)
@@ -117,7 +117,8 @@ def test_the_messages_of_an_association_whose_replay_fails_are_still_read(run, p
     first.stop()
     peer.send(association, b"data")
     second = run(ECHO % "continue", "--replay", "m3ua", "--claim-within", 1)
-    assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
+    assert aside.await_payloads(1, "unread") == [b"data"]
+    assert second.await_saying("read") == [ASP_UP.hex()]
 
 
 def test_a_replayed_answer_does_not_come_in_the_instant_of_its_request(run, peer, port):

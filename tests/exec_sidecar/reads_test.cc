@@ -37,7 +37,10 @@ class ReadsTest : public testing::Test {
     return parked;
   }
   void Succeed() { reads = Reads(reads.committed_mark()); }
-  void Die(bool is_alone = true) { reads = Reads(reads.MarkAfterDeath(is_alone)); }
+  void Die(bool is_alone = true) {
+    reads = Reads(reads.MarkAfterDeath(is_alone && reads.CountUndone() == 1 ? Reads::Culprit::kLastRead
+                                                                            : Reads::Culprit::kOpenRequests));
+  }
 
   // What a successor would make of the unconsumed messages up to that one.
   std::vector<ReadMark::Fate> FatesThrough(uint64_t last) const {

@@ -1,0 +1,23 @@
+# `hitless exec`: a close destroyed the unread messages, and an uncaught exception closed everything
+
+**Mended.** No unread message is discarded any more, and a close takes effect only once the program has shown that it goes on.
+
+**Found by** the outside tests of `hitless exec`, of the operator's commands and of the connectors.
+
+**How it showed.** A Python server raised an exception. 400 of 400 SACKed messages were gone, and all associations aborted. `hitless mailbox skip` cost about 295 messages in the same way, through the error that it gave the program.
+A Go successor lost 33 of 45, because its dial was refused with the error of the aborted association that it had inherited.
+
+**Causes.**
+- `close` discarded unread messages, as on Linux. So did `shutdown(SHUT_RD)`.
+- Python closes every socket as it unwinds, and the sidecar carried each close out at once.
+- A closed listener aborted inherited associations that the program had never accepted.
+- `SO_ERROR` reported an association's end ahead of its messages, and a program takes that for the outcome of its connect.
+
+**Fix.** Unread messages are set aside. `Closes` puts a close off until the program rests, binds, listens, connects, exits with the status 0, or has lived on for 250 ms (2 s if it computes and reads nothing).
+An inherited association that was never accepted waits for another socket. `SO_ERROR` is silent on a socket that was given an ended association, until the first receive.
+
+We considered carrying closes out at the next commit. The traceback on standard error causes a commit, so that would have been too early.
+
+**Cost.** The peer of a busy program sees a close up to 250 ms later. A program that is killed within that time leaves the association to its successor.
+
+**Tests.** `tests/exec_pair/test_closes.py`.

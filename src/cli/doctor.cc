@@ -252,9 +252,11 @@ class Examination {
     if (const Json link = status.value("link", Json()); !link.is_null() && !link.at("warning").is_null()) {
       Note("link", Verdict::kWarning, Text(link.at("warning")));
     }
+    const std::string caveats = pair_.nodes.front().Caveats(pair_.FailoverMethods().value_or(Json()));
+    if (status.at("protected") && !caveats.empty())
+      return Note("pair", Verdict::kWarning, "protected only in part: " + caveats);
     Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
            "unprotected: " + Text(status.at("why_unprotected")));
-    if (const std::string way = pair_.nodes.front().UntestedWayIn(); !way.empty()) Note("pair", Verdict::kWarning, way);
   }
 
   void CheckFailoverMethods() {

@@ -35,7 +35,11 @@ Summary Summarize(const FleetMember& member) {
   const auto maintained =
       std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";
-  if (exposed == 0) return {Health::kProtected, remark, status, exposed};
+  if (exposed == 0) {
+    const std::string untested = (*primary)->Caveats(methods);
+    const std::string caveat = untested.empty() ? "" : "only in part: " + untested + (remark.empty() ? "" : "; ");
+    return {Health::kProtected, caveat + remark, status, exposed};
+  }
   return {Health::kExposed, exposed.is_null() ? "its peers' failover methods are unknown" : "see its `hitless status`",
           status, exposed};
 }

@@ -6,6 +6,7 @@
 
 #include "base/promise.h"
 #include "host/system/clock.h"
+#include "pair/verdict.h"
 
 namespace hitless::cli {
 namespace {
@@ -72,12 +73,15 @@ std::string Node::WhyNotStop(const std::string& node) const {
   return Text(reasons.is_object() ? reasons.at(node == name ? "primary" : "standby") : status->at("why_unprotected"));
 }
 
-std::string Node::UntestedWayIn() const {
-  for (const Json& check : status.ok() ? status->value("checks", Json::array()) : Json::array()) {
-    if (check.at("check") == "way-in" && check.at("result") == "nothing-to-test")
-      return "the way to " + Text(check.at("node")) + " from a peer that takes only its mate's address is untested";
+std::string Node::Caveats(const Json& failover_methods) const {
+  std::vector<std::string> phrases;
+  const bool has_census = !failover_methods.is_null();
+  if (has_census && failover_methods.at("exposed") != 0)
+    phrases.push_back(pair::Verdict::DescribeExposure(failover_methods.at("exposed")));
+  for (const Json& caveat : status.ok() ? status->value("caveats", Json::array()) : Json::array()) {
+    if (!has_census || caveat.at("name") != "exposed") phrases.push_back(Text(caveat.at("description")));
   }
-  return "";
+  return fmt::to_string(fmt::join(phrases, "; "));
 }
 
 bool Node::has_spool(std::string_view state) const {

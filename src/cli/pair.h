@@ -23,8 +23,8 @@ struct Node {
   bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
   bool in_maintenance() const { return status.ok() && status->value("maintenance", Json()).is_string(); }
   bool protected_pair() const { return status.ok() && status->at("protected"); }
-  // What "protected" does not cover, because a hook moves the addresses. Empty if it covers all.
-  std::string UntestedWayIn() const;
+  // What "protected" does not cover; empty if it covers all. The census, unless it is null, is newer than the verdict.
+  std::string Caveats(const Json& failover_methods) const;
   // The standby is in sync, but one of the two has not shown that it could serve.
   bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
   // Of a primary: its objection to stopping that node, or nothing.

@@ -133,19 +133,17 @@ void PrintUntested(const Json& status) {
   }
 }
 
-std::string ExposureIn(const Json& methods) {
-  if (methods.is_null() || methods.at("exposed") == 0) return "";
-  return fmt::format("; {} associations are EXPOSED, and may stall for over 3 s if a machine dies",
-                     Text(methods.at("exposed")));
-}
-
 void Print(const Pair& pair, const Json& self, bool away) {
   const std::string standing = self.at("single")      ? "a single gateway"
                                : self.at("protected") ? "protected"
                                                       : "UNPROTECTED: " + Text(self.at("why_unprotected"));
-  const std::string untested = pair.nodes.front().UntestedWayIn();
+  const std::string caveats = pair.nodes.front().Caveats(self.at("failover_method"));
   fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
-             standing + (untested.empty() ? "" : "; " + untested) + ExposureIn(self.at("failover_method")));
+             standing +
+                 (caveats.empty()        ? ""
+                  : self.at("protected") ? " ONLY IN PART: "
+                                         : "; ") +
+                 caveats);
   Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "WAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
   if (!away) table[1][0] += " (here)";

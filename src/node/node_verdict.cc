@@ -52,6 +52,15 @@ void Node::UpdateVerdict() {
   } else {
     context_.verdict = {Other(context_.config.pair.side), why_out_of_sync.value_or("the roles are changing"), {}};
   }
+  ExposureCount& exposure = self_test_.exposure();
+  if (!primary()) {
+    exposure.Assume(mate.exposed_associations);
+  } else if (!self_test_.IsPaired()) {
+    exposure.Assume(store().associations());
+  } else {
+    exposure.Step([this](AssociationId after, size_t limit) { return Describe(after, limit); });
+  }
+  context_.verdict.SetExposedAssociations(exposure.count());
   LogVerdict();
 }
 
@@ -89,6 +98,7 @@ void Node::TellOfHealth(pair::NodeStatus& status) {
   self_test_.FillIn(status);
   if (primary()) {
     status.verdict = context_.verdict;
+    status.exposed_associations = context_.verdict.exposed_associations();
   } else {
     status.findings = findings_;
   }

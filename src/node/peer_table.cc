@@ -218,7 +218,11 @@ void PeerTable::FollowBlame(const Peer& peer, Way& way) {
     if (way.rows[0].latest(side) == Outcome::kSilent || peer.any.rows[0].latest(side) == Outcome::kSilent)
       survey_.machines[Index(side)].silent.insert(way.remote);
   }
-  if (!row.Blames(self_, now) && !peer.any.rows[0].Blames(self_, now)) {
+  const bool is_blamed = row.Blames(self_, now) || peer.any.rows[0].Blames(self_, now);
+  if (found_.machines[Index(self_)].misses_peers && row.latest(Other(self_)) == Outcome::kAnswered) {
+    for (const sctp::Route& route : way.routes) survey_.is_missed[route.local][peer.voter] |= is_blamed;
+  }
+  if (!is_blamed) {
     way.narrow_since.reset();
   } else if (row.latest(self_) == Outcome::kOnlySmall) {
     way.narrow_since = way.narrow_since.value_or(now);
@@ -242,6 +246,13 @@ void PeerTable::JudgeNetwork(const Peer& peer, const Way& way) {
 
 bool PeerTable::HasLostNetwork() const {
   return std::ranges::any_of(found_.network_is_down, [](const auto& network) { return network.second; });
+}
+
+bool PeerTable::MissesNetwork() const {
+  return std::ranges::any_of(found_.is_missed, [](const auto& network) {
+    const auto& votes = network.second;
+    return votes.size() > 1 && std::ranges::all_of(votes, [](const auto& vote) { return vote.second; });
+  });
 }
 
 bool PeerTable::SuspectsWall(const Peer& peer) const {

@@ -102,6 +102,8 @@ class PeerTable {
     // By this machine's address: whether all the ways on its network are silent to both, of peers that answer on
     // another.
     absl::flat_hash_map<IpAddress, bool> network_is_down;
+    // Likewise, of the peers on that network that answer the mate: by voter, whether this machine is blamed for it.
+    absl::flat_hash_map<IpAddress, absl::flat_hash_map<uint32_t, bool>> is_missed;
   };
 
   static constexpr size_t kPeersPerStep = 1050;
@@ -131,6 +133,8 @@ class PeerTable {
   }
   bool MayBeWalledOff(Side side) const { return found_.machines[Index(side)].may_be_walled_off == true; }
   bool HasLostNetwork() const;
+  // Whether this machine alone misses all the peers of one network, and they are several.
+  bool MissesNetwork() const;
   bool SuspectsWall(const Peer& peer) const;
   AwakeTime CameInAt(const Peer& peer) const;  // as in Survey
   // With very many peers, everything takes so many times as long.

@@ -91,7 +91,8 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   port_.Step(store, prober_,
              state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address && !host_.diverts &&
                  !context_.steering.Holds(Other(self())));
-  TestApplications();
+  applications_.Step(replica.mailboxes, tests_applications());
+  giving_way_.NoteRepairs(context_.verdict, applications_.heard_by_one());
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
   const auto is_missed_by_all = [&](Side side) {
@@ -99,6 +100,7 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   };
   confirmations_.Step(store, !IsPaired() || !context_.mate.alive() || std::ranges::any_of(kSides, is_missed_by_all));
 
+  fitness_.applications = applications_.heard();
   fitness_.digests = context_.config.digests;
   fitness_.lacks_disk = disk_.fails();
   fitness_.unknown_addresses = needs_.unknown_addresses();
@@ -120,7 +122,7 @@ void SelfTest::FollowRecord() {
   if (role == pair::Role::kStandby) giving_way_.OnGaveWay();
   probes_.AskNow();
   if (former || !role) return;
-  audiences_[Index(role == pair::Role::kStandby ? self() : Other(self()))].Distrust();
+  applications_.Distrust(role == pair::Role::kStandby ? self() : Other(self()));
 }
 
 bool SelfTest::CanProbe() const {
@@ -135,16 +137,6 @@ PeerProbes::State SelfTest::StateOfProbes() const {
   if (CanProbe()) return is_excused ? kExcused : kProbing;
   // A primary whose lease has lapsed is waiting for its standby, and a former primary keeps quiet for a moment.
   return is_excused || paired_as_ == pair::Role::kPrimary || context_.membership.keeps_quiet() ? kWaiting : kBarred;
-}
-
-// While input lies unread, an application's silence means nothing.
-void SelfTest::TestApplications() {
-  const pair::ApplicationSet heard =
-      server_.HeardSince(context_.watch.now() - context_.config.pair.application_silence());
-  fitness_.applications = tests_applications() ? heard : heard | fitness_.applications;
-  const auto mates = context_.mate.alive() ? std::optional(mate_fitness().applications) : std::nullopt;
-  audiences_[Index(self())].Step(fitness_.applications, mates);
-  if (mates) audiences_[Index(Other(self()))].Step(*mates, fitness_.applications);
 }
 
 pair::Testimony SelfTest::testimony() const {
@@ -257,8 +249,7 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
     if (are_apart || is_known) findings[Index(side)].Set(Check::kPort, {});
     context_.peers.NoteFindings(side, reach, findings[Index(side)]);
     if (context_.steering.shadows()) findings[Index(side)].Set(Check::kNetwork, {});  // No peer would send again.
-    findings[Index(side)].Note(Check::kApplication, !audiences_[Index(side)].misses_application(), 0s,
-                               context_.config.pair.application_silence() + pair::Audience::kTimeToConnect);
+    findings[Index(side)].Set(Check::kApplication, applications_.FindingOf(side));
   }
   const bool is_primary = context_.membership.role() == pair::Role::kPrimary;
   const Side standbys = is_primary ? Other(self()) : self();
@@ -299,8 +290,8 @@ void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
 
 bool SelfTest::GivesWay() {
   const bool is_due = paired_as_ == pair::Role::kPrimary && context_.mate.alive() &&
-                      giving_way_.IsDue(context_.verdict, context_.steering.both_adopt(), fitness_.applications,
-                                        mate_fitness().applications & ~fitness_.applications);
+                      giving_way_.IsDue(context_.verdict, context_.steering.both_adopt(), fitness_.applications.filter,
+                                        applications_.missed_by(self()), context_.peers.MissesNetwork());
   if (!std::exchange(gave_way_, is_due) && is_due) {
     context_.environment.Write(Severity::kAlarm, "giving_way",
                                fmt::format("Asking the standby to swap roles: {}.", context_.verdict.DescribeFlaws()));

@@ -1,16 +1,17 @@
 #pragma once
 
 #include "mailbox/server.h"
+#include "node/application_check.h"
 #include "node/association_needs.h"
 #include "node/confirmations.h"
 #include "node/context.h"
 #include "node/disk_trial.h"
+#include "node/exposure_count.h"
 #include "node/own_route.h"
 #include "node/peer_probes.h"
 #include "node/port_check.h"
 #include "node/replica.h"
 #include "node/way_in_check.h"
-#include "pair/audience.h"
 #include "pair/giving_way.h"
 #include "sctp/engine.h"
 #include "sctp/prober.h"
@@ -54,6 +55,7 @@ class SelfTest {
   }
   bool WantsRouteTrial() const;
   const AssociationNeeds& needs() const { return needs_; }
+  ExposureCount& exposure() { return exposure_; }
   DiskTrial& disk() { return disk_; }
   const DiskTrial& disk() const { return disk_; }
 
@@ -72,7 +74,6 @@ class SelfTest {
   bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   void FollowRecord();
   PeerProbes::State StateOfProbes() const;
-  void TestApplications();
   bool CanProbe() const;
   bool MayTryRoute() const;
   bool has_sound_routers() const { return !host_.bfd && (host_.route || host_.between_route_trials > 0s); }
@@ -98,8 +99,9 @@ class SelfTest {
   DiskTrial disk_{context_};
   AssociationNeeds needs_{context_};
   Confirmations confirmations_{context_};
+  ExposureCount exposure_{context_};
   HostFaults host_;
-  std::array<pair::Audience, 2> audiences_{pair::Audience(context_.watch), pair::Audience(context_.watch)};  // by Side
+  ApplicationCheck applications_{context_, server_};
   pair::Fitness fitness_;
 
   std::optional<pair::Role> paired_as_;

@@ -1,13 +1,15 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
-#include "pair/fitness.h"
+#include "pair/application_set.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
 
-// Finds out whether an application reaches one machine's mate, but not that machine.
+// Finds out which applications reach one machine's mate, but not that machine. Each has timers of its own, so what one
+// does neither excuses nor blames another.
 //
 // The client library keeps a connection to both nodes and pings on each, and it hangs up on a node that it does not
 // hear. So pings that go on arriving show that the way is open in both directions.
@@ -20,28 +22,28 @@ class Audience {
 
   // Each set has the applications that a node has heard within Config::application_silence. A mate that is silent has
   // none, but they are not new to it when it is heard again.
-  void Step(ApplicationSet ours, std::optional<ApplicationSet> mates) {
-    if (mates && (*mates & ~std::exchange(mates_, *mates))) mate_gained_at_ = watch_.awake();
-    if ((mates.value_or(0) & ~ours) == 0) {
-      misses_ = false;
-      complete_at_ = watch_.awake();
-    } else if (watch_.AwakeSince(complete_at_) >= kTimeout && watch_.AwakeSince(mate_gained_at_) >= kTimeToConnect) {
-      misses_ = true;
-    }
-  }
-  // Until it has heard all that the mate does.
-  void Distrust() { misses_ = true; }
+  void Step(const ApplicationSet& ours, const std::optional<ApplicationSet>& mates);
+  // Those that only the mate hears at the next step are missed at once.
+  void Distrust() { is_distrusted_ = true; }
 
-  bool misses_application() const { return misses_; }
+  const ApplicationSet& missed() const { return missed_; }
+  bool misses_application() const { return is_distrusted_ || missed_.any(); }
 
  private:
-  static constexpr Duration kTimeout = 250ms;  // TCP takes 200 ms to make good a lost segment.
+  struct Timers {
+    AwakeTime mate_gained_at = kLongAgoAwake;
+    AwakeTime absent_since = kLongAgoAwake;  // from this machine alone
+    // One that never stays for as long as it may take to connect uses that time up over its visits.
+    Duration connecting_for{};
+  };
 
   const Watch& watch_;
-  ApplicationSet mates_ = 0;
-  bool misses_ = true;
-  AwakeTime complete_at_ = kLongAgoAwake;
-  AwakeTime mate_gained_at_ = kLongAgoAwake;
+  ApplicationSet mates_;
+  ApplicationSet absent_;            // Only the mate hears them.
+  ApplicationSet missed_;            // It has been so for too long.
+  std::map<size_t, Timers> timers_;  // by bit
+  AwakeTime stepped_at_ = kLongAgoAwake;
+  bool is_distrusted_ = true;
 };
 
 }  // namespace hitless::pair

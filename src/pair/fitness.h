@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "pair/application_set.h"
 #include "pair/checks.h"
 
 // What a node measures that means something only beside its mate's. The primary compares the two.
@@ -25,9 +26,6 @@ struct PeerReach {
   bool is_in_doubt = false;   // It has done worse with some peer, and there are no more rounds to settle that.
 };
 
-// Bits that stand for applications, as mailbox::Server::HeardSince makes them.
-using ApplicationSet = uint64_t;
-
 // Of the settings in which a standby must be like its primary.
 struct Digests {
   uint32_t listeners = 0;  // and dials
@@ -41,9 +39,9 @@ struct Digests {
 
 // NodeStatus::Fields says where each of these travels.
 struct Fitness {
-  bool inquiring = false;           // Its probes are overdue, so the mate should send some too.
-  uint32_t answers = 0;             // counts its rounds of probes that were answered
-  ApplicationSet applications = 0;  // those that it hears
+  bool inquiring = false;  // Its probes are overdue, so the mate should send some too.
+  uint32_t answers = 0;    // counts its rounds of probes that were answered
+  HeardApplications applications;
   Digests digests;
   bool lacks_disk = false;
   // A bit for each address that an association names and this machine's file lacks. Two may share a bit.

@@ -1,38 +1,61 @@
 #include "pair/giving_way.h"
 
+#include <utility>
+
 namespace hitless::pair {
 namespace {
 
 constexpr Duration kFirstPauseForApplication = 1min;
 constexpr Duration kFirstPauseForSomePeers = 10min;
+constexpr Duration kFirstRepairCountsAfter = 1s;
+constexpr Duration kAnyRepairCountsAfter = 1min;
+constexpr Duration kCauseIsForgottenAfter = 1h;
 
 }  // namespace
 
-bool GivingWay::IsDue(const Verdict& verdict, bool adopts, ApplicationSet heard, ApplicationSet missed) {
+bool GivingWay::IsDue(const Verdict& verdict, bool adopts, const ApplicationSet& heard, const ApplicationSet& missed,
+                      bool misses_network) {
   const auto calls_for_it = [&](Check check) {
     return verdict.Fails(verdict.primary(), check) && RulesOf(check).lack > verdict.LackOf(verdict.standby());
   };
   if (calls_for_it(Check::kPeers) || calls_for_it(Check::kLoss)) return true;
-  if (calls_for_it(Check::kApplication) && heard == 0) return true;
+  bool is_due = adopts && calls_for_it(Check::kSomePeers) && (misses_network || Ask(kSomePeers));
+  if (!calls_for_it(Check::kApplication)) return is_due;
+  if (heard.none()) return true;
+  for (size_t bit = 0; bit < missed.size(); ++bit) is_due |= missed[bit] && Ask(bit);
+  return is_due;
+}
 
-  Causes causes = calls_for_it(Check::kApplication) ? missed : 0;
-  causes[kSomePeers] = adopts && calls_for_it(Check::kSomePeers);
-  for (size_t cause = 0; causes.any() && cause < kCauses; ++cause) {
-    if (watch_.awake() < pauses_[cause].until) causes.reset(cause);
-  }
-  asked_for_ |= causes;
-  return causes.any();
+bool GivingWay::Ask(size_t cause) {
+  Pause& pause = pauses_[cause];
+  if (watch_.awake() < pause.until) return false;
+  pause.is_asked_for = true;
+  return true;
 }
 
 void GivingWay::OnGaveWay() {
-  for (size_t cause = 0; cause < kCauses; ++cause) {
-    if (!asked_for_[cause]) continue;
-    Pause& pause = pauses_[cause];
+  for (auto& [cause, pause] : pauses_) {
+    if (!std::exchange(pause.is_asked_for, false)) continue;
     pause.length =
         std::max(2 * pause.length, cause == kSomePeers ? kFirstPauseForSomePeers : kFirstPauseForApplication);
     pause.until = watch_.awake() + pause.length;
+    pause.unrepaired_at = watch_.awake();
+    pause.repair_counts_after =
+        std::clamp(2 * pause.repair_counts_after, kFirstRepairCountsAfter, kAnyRepairCountsAfter);
   }
-  asked_for_.reset();
+}
+
+void GivingWay::NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_one) {
+  const auto reaches_peers = [&](Side side) { return verdict.ReachesAllPeers(side); };
+  for (auto& [cause, pause] : pauses_) {
+    const bool is_gone = cause == kSomePeers ? std::ranges::all_of(kSides, reaches_peers) : !heard_by_one[cause];
+    if (!is_gone || !verdict.in_sync()) pause.unrepaired_at = watch_.awake();
+    const Duration repaired_for = watch_.AwakeSince(pause.unrepaired_at);
+    if (repaired_for <= pause.repair_counts_after) continue;
+    pause.until = kLongAgoAwake;
+    pause.length = 0s;
+    if (repaired_for >= kCauseIsForgottenAfter) pause.repair_counts_after = 0s;
+  }
 }
 
 }  // namespace hitless::pair

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <bitset>
+#include <map>
 
-#include "pair/fitness.h"
+#include "pair/application_set.h"
 #include "pair/verdict.h"
 #include "pair/watch.h"
 
@@ -12,33 +12,40 @@ namespace hitless::pair {
 // application, and the standby would lack less. That cannot send the role back, and every other flaw is only an alert.
 //
 // A peer or an application that ignores the primary cannot be told from one to which the primary has lost its way. So
-// unless it stands for all the traffic there is, it is followed once, and then must wait twice as long each time. In a
-// year that is twenty switchovers on each machine.
+// unless it stands for all the traffic there is, it is followed once, and then there is a *pause*, which is twice as
+// long each time. But a fault that returns after a repair is a new one. So the pause ends once the cause has reached
+// both machines for a while. That while doubles too, from a second up to a minute, and an hour of calm resets it.
 class GivingWay {
  public:
   explicit GivingWay(const Watch& watch) : watch_(watch) {}
 
   // `adopts`: a machine that misses some peers would lose its address as standby. Otherwise a swap helps none of them.
   // `heard`, `missed`: the applications that the primary hears, and those that only the standby does.
-  bool IsDue(const Verdict& verdict, bool adopts, ApplicationSet heard, ApplicationSet missed);
+  // `misses_network`: the peers that it misses are all those of one network, and no single peer can bring that about.
+  bool IsDue(const Verdict& verdict, bool adopts, const ApplicationSet& heard, const ApplicationSet& missed,
+             bool misses_network = false);
   // This node has become the standby.
   void OnGaveWay();
+  // In either role.
+  void NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_one);
 
  private:
-  // One for each bit of an ApplicationSet. Peers share the last, because a new address makes a new peer.
-  static constexpr size_t kCauses = 65;
-  static constexpr size_t kSomePeers = kCauses - 1;
-  using Causes = std::bitset<kCauses>;
+  // A cause is a bit of an ApplicationSet. Peers share the next, because a new address makes a new peer.
+  static constexpr size_t kSomePeers = ApplicationSet().size();
 
   struct Pause {
+    // It is noted when the primary asks, because whoever gave a cause can take it away before the roles have swapped.
+    bool is_asked_for = false;
     AwakeTime until = kLongAgoAwake;
     Duration length{};
+    AwakeTime unrepaired_at = kLongAgoAwake;
+    Duration repair_counts_after{};
   };
 
+  bool Ask(size_t cause);
+
   const Watch& watch_;
-  // They are noted when the primary asks, because whoever gave a cause can take it away before the roles have swapped.
-  Causes asked_for_;
-  std::array<Pause, kCauses> pauses_;
+  std::map<size_t, Pause> pauses_;  // by cause
 };
 
 }  // namespace hitless::pair

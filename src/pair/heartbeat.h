@@ -89,7 +89,8 @@ struct NodeStatus {
   Samples samples;
   bool asks_for_loan = false;  // see Loan
   bool grants_loan = false;
-  Epoch latest_epoch;  // of which the sender knows: see lineage_names.h
+  uint32_t exposed_associations = 0;  // belongs to `verdict`
+  Epoch latest_epoch;                 // of which the sender knows: see lineage_names.h
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -98,7 +99,7 @@ struct NodeStatus {
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, earlier.reach,
-          fitness.inquiring, fitness.answers, earlier.spells, fitness.applications, earlier.misses_application,
+          fitness.inquiring, fitness.answers, earlier.spells, fitness.applications.filter, earlier.misses_application,
           fitness.digests.listeners, fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids,
           self.in_maintenance);
     // A version that lacks these is refused, but is understood well enough to say so.
@@ -116,6 +117,7 @@ struct NodeStatus {
     append(self.asks_for_loan, self.grants_loan);
     // What c1eee994 lacks.
     append(self.latest_epoch);
+    append(fitness.applications.roster, fitness.applications.listed, self.exposed_associations);
   }
 };
 

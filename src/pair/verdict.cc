@@ -96,4 +96,32 @@ std::string Verdict::WhyUnprotected() const {
   return has_flaw() ? *why_out_of_sync_ + ", and " + DescribeFlaws() : *why_out_of_sync_;
 }
 
+std::string Verdict::DescribeExposure(size_t associations) {
+  return fmt::format("{} associations are EXPOSED, and may stall for over 3 s if a machine dies", associations);
+}
+
+std::vector<Verdict::Caveat> Verdict::Caveats() const {
+  std::vector<Caveat> caveats;
+  if (!is_protected()) return caveats;
+  const auto [exposed, way_in_untested, peers_untested] = kCaveatNames;
+  if (exposed_associations_ > 0) caveats.push_back({exposed, DescribeExposure(exposed_associations_)});
+  for (const Side side : {standby(), primary()}) {
+    const auto is_untestable = [&](Check check) { return of(side)[check].result() == Result::kNothingToTest; };
+    const char* const role = side == primary() ? "primary" : "standby";
+    if (is_untestable(Check::kWayIn)) {
+      caveats.push_back(
+          {way_in_untested,
+           fmt::format("the way to the {} from a peer that takes only its mate's address is untested", role)});
+    }
+    if (is_untestable(Check::kSomePeers) && of(side)[Check::kPort].result() != Result::kPassed)
+      caveats.push_back({peers_untested, fmt::format("the {}'s way to the peers is untested", role)});
+  }
+  return caveats;
+}
+
+std::string_view Verdict::Word() const {
+  if (!is_protected()) return "unprotected";
+  return Caveats().empty() ? "protected" : "partly-protected";
+}
+
 }  // namespace hitless::pair

@@ -14,8 +14,18 @@ namespace hitless::pair {
 //
 // The pair is protected if the standby is in sync, and every check that is needed has passed within its age on both
 // machines. A check that has not is a *flaw*. Those that compare the two machines' settings count against the standby.
+//
+// A protected pair may still know that a failure would stall some peer for too long, or have a way that nothing can
+// test. That is a *caveat*, and the pair is then only *partly* protected. No action of the pair's would mend a caveat,
+// so it stops no planned work.
 class Verdict {
  public:
+  struct Caveat {
+    std::string_view name;  // one of kCaveatNames
+    std::string description;
+  };
+  static constexpr std::array<std::string_view, 3> kCaveatNames = {"exposed", "way-in-untested", "peers-untested"};
+
   Verdict() = default;
   // `findings` are by Side.
   Verdict(Side primary, std::optional<std::string> why_out_of_sync, std::array<Findings, 2> findings);
@@ -23,6 +33,10 @@ class Verdict {
   bool is_protected() const { return in_sync() && !has_flaw(); }
   bool in_sync() const { return !why_out_of_sync_; }
   bool has_flaw() const;
+  std::vector<Caveat> Caveats() const;  // none unless it is protected
+  // Those that a failure could stall for longer than is promised. NodeStatus::Fields says where this travels.
+  uint32_t exposed_associations() const { return exposed_associations_; }
+  void SetExposedAssociations(uint32_t count) { exposed_associations_ = count; }
   // For a standby that knows of a trouble of which its primary has yet to hear.
   void Doubt(std::string why);
 
@@ -43,7 +57,9 @@ class Verdict {
   static std::string NameOf(Check check, bool of_primary);
   std::vector<std::string> FlawNames() const;
   std::string DescribeFlaws() const;
+  static std::string DescribeExposure(size_t associations);
   std::string WhyUnprotected() const;  // empty if it is protected
+  std::string_view Word() const;       // "protected", "partly-protected" or "unprotected"
 
   friend bool operator==(const Verdict&, const Verdict&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -57,6 +73,7 @@ class Verdict {
   Side primary_ = Side::kA;
   std::optional<std::string> why_out_of_sync_ = "this node has just started";
   std::array<Findings, 2> findings_;
+  uint32_t exposed_associations_ = 0;
 };
 
 }  // namespace hitless::pair

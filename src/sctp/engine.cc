@@ -236,7 +236,8 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
                          .reaches = {paths.WorkFrom(Side::kA), paths.WorkFrom(Side::kB)},
                          .peer_failover = tcb->group.peer_failover,
                          .peer_window = association ? association->sender().peer_window() : 0,
-                         .outstanding_chunks = association ? association->sender().outstanding().size() : 0});
+                         .outstanding_chunks = association ? association->sender().outstanding().size() : 0,
+                         .may_not_use_private_addresses = MayNotUsePrivateAddresses(parts_->context.config, *tcb)});
   }
   return described;
 }

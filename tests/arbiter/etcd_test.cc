@@ -135,6 +135,25 @@ TEST(Etcd, EachEndChecksTheOthersCertificate) {
   EXPECT_FALSE(Must(Connect(distrustful))->Read().ok());
 }
 
+TEST(Etcd, TrialFailsUnlessEveryKeyOfATakeoverMayBeWritten) {
+  Etcd etcd(1, /*tls=*/true);
+  etcd.Start();
+  etcd.Run(fmt::format("{0} user add one:secret; {0} role add one; {0} user grant-role one one", etcd.Etcdctl()));
+  for (const std::string& prefix : EtcdPrefixes("one"))
+    etcd.Run(fmt::format("{} role grant-permission one --prefix readwrite {}", etcd.Etcdctl(), prefix));
+  etcd.Run(fmt::format("{0} user add root:root; {0} auth enable", etcd.Etcdctl()));
+  Config config = etcd.ConfigFor("one");
+  config.user = "one";
+  config.password = "secret";
+  const auto arbiter = Must(Connect(config));
+  pair::Reading trial = Must(TrySwap(*arbiter, Must(arbiter->Read()), RecordOfEpoch(1)));
+  trial.revision = pair::ArbiterRequest::kNoRevision;
+  EXPECT_TRUE(TrySwap(*arbiter, trial, RecordOfEpoch(1)).ok());
+
+  etcd.Run(etcd.Etcdctl() + "--user root:root role revoke-permission one --prefix /hitless/history/one/");
+  EXPECT_FALSE(TrySwap(*Must(Connect(config)), trial, RecordOfEpoch(1)).ok());
+}
+
 TEST(Etcd, OnePairsUserDoesNotChangeAnothersRecord) {
   Etcd etcd(1, /*tls=*/true);
   etcd.Start();

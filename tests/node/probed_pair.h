@@ -28,10 +28,7 @@ class ProbedPair {
     pair.adoption = adoption;
     pair.on_packet = [this](Side from, const sim::Packet& packet) { OnPacket(from, packet); };
     pair.Form();
-    for (int number = 0; number < peers; ++number) {
-      AddPeer(Side::kA);
-      pair.FromPeer(Side::kB, peers_[pair.peer].tag, kHeartbeat);
-    }
+    for (int number = 0; number < peers; ++number) AddPeerThatProbesBoth();
     Run(2s);
   }
 
@@ -40,6 +37,10 @@ class ProbedPair {
     pair.peer = *IpAddress::Parse(fmt::format("10.0.1.{}", number + 1));
     peers_[pair.peer].number = number;
     peers_[pair.peer].tag = pair.Open(dialled).value();
+  }
+  void AddPeerThatProbesBoth() {
+    AddPeer(Side::kA);
+    pair.FromPeer(Side::kB, peers_[pair.peer].tag, kHeartbeat);
   }
   void RestartPeer(Side dialled) {
     pair.peer = peers_.begin()->first;

@@ -24,6 +24,15 @@ TEST(FailoverMethod, ByTheOtherAddressCountsOnlyOnceThePeerHasReachedIt) {
   EXPECT_FALSE(OutlookOf(fresh, {.adoption = true}).exposed());
 }
 
+TEST(FailoverMethod, PrivateAddressesThatThePeerMayNotUseExposeItToACrashButNotToAStop) {
+  const AssociationStatus behind_nat = {.may_not_use_private_addresses = true};
+  EXPECT_THAT(OutlookOf(behind_nat, {.adoption = true}).remedy, HasSubstr("`public`"));
+  Census census;
+  census.Add(behind_nat, {.adoption = true});
+  EXPECT_EQ(census.exposed(), 1);
+  EXPECT_EQ(census.exposed_to[Index(Side::kA)], 0);
+}
+
 TEST(FailoverMethod, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine) {
   const AssociationStatus lame = {.peer_primary = Side::kB, .reached = {true, true}, .reaches = {true, false}};
   EXPECT_THAT(OutlookOf(lame, {.adoption = true, .shadowing = true}).remedy, HasSubstr("no working path"));

@@ -116,5 +116,38 @@ TEST_F(TheRole, WaitsTwiceAsLongForSomePeersEachTime) {
   for (const int minutes : {0, 10, 20, 40, 80, 160}) EXPECT_EQ(MinutesToMove(Check::kSomePeers, 0), minutes);
 }
 
+class AfterARepair : public testing::TestWithParam<Check> {
+ protected:
+  // Returns whether the role moves when the fault returns.
+  bool MovesAfter(Duration time, bool is_repaired = true) {
+    for (; time > 0s; time -= 500ms) {
+      watch_.Advance(watch_.now() + 500ms);
+      giving_way_.NoteRepairs(is_repaired ? Judged({}, {}) : Judged({}, {GetParam()}), is_repaired ? 0 : 1);
+    }
+    const bool moves = giving_way_.IsDue(Judged({GetParam()}, {}), true, /*heard=*/4, 1);
+    giving_way_.NoteRepairs(Judged({GetParam()}, {}), 1);
+    if (moves) giving_way_.OnGaveWay();
+    return moves;
+  }
+
+  Watch watch_{Instant{1000s}, 1min};
+  GivingWay giving_way_{watch_};
+};
+INSTANTIATE_TEST_SUITE_P(, AfterARepair, testing::Values(Check::kSomePeers, Check::kApplication));
+
+TEST_P(AfterARepair, TheSameFaultMovesTheRoleAtOnceHoweverOftenItReturns) {
+  EXPECT_TRUE(MovesAfter(0s));
+  EXPECT_FALSE(MovesAfter(30s, /*is_repaired=*/false));
+  EXPECT_TRUE(MovesAfter(2s));
+  for (int fault = 0; fault < 30; ++fault) EXPECT_TRUE(MovesAfter(61s));
+}
+
+TEST_P(AfterARepair, ThatNeverLastsTheRoleStopsMovingUntilAnHourOfCalm) {
+  for (int hour = 0; hour < 2; ++hour) {
+    EXPECT_TRUE(MovesAfter(1h));
+    for (const bool moves : {true, true, false, false}) EXPECT_EQ(MovesAfter(3s), moves);
+  }
+}
+
 }  // namespace
 }  // namespace hitless::pair

@@ -105,6 +105,7 @@ TEST_F(Scopes, PeerThatMayKnowUsByANatsAddressIsInvitedButNeverSteered) {
   ConnectToPrivateAddress();
   EXPECT_EQ(Obey(), Addresses{});
   EXPECT_GT(requests_, 0);
+  EXPECT_TRUE(Status().may_not_use_private_addresses);
   TakeOver(/*adopts=*/true);
   EXPECT_EQ(Obey(), Addresses{});
 }
@@ -130,6 +131,7 @@ TEST_F(Scopes, PeerThatAnswersASecondPrivateAddressIsSteeredThere) {
   ConnectToPrivateAddress();
   TakeOver(/*adopts=*/true);
   EXPECT_EQ(Obey(/*answers_heartbeats=*/true), Addresses{private_b_});
+  EXPECT_FALSE(Status().may_not_use_private_addresses);
 }
 
 TEST_F(Scopes, PrivatePeerThatWritesToNobodyIsSteeredWithoutProof) {

@@ -65,7 +65,10 @@ class JsonArbiter : public Arbiter {
   arbiter::Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
-    if (!expected.record || expected.record->epoch != record.epoch || !AreOfOneCluster(*expected.record, record)) {
+    // A trial stands for a takeover, so it must need every key and as much room.
+    const bool is_trial = expected.revision == pair::ArbiterRequest::kNoRevision;
+    if (is_trial || !expected.record || expected.record->epoch != record.epoch ||
+        !AreOfOneCluster(*expected.record, record)) {
       // The history has no use for these, and a datagram little room.
       named.record.former.reset();
       named.record.epoch_ends = {};

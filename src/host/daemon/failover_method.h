@@ -2,27 +2,15 @@
 
 #include <map>
 
-#include "base/promise.h"
-#include "pair/settings.h"
-#include "pair/verdict.h"
-#include "sctp/context/status.h"
+#include "node/outlook.h"
 
-// What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
 namespace hitless::host {
 
-enum class FailoverMethod : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNone };
-inline constexpr std::array kFailoverMethodNames = {"shadowing", "adoption", "set-primary", "peer-timers", "none"};
+using node::FailoverMethod;
+using node::kFailoverMethodNames;
+using node::Outlook;
 
-struct Outlook {
-  FailoverMethod failover_method = FailoverMethod::kNone;
-  bool probed = false;  // the peer has reached both machines' addresses
-  Duration stall{};
-  std::string_view remedy;  // empty unless it is exposed
-
-  bool exposed() const { return stall > kPromisedStall; }
-};
-
-// Only a primary judges, so `pair` is the primary's.
+// At present.
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair,
                   const pair::Settings& mates = {}, const pair::Verdict& verdict = {});
 

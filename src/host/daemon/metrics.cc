@@ -80,6 +80,11 @@ void AddPair(const Report& report, Scrape& scrape) {
 
   scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
   scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
+  const std::vector<pair::Verdict::Caveat> caveats = status.verdict.Caveats();
+  for (const std::string_view name : pair::Verdict::kCaveatNames) {
+    scrape.Gauge("caveat", "Whether the pair is only partly protected, for this reason",
+                 std::ranges::count(caveats, name, &pair::Verdict::Caveat::name) > 0, {{"caveat", std::string(name)}});
+  }
   const std::vector<std::string> flaws = status.verdict.FlawNames();
   for (size_t check = 0; check < pair::kChecks.size(); ++check) {
     for (const bool of_primary : {false, true}) {

@@ -66,6 +66,13 @@ Json ChecksOf(const Report& report) {
   return checks;
 }
 
+Json CaveatsOf(const pair::Verdict& verdict) {
+  Json caveats = Json::array();
+  for (const auto& [name, description] : verdict.Caveats())
+    caveats.push_back({{"name", name}, {"description", description}});
+  return caveats;
+}
+
 Json ProbeLoss(const Report& report) {
   const auto of = [&](Side side) { return std::round(report.status.probe_loss[Index(side)] * 1e6) / 1e6; };
   return {{"primary", of(report.status.verdict.primary())}, {"standby", of(report.status.verdict.standby())}};
@@ -142,6 +149,8 @@ std::string Report::ToJson() const {
       {"version", Version()}, {"started_ms", started.time_since_epoch() / 1ms}, {"role", ToString(status.role)}};
   AddRecord(*this, json);
   json.update({
+      {"verdict", status.verdict.Word()},
+      {"caveats", CaveatsOf(status.verdict)},
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
       {"flaws", status.verdict.in_sync() ? status.verdict.FlawNames() : std::vector<std::string>()},

@@ -169,7 +169,9 @@ class Routes {
   }
 
   static AdminReply RoleIs(const Report& report, node::Role role) {
-    Json body = {{"role", ToString(report.status.role)}, {"protected", report.status.is_protected}};
+    Json body = {{"role", ToString(report.status.role)},
+                 {"verdict", report.status.verdict.Word()},
+                 {"protected", report.status.is_protected}};
     if (!report.status.is_protected) body["why_unprotected"] = report.status.why_unprotected;
     return {report.status.role == role ? 200 : 503, body.dump()};
   }

@@ -58,6 +58,12 @@ bool UsesPrivateAddresses(const Config& config, const Control& control) {
   return is_private(0) && control.steering.HasReached(Side::kA) && control.steering.HasReached(Side::kB);
 }
 
+bool MayNotUsePrivateAddresses(const Config& config, const Control& control) {
+  const auto is_private = [&](const IpAddress& ours) { return IsPrivate(AsPeersSee(config, ours)); };
+  return control.local_addresses.size() > 1 && absl::c_any_of(control.local_addresses, is_private) &&
+         !HasPrivateAddress(control.addresses) && !UsesPrivateAddresses(config, control);
+}
+
 bool HasPrivateAddress(const PeerAddresses& addresses) {
   return absl::c_any_of(addresses.list, [](const PeerAddress& address) { return IsPrivate(address.ip); });
 }

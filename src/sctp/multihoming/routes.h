@@ -28,6 +28,7 @@ bool HasWorked(const Control& control, const PathEnds& path);
 // Whether the peer has shown that it can use the private addresses that we have named. The address of the handshake
 // shows nothing, since the peer may know that one by a NAT's name for it.
 bool UsesPrivateAddresses(const Config& config, const Control& control);
+bool MayNotUsePrivateAddresses(const Config& config, const Control& control);  // as in AssociationStatus
 bool HasPrivateAddress(const PeerAddresses& addresses);
 std::array<bool, 2> SidesThatHaveWorked(const Config& config, const Control& control);  // on some path from each
 

@@ -1,0 +1,45 @@
+#include "node/application_check.h"
+
+namespace hitless::node {
+
+void ApplicationCheck::Step(const mailbox::Store& mailboxes, bool reads_input) {
+  RenewRoster(mailboxes);
+  if (reads_input) names_.clear();
+  names_.merge(server_.NamesHeardSince(context_.watch.now() - context_.config.pair.application_silence()));
+  told_ = roster_.Tell(names_);
+
+  const pair::HeardApplications& mate_told = context_.mate.node_status().fitness.applications;
+  const bool is_shared = mate_told.roster == roster_.digest();
+  const uint64_t shared_roster = is_shared ? roster_.digest() : 0;
+  // The bits then mean something else, which must not give an application that is missed more time.
+  if (std::exchange(shared_roster_, shared_roster) != shared_roster) {
+    for (pair::Audience& audience : audiences_) {
+      if (audience.misses_application()) audience.Distrust();
+    }
+  }
+  const Side self = context_.config.pair.side;
+  const pair::ApplicationSet ours = roster_.Read(told_, is_shared);
+  const auto mates = context_.mate.alive() ? std::optional(roster_.Read(mate_told, is_shared)) : std::nullopt;
+  audiences_[Index(self)].Step(ours, mates);
+  if (mates) audiences_[Index(Other(self))].Step(*mates, ours);
+  heard_by_one_ = ours ^ mates.value_or(ours);
+}
+
+// An application that the configuration no longer names keeps its associations, and so its mailbox.
+void ApplicationCheck::RenewRoster(const mailbox::Store& mailboxes) {
+  constexpr Duration kRenewEvery = 200ms;
+  if (context_.watch.AwakeSince(renewed_at_) < kRenewEvery) return;
+  renewed_at_ = context_.watch.awake();
+  std::set<std::string> names = context_.config.sctp.Applications();
+  for (const auto& [name, mailbox] : mailboxes.mailboxes()) names.insert(name);
+  roster_ = pair::Roster(names);
+}
+
+pair::Finding ApplicationCheck::FindingOf(Side side) const {
+  using enum pair::Result;
+  const pair::Result otherwise = roster_.is_complete() ? kPassed : kUntested;
+  return {audiences_[Index(side)].misses_application() ? kFailed : otherwise, 0s,
+          context_.config.pair.application_silence() + pair::Audience::kTimeToConnect};
+}
+
+}  // namespace hitless::node

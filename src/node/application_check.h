@@ -1,0 +1,38 @@
+#pragma once
+
+#include "mailbox/server.h"
+#include "node/context.h"
+#include "pair/audience.h"
+
+namespace hitless::node {
+
+// The check `application`: whether each machine hears every application that the other does.
+class ApplicationCheck {
+ public:
+  ApplicationCheck(const Context& context, const mailbox::Server& server) : context_(context), server_(server) {}
+
+  // While input lies unread, an application's silence means nothing.
+  void Step(const mailbox::Store& mailboxes, bool reads_input);
+  void Distrust(Side side) { audiences_[Index(side)].Distrust(); }
+
+  const pair::HeardApplications& heard() const { return told_; }
+  // By one machine alone, for however short a time.
+  const pair::ApplicationSet& heard_by_one() const { return heard_by_one_; }
+  const pair::ApplicationSet& missed_by(Side side) const { return audiences_[Index(side)].missed(); }
+  pair::Finding FindingOf(Side side) const;
+
+ private:
+  void RenewRoster(const mailbox::Store& mailboxes);
+
+  const Context& context_;
+  const mailbox::Server& server_;
+  pair::Roster roster_;
+  AwakeTime renewed_at_ = kLongAgoAwake;
+  uint64_t shared_roster_ = 0;  // its digest, while the mate has the same
+  std::set<std::string> names_;
+  pair::HeardApplications told_;
+  pair::ApplicationSet heard_by_one_;
+  std::array<pair::Audience, 2> audiences_{pair::Audience(context_.watch), pair::Audience(context_.watch)};  // by Side
+};
+
+}  // namespace hitless::node

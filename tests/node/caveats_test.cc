@@ -1,0 +1,54 @@
+// A pair that knows of an exposed association, or of a way that it cannot test, is only partly protected.
+
+#include <gmock/gmock.h>
+
+#include "probed_pair.h"
+
+namespace hitless::node {
+namespace {
+
+using Names = std::set<std::string_view>;
+
+// Both nodes must say the same.
+Names CaveatsOf(const fuzz::SmallPair& pair) {
+  std::array<Names, 2> names;
+  for (const Side side : kSides) {
+    const pair::Verdict verdict = pair.node(side).status().verdict;
+    for (const pair::Verdict::Caveat& caveat : verdict.Caveats()) names[Index(side)].insert(caveat.name);
+    EXPECT_EQ(verdict.Word(), names[Index(side)].empty() ? "protected" : "partly-protected")
+        << verdict.WhyUnprotected();
+  }
+  EXPECT_EQ(names[0], names[1]);
+  return names[0];
+}
+
+TEST(Caveats, PeerThatNothingSteersIsOneThroughASwitchoverWhichItDoesNotBar) {
+  ProbedPair site(70, /*adoption=*/false);
+  EXPECT_EQ(CaveatsOf(site.pair), Names{"exposed"});
+  EXPECT_EQ(site.verdict().exposed_associations(), 70U);
+  EXPECT_TRUE(site.verdict().AllowsSwitchover());
+  EXPECT_EQ(site.pair.Switchover(Side::kA), std::nullopt);
+  EXPECT_FALSE(site.Ever([&] { return site.verdict().Word() == "protected"; }, 1s));
+  EXPECT_EQ(site.primary(), Side::kB);
+}
+
+TEST(Caveats, AdoptionLeavesNone) { EXPECT_EQ(CaveatsOf(ProbedPair(1, /*adoption=*/true).pair), Names{}); }
+
+TEST(Caveats, PortThatNeitherAPeerNorTheMateHasReachedIsOne) {
+  ProbedPair site(0, /*adoption=*/true);
+  EXPECT_EQ(CaveatsOf(site.pair), Names{"peers-untested"});
+  site.pair.reaches_mate = [](Side, size_t) { return true; };
+  site.Run(1s);
+  EXPECT_EQ(CaveatsOf(site.pair), Names{});
+}
+
+TEST(Caveats, WayInThatCannotBeTriedIsOne) {
+  std::array<pair::Findings, 2> findings;
+  findings[Index(Side::kB)].Set(pair::Check::kWayIn, {pair::Result::kNothingToTest, 0s, 0s});
+  const pair::Verdict verdict(Side::kA, std::nullopt, findings);
+  EXPECT_EQ(verdict.Word(), "partly-protected");
+  EXPECT_TRUE(verdict.AllowsStopping(Side::kA));
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -117,7 +117,14 @@ const hitless_event* hitless_event_at(const hitless_client* client, size_t index
 int hitless_descriptor(const hitless_client* client) { return client->client->descriptor(); }
 
 hitless_status hitless_send(hitless_client* client, const hitless_message* message, int timeout_ms, uint64_t* ticket) {
-  return Report(client->client->Send(ToOutgoing(*message), ToTimeout(timeout_ms)), ticket);
+  return hitless_send_within(client, hitless_ownership(client), message, timeout_ms, ticket);
+}
+
+uint64_t hitless_ownership(hitless_client* client) { return client->client->ownership(); }
+
+hitless_status hitless_send_within(hitless_client* client, uint64_t ownership, const hitless_message* message,
+                                   int timeout_ms, uint64_t* ticket) {
+  return Report(client->client->SendWithin(ownership, ToOutgoing(*message), ToTimeout(timeout_ms)), ticket);
 }
 
 hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
@@ -135,18 +142,35 @@ hitless_status hitless_commit_progress(hitless_client* client, const hitless_pro
 hitless_status hitless_commit_changes(hitless_client* client, const hitless_message* sends, size_t send_count,
                                       const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
                                       int timeout_ms, uint64_t* ticket) {
-  return Report(client->client->Commit(ToOutgoing(sends, send_count), ToCheckpoint(checkpoint, checkpoint_size),
-                                       ToTimeout(timeout_ms), ToEntries(changes)),
-                ticket);
+  return hitless_commit_within(client, hitless_ownership(client), sends, send_count, checkpoint, checkpoint_size,
+                               changes, timeout_ms, ticket);
+}
+
+hitless_status hitless_commit_within(hitless_client* client, uint64_t ownership, const hitless_message* sends,
+                                     size_t send_count, const void* checkpoint, size_t checkpoint_size,
+                                     hitless_entries changes, int timeout_ms, uint64_t* ticket) {
+  return Report(
+      client->client->CommitWithin(ownership, ToOutgoing(sends, send_count), ToCheckpoint(checkpoint, checkpoint_size),
+                                   ToTimeout(timeout_ms), ToEntries(changes)),
+      ticket);
 }
 
 hitless_status hitless_commit_progress_changes(hitless_client* client, const hitless_progress* progress,
                                                size_t progress_count, const hitless_message* sends, size_t send_count,
                                                const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
                                                int timeout_ms, uint64_t* ticket) {
-  return Report(client->client->CommitProgress(ToProgress(progress, progress_count), ToOutgoing(sends, send_count),
-                                               ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms),
-                                               ToEntries(changes)),
+  return hitless_commit_progress_within(client, hitless_ownership(client), progress, progress_count, sends, send_count,
+                                        checkpoint, checkpoint_size, changes, timeout_ms, ticket);
+}
+
+hitless_status hitless_commit_progress_within(hitless_client* client, uint64_t ownership,
+                                              const hitless_progress* progress, size_t progress_count,
+                                              const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                              size_t checkpoint_size, hitless_entries changes, int timeout_ms,
+                                              uint64_t* ticket) {
+  return Report(client->client->CommitProgressWithin(
+                    ownership, ToProgress(progress, progress_count), ToOutgoing(sends, send_count),
+                    ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms), ToEntries(changes)),
                 ticket);
 }
 

@@ -7,6 +7,7 @@
 #include "core/aside_requests.h"
 #include "core/outage.h"
 #include "core/pair_choice.h"
+#include "core/restoration.h"
 #include "core/spool_reader.h"
 
 namespace hitless::client {
@@ -29,6 +30,11 @@ class Core {
   void Recycle(std::span<Event> events) { inbox_.Recycle(events); }
   bool readable() const;
 
+  // A request belongs to the ownership in which it began. In any later one its cause comes again.
+  OwnershipNumber ownership() const { return inbox_.ownership(); }
+  Result Within(OwnershipNumber began_in, auto&& request) {
+    return began_in == ownership() ? request() : Result{Status::kNotOwner};
+  }
   Result Send(const Outgoing& message);
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, ByteView changes = {});
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
@@ -42,6 +48,9 @@ class Core {
   Status SetAsideOutcome(uint64_t number) const { return aside_.StatusOf(number); }
   Result Mark();
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
+  // These let the gateway tell an orderly end from a crash, which counts against the messages in hand.
+  void OnFinished();
+  void OnClosing();
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
   Status ReleaseSpool() { return spools_.Release(current_.get()); }
@@ -57,6 +66,12 @@ class Core {
   bool has_spool_work() const { return spools_.wants_flush(); }
 
  private:
+  enum class Leaving : uint8_t {
+    kNo,
+    kFinished,  // with events in hand, of which it may yet die
+    kInOrder,
+  };
+
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
@@ -91,6 +106,8 @@ class Core {
   std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
   SpoolReader spools_{options_, inbox_, losses_};
   AsideRequests aside_;
+  Restoration restoration_;
+  Leaving leaving_ = Leaving::kNo;  // since it last received an event
   Ticket last_ticket_ = 0;
   bool had_table_ = false;    // in an earlier ownership
   bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.

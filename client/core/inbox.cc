@@ -91,6 +91,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
+  const OwnershipNumber ownership_before = ownership_;
   const auto return_sends = [&] {
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
@@ -103,6 +104,12 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     if (bytes > kMaxBytesInCommit) break;
     // The application must have had its chance to commit what came before.
     if (entry.event.As<Lost>() && taken_ != taken_before) break;
+    // A request for an earlier event of the batch would take effect in the new ownership.
+    if (entry.event.As<Resumed>() && events.size() > start) break;
+    // A commit for an earlier event of the batch would consume it.
+    if (tally_ && entry.event.As<Answered>() && taken_ != taken_before) break;
+    // Changes of the table go first in their batch, and must not pass the Resumed whose table they change.
+    if (entry.event.As<TableChanged>() && ownership_ != ownership_before) break;
     NoteTaken(entry);
     events.push_back(std::move(entry.event));
     entries_.pop_front();
@@ -133,6 +140,7 @@ void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
   if (const auto* resumed = entry.event.As<Resumed>()) {
     owner_ = true;
+    ++ownership_;
     if (tally_) tally_->Reset({resumed->workers == 0 ? entry.event.sequence : Tally::kAllAside});
   } else if (tally_ && entry.event.sequence != 0) {
     tally_->OnTaken(entry.event, entry.last_tsn);

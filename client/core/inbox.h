@@ -56,6 +56,9 @@ class Inbox {
   bool has_own_waiting() const { return taken_ < last_own_ || !returned_.empty(); }
   bool owner() const { return owner_; }                      // the application has received Resumed, and it still holds
   size_t losses_waiting() const { return losses_waiting_; }  // Lost events that it has yet to take
+  OwnershipNumber ownership() const { return ownership_; }
+  // The application has taken a message, or in a tally any event, that no commit has consumed.
+  bool has_work_in_hand() const { return tally_ ? tally_->size() > 0 : !uncommitted_.empty(); }
   bool has_deposed_waiting() const { return taken_ < last_deposed_; }
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
@@ -123,6 +126,7 @@ class Inbox {
   std::vector<Gap> gaps_;  // ascending; one for each Lost or Deposed at most
   Ticket to_report_ = 0;   // by Accepted, which never names a ticket that was dropped
   Ticket reported_ = 0;
+  OwnershipNumber ownership_ = 0;
   bool owner_ = false;
   bool held_ = false;
 };

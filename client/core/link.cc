@@ -48,7 +48,7 @@ void Link::ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers)
   if (output_.size() == before) AppendRecord(output_, frame::LineageEnded{role_.term});
 }
 
-Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
+Instant Link::Flush(Instant now, Presence presence) {
   // If we were not running ourselves, the silence proves nothing.
   if (now > std::exchange(last_flush_, now) + options_.silence_timeout / 2) last_heard_ = now;
   if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.silence_timeout) HangUp(now, 0s);
@@ -63,11 +63,11 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   const Duration interval = std::clamp(role_.ping_interval, frame::kPingInterval,
                                        std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
   // Among requests too, so that the gateway can tell how long those have waited.
-  if (announced_ != instance || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
+  if (announced_ != presence || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
     echoed_ = role_.stamp;
-    announced_ = instance;
+    announced_ = presence;
     pinged_at_ = now;
-    AppendRecord(output_, frame::Ping{instance, now, echoed_});
+    AppendRecord(output_, frame::Ping{presence.instance, now, echoed_, presence.is_at_rest});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

@@ -11,6 +11,14 @@ namespace hitless::client {
 // The connection to one endpoint. It is kept open whatever the node's role, so that a takeover needs no handshake.
 class Link {
  public:
+  // What each Ping says. The gateway hears of a change at once.
+  struct Presence {
+    mailbox::InstanceId instance;
+    bool is_at_rest = false;
+
+    friend bool operator==(const Presence&, const Presence&) = default;
+  };
+
   Link(const Options& options, size_t endpoint, Transport& transport);
 
   void OnConnected(Instant now);
@@ -41,7 +49,7 @@ class Link {
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
-  Instant Flush(Instant now, mailbox::InstanceId instance);
+  Instant Flush(Instant now, Presence presence);
 
  private:
   enum class State { kClosed, kDialling, kOpen };
@@ -56,7 +64,7 @@ class Link {
   Instant pinged_at_ = kLongAgo;
   Instant echoed_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
-  mailbox::InstanceId announced_;
+  Presence announced_;
   uint64_t generation_ = 0;
   uint64_t end_reported_in_ = 0;  // a generation
   uint64_t closures_ = 0;

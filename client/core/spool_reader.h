@@ -42,6 +42,8 @@ class SpoolReader {
 
  private:
   enum class State { kIdle, kOpening, kVerifying, kOpen };
+  // Only the end says whether the spool was damaged. So no release removes the spool before Read has returned that.
+  enum class Ending : uint8_t { kUntold, kTold, kReleased };
 
   // One reading, from its OpenSpool on.
   struct Pass {
@@ -64,7 +66,7 @@ class SpoolReader {
     bool has_last = false;
     bool damaged = false;
     std::vector<mailbox::SpoolDigest> spools;  // that a release at the end names
-    bool is_all_released = false;
+    Ending ending = Ending::kUntold;
     // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
     std::pair<AssociationId, uint64_t> introduced;
     // Given or left out since the last release. It comes again after the next Spooled.

@@ -25,25 +25,32 @@ void TableView::OnChangedByOthers(const frame::TableEntries& piece) {
   version_ = piece.through;
   if (piece.entries.empty()) return;
   inbox_.Push({TableChanged{Entries(piece.entries)}});
-  waiting_.push_back({inbox_.pushed(), piece.last_request, piece.entries.size()});
+  waiting_.push_back({piece.last_request, piece.entries.size()});
   waiting_bytes_ += piece.entries.size();
 }
 
-// The batch may begin with events of an earlier lineage, so ours are counted from its end.
-void TableView::OnTaken(std::span<Event> events, RequestNumber accepted) {
-  const auto untaken = std::ranges::upper_bound(waiting_, inbox_.taken(), {}, &Waiting::place);
-  auto event = events.end();
-  for (auto taken = untaken; taken != waiting_.begin();) {
-    auto* const changed = std::get_if<TableChanged>(&(--event)->what);
-    if (changed == nullptr) continue;
-    waiting_bytes_ -= (--taken)->size;
-    changed->changes = Entries(mailbox::FilterEntries(changed->changes.packed(), [&](const TableEntry& entry) {
-      const auto own = own_keys_.find(entry.name());
-      return own == own_keys_.end() || own->second <= taken->follows;
-    }));
+void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber accepted) {
+  const auto batch = events.begin() + static_cast<ptrdiff_t>(start);
+  const auto is_change = [](const Event& event) { return event.As<TableChanged>() != nullptr; };
+  if (!waiting_.empty() && std::any_of(batch, events.end(), is_change)) {
+    Bytes changes;
+    for (const Event& event : std::span(batch, events.end())) {
+      if (is_change(event)) Append(changes, TakeWaiting(event.As<TableChanged>()->changes.packed()));
+    }
+    events.erase(std::remove_if(batch, events.end(), is_change), events.end());
+    events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{Entries(std::move(changes))}});
   }
-  waiting_.erase(waiting_.begin(), untaken);
   ForgetOwnThrough(waiting_.empty() ? accepted : waiting_.front().follows);
+}
+
+Bytes TableView::TakeWaiting(ByteView changes) {
+  const Waiting taken = waiting_.front();
+  waiting_.pop_front();
+  waiting_bytes_ -= taken.size;
+  return mailbox::FilterEntries(changes, [&](const TableEntry& entry) {
+    const auto own = own_keys_.find(entry.name());
+    return own == own_keys_.end() || own->second <= taken.follows;
+  });
 }
 
 void TableView::ForgetOwnThrough(RequestNumber through) {

@@ -14,6 +14,7 @@ namespace hitless::client {
 //
 // The gateway's order of commits decides a key's value. So another worker's change is kept from the application if one
 // of its own commits, which the gateway had not carried out by then, changes the same key.
+// That covers only the commits so far, and any event may cause another. So a batch's changes come first, as one event.
 class TableView {
  public:
   explicit TableView(Inbox& inbox) : inbox_(inbox) {}
@@ -25,8 +26,8 @@ class TableView {
   Entries TakeLoaded(mailbox::Share share);
 
   void OnChangedByOthers(const frame::TableEntries& piece);
-  // After the application has received `events`. Its requests up to `accepted` have been carried out.
-  void OnTaken(std::span<Event> events, RequestNumber accepted);
+  // The application is to receive `events` from `start` on. Its requests up to `accepted` have been carried out.
+  void OnTaken(std::vector<Event>& events, size_t start, RequestNumber accepted);
 
   void OnRole(const frame::Role& role);
   void OnCommit(RequestNumber number, ByteView changes);
@@ -43,11 +44,11 @@ class TableView {
     std::optional<uint64_t> version;
   };
   struct Waiting {
-    Place place;
     RequestNumber follows;  // the last of our requests that the gateway had carried out
     size_t size = 0;
   };
 
+  Bytes TakeWaiting(ByteView changes);  // those of the first that waits, less what is overridden
   void ForgetOwnThrough(RequestNumber through);
 
   Inbox& inbox_;

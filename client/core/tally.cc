@@ -97,6 +97,7 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress, ui
     if (queue.taken.empty()) queues_.erase(found);
   };
   for (const Progress& each : progress) {
+    if (LimitsAnswers(each)) answers = 0;
     consume(each.association, each.through);
     if (!each.checkpoint) continue;
     selection.checkpoints.push_back({{each.association}, *each.checkpoint});

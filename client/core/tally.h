@@ -41,7 +41,8 @@ class Tally {
   std::vector<Progress> Everything(uint64_t through = UINT64_MAX) const;
   size_t size() const { return size_; }
   size_t CountReleased(std::span<const Progress> progress) const;
-  // It also consumes the events of no association, up to `answers`.
+  static bool LimitsAnswers(const Progress& progress) { return progress.association == 0 && !progress.checkpoint; }
+  // It also consumes the events of no association: up to `answers`, unless an entry of `progress` says how far.
   Step Consume(Ticket ticket, std::span<const Progress> progress, uint64_t answers = UINT64_MAX);
   // The gateway delivers only so far beyond the cursor, so that must move even while nothing is consumed.
   bool is_far_behind() const { return consumed_.size() >= kMaxUncommittedEvents / 8; }

@@ -61,11 +61,11 @@ class ThreadedClient : public Client {
   }
 
   ~ThreadedClient() override {
-    {
-      const std::lock_guard lock(mutex_);
-      stopping_ = true;
-      sockets_->Wake();
-    }
+    std::unique_lock lock(mutex_);
+    stopping_ = true;
+    sockets_->Wake();
+    core_.OnClosing();
+    Flush(lock);
     thread_.join();
   }
 
@@ -90,6 +90,7 @@ class ThreadedClient : public Client {
       const bool decodes = left_to_caller_;
       if (decodes) Decode();
       core_.Receive(events, std::max<size_t>(limit, 1));
+      ownership_ = core_.ownership();
       if (core_.has_table()) has_table_ = true;
       if (events.size() >= kBusyBatch) caller_decodes_until_ = Now() + kCallerDecodesFor;
       if (decodes && core_.readable()) readable_.notify_one();
@@ -110,16 +111,28 @@ class ThreadedClient : public Client {
     return descriptor;
   }
 
-  Result Send(const Outgoing& message, Duration timeout) override {
-    return Request(timeout, [&] { return core_.Send(message); });
-  }
+  Result Send(const Outgoing& message, Duration timeout) override { return SendWithin(ownership(), message, timeout); }
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout,
                 const Entries& changes) override {
-    return Request(timeout, [&] { return core_.Commit(sends, checkpoint, changes.packed()); });
+    return CommitWithin(ownership(), sends, checkpoint, timeout, changes);
   }
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
                         std::optional<ByteView> checkpoint, Duration timeout, const Entries& changes) override {
-    return Request(timeout, [&] { return core_.CommitProgress(progress, sends, checkpoint, changes.packed()); });
+    return CommitProgressWithin(ownership(), progress, sends, checkpoint, timeout, changes);
+  }
+  OwnershipNumber ownership() override { return ownership_; }
+  Result SendWithin(OwnershipNumber ownership, const Outgoing& message, Duration timeout) override {
+    return Request(ownership, timeout, [&] { return core_.Send(message); });
+  }
+  Result CommitWithin(OwnershipNumber ownership, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
+                      Duration timeout, const Entries& changes) override {
+    return Request(ownership, timeout, [&] { return core_.Commit(sends, checkpoint, changes.packed()); });
+  }
+  Result CommitProgressWithin(OwnershipNumber ownership, std::span<const Progress> progress,
+                              std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout,
+                              const Entries& changes) override {
+    return Request(ownership, timeout,
+                   [&] { return core_.CommitProgress(progress, sends, checkpoint, changes.packed()); });
   }
   bool HasRoom(Association association) override {
     const std::lock_guard lock(mutex_);
@@ -134,10 +147,10 @@ class ThreadedClient : public Client {
     core_.SetReserve(false);
   }
   Result Shutdown(Association association) override {
-    return Request(0s, [&] { return core_.Close(association, /*abort=*/false); });
+    return Request(ownership(), 0s, [&] { return core_.Close(association, /*abort=*/false); });
   }
   Result Abort(Association association) override {
-    return Request(0s, [&] { return core_.Close(association, /*abort=*/true); });
+    return Request(ownership(), 0s, [&] { return core_.Close(association, /*abort=*/true); });
   }
   uint64_t SetAside(std::span<const uint8_t> change) override {
     std::unique_lock lock(mutex_);
@@ -183,13 +196,17 @@ class ThreadedClient : public Client {
   }
 
   Result Mark(Duration timeout) override {
-    return Request(timeout, [&] { return core_.Mark(); });
+    return Request(ownership(), timeout, [&] { return core_.Mark(); });
   }
 
   Status Finish(Duration timeout) override {
     const auto deadline = After(timeout);
     const Result last = Mark(timeout);
-    return last ? AwaitAcceptance(last.ticket, deadline - SteadyClock::now()) : last.status;
+    const Status status = last ? AwaitAcceptance(last.ticket, deadline - SteadyClock::now()) : last.status;
+    std::unique_lock lock(mutex_);
+    core_.OnFinished();
+    Flush(lock);
+    return status;
   }
 
   Status ReadSpool(std::vector<Event>& events, Duration timeout, size_t limit) override {
@@ -223,10 +240,11 @@ class ThreadedClient : public Client {
   }
 
   Result Place(const sctp::Order& order) {
-    return Request(0s, [&] { return core_.Order(order); });
+    return Request(ownership(), 0s, [&] { return core_.Order(order); });
   }
 
-  Result Request(Duration timeout, auto&& attempt) {
+  Result Request(OwnershipNumber ownership, Duration timeout, auto&& request) {
+    const auto attempt = [&] { return core_.Within(ownership, request); };
     std::unique_lock lock(mutex_);
     Result result = attempt();
     if (result.status == Status::kQueueFull && timeout > 0s) {
@@ -309,6 +327,7 @@ class ThreadedClient : public Client {
   std::atomic<Instant> caller_decodes_until_ = kLongAgo;
   std::atomic<bool> left_to_caller_ = false;  // bytes have been read, and not decoded
   std::atomic<int> receivers_waiting_ = 0;
+  std::atomic<OwnershipNumber> ownership_ = 0;
   std::atomic<bool> has_table_ = false;
   mutable Bell bell_;
   mutable std::atomic<bool> bell_shared_ = false;
@@ -346,7 +365,7 @@ const char* Describe(Status status) {
     case Status::kInvalid:
       return "the request is invalid";
     case Status::kNotOwner:
-      return "this instance does not own the mailbox";
+      return "this instance does not own the mailbox, or that association";
     case Status::kStateLost:
       return "the gateway lost its state first";
     case Status::kTimedOut:

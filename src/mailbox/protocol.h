@@ -81,7 +81,11 @@ struct Ping {
   InstanceId instance;          // or the worker
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp
-  static void Fields(auto& self, auto&& visit) { visit(self.instance, self.sent_at, self.echo); }
+  // The application has not received its Resumed yet, or is leaving in order. If it ends now, no message is to blame.
+  bool is_at_rest = false;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.instance, self.sent_at, self.echo, Appended(self.is_at_rest));
+  }
 };
 
 struct Attach {

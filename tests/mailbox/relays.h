@@ -31,10 +31,8 @@ inline client::Entries Delete(AssociationId id, std::string_view key) {
 // An instance that keeps its own copy of the table, as an application does.
 struct Keeper {
   Lines Receive() {
-    std::vector<client::Event> events;
-    application->core.Receive(events, SIZE_MAX);
     Lines lines;
-    for (client::Event& event : events) {
+    for (client::Event& event : application->Take()) {
       if (auto* resumed = std::get_if<client::Resumed>(&event.what)) {
         resumed->table.Compact();
         copy.clear();

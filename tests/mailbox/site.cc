@@ -137,11 +137,17 @@ void Application::Disconnect(Instant now, std::span<Machine> machines) {
   }
 }
 
-Lines Application::Receive(size_t limit) {
+std::vector<client::Event> Application::Take(size_t limit) {
   std::vector<client::Event> events;
   core.Receive(events, limit);
+  const bool owns = core.Send({}).status != client::Status::kNotOwner;
+  if (!owns && !events.empty() && events.size() < limit) core.Receive(events, limit - events.size());
+  return events;
+}
+
+Lines Application::Receive(size_t limit) {
   Lines lines;
-  for (const client::Event& event : events) lines.push_back(Line(event));
+  for (const client::Event& event : Take(limit)) lines.push_back(Line(event));
   return lines;
 }
 

@@ -34,7 +34,9 @@ class Application : client::Transport {
   void Step(Instant now, std::span<Machine> machines);
   void Disconnect(Instant now, std::span<Machine> machines);  // as its kernel does when it is killed
 
-  // The waiting events, a line each.
+  // The next batch. If that leaves it without an ownership, also the one that begins with the next Resumed.
+  std::vector<client::Event> Take(size_t limit = SIZE_MAX);
+  // The same, a line each.
   Lines Receive(size_t limit = SIZE_MAX);
   Lines Drain();  // every batch
   client::Status Send(AssociationId id, std::string_view text);

@@ -407,5 +407,19 @@ TEST(ReleasedNames, JoinRangesInAnyOrderAndKnowTheirHoles) {
   EXPECT_FALSE(some.HasMessage(6, {10}));
 }
 
+TEST_F(Spools, ReaderThatReleasesEachBatchIsToldOfDamageAtTheEnd) {
+  const Bytes wal = Strand({std::string(70'000, 'x'), std::string(70'000, 'y'), std::string(70'000, 'z')});
+  Lose();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  Succeed();
+  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  FlipBitOf(b().folder, "yyyyyyyy");
+  while (!Read(1).empty()) Release();
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+  EXPECT_THAT(names, SizeIs(2));
+  Release();
+  EXPECT_THAT(b().spools(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

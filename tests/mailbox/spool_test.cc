@@ -170,6 +170,7 @@ TEST_F(Spools, AssociationComesWithItsCheckpointFromTheLatestCopy) {
   EXPECT_FALSE(application->core.spool_readable());
   ASSERT_THAT(events, SizeIs(1));
   EXPECT_EQ(Text(events[0].As<client::Up>()->checkpoint), "later");
+  EXPECT_EQ(application->core.ReadSpool(events, SIZE_MAX), Status::kEndOfSpool);
   Release();
   EXPECT_THAT(a().folder.files, IsEmpty());
 }

@@ -14,8 +14,7 @@ using ::testing::StartsWith;
 // Answers each message with its text and its number in the association, which it keeps in the checkpoint alone.
 struct Counter {
   Status Work(size_t limit = SIZE_MAX) {
-    std::vector<Event> events;
-    application->core.Receive(events, limit);
+    const std::vector<Event> events = application->Take(limit);
     std::deque<std::string> texts;
     const auto keep = [&](std::string text) { return AsBytes(texts.emplace_back(std::move(text))); };
     std::vector<client::Outgoing> sends;
@@ -204,6 +203,54 @@ TEST_F(Workers, CommitThatNamesAnothersAssociationIsRefusedWhole) {
   EXPECT_EQ(worker.core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kNotOwner);
   Work();
   for (const AssociationId id : ids) EXPECT_THAT(a().replica->Confirm(id), IsEmpty());
+}
+
+TEST_F(Workers, AnothersLiveAssociationIsNotSaidToHaveEnded) {
+  Staff(2, 2);
+  client::Core& core = workers.front().application->core;
+  const client::Association theirs = FirstOf(workers.back()).value;
+  for (const bool abort : {false, true}) EXPECT_EQ(core.Close(theirs, abort).status, Status::kNotOwner);
+  client::Figures figures;
+  EXPECT_EQ(core.Inspect(theirs, figures), Status::kNotOwner);
+}
+
+TEST_F(Workers, OrderThatMayBeRepeatedHoldsUpNoChangeOfShares) {
+  a().config.permits = {{.application = "app"}};
+  Staff(2, 2);
+  Application& listener = *workers.front().application;
+  a().replica->Arrive(FirstOf(workers.front()), "stays unconsumed");
+  Run();
+  listener.Receive();
+  ASSERT_TRUE(listener.core.Order(client::ToOrder(sctp::Order::Kind::kListen, 0, 3001)));
+  Fire(workers.back());
+  Work(50ms);
+  EXPECT_EQ(workers.front().counts.size(), 2);
+}
+
+TEST_F(Workers, RequestThatBeganInAnEarlierGenerationIsRefused) {
+  Staff(1, 2);
+  client::Core& core = workers.front().application->core;
+  const client::OwnershipNumber began_in = core.ownership();
+  const auto send = [&] { return core.Send({FirstOf(workers.front()).value, AsBytes("answer")}); };
+  Hire();
+  Work();
+  EXPECT_EQ(core.Within(began_in, send).status, Status::kNotOwner);
+  EXPECT_EQ(core.Within(core.ownership(), send).status, Status::kOk);
+}
+
+TEST_F(Workers, AnswerBeginsItsBatchAndProgressCanLeaveIt) {
+  Staff(1, 1);
+  Application& worker = *workers.front().application;
+  a().replica->Arrive(ids[0], "before");
+  a().replica->Record(OrderAnswered{"app", {.context = 7}});
+  Run();
+  EXPECT_THAT(worker.Receive(), ElementsAre("before"));
+  EXPECT_THAT(worker.Receive(), ElementsAre("answered 7 0"));
+  const std::vector<client::Progress> progress{{ids[0].value, UINT64_MAX}, {0, 0}};
+  ASSERT_TRUE(worker.core.CommitProgress(progress, {}, std::nullopt));
+  Run();
+  Fire(workers.front());
+  EXPECT_THAT(StartOwner({.worker = true}).Drain(), ElementsAre("answered 7 0 (seen?)"));
 }
 
 TEST_F(Workers, GatewayRefusesSuchACommitFromAnyLibrary) {
@@ -517,7 +564,7 @@ TEST_F(Workers, OneWithNoAssociationNeedNotCommitAnAnswerThatItHasActedOn) {
   a().replica->Record(OrderAnswered{"app", {.context = 6}});
   Run();
   ASSERT_THAT(asker.Receive(), ElementsAre("answered 6 0"));
-  ASSERT_TRUE(asker.core.Order(client::ToOrder(sctp::Order::Kind::kListen, 0, 3001)));
+  ASSERT_TRUE(asker.core.Order(client::ToOrder(sctp::Order::Kind::kConnect, 1, 0, {{"192.0.2.10"}, 3001})));
   Hire();
   Run(3s);
   a().replica->Record(OrderAnswered{"app", {.context = 7}});

@@ -19,7 +19,8 @@ class Client {
  public:
   // Returns null, and says why in `error`, only if the options are wrong. It does not wait for a gateway.
   static std::unique_ptr<Client> Open(const Options& options, std::string& error);
-  // Like a crash, it commits nothing and waits for nothing. Call Finish first.
+  // Like a crash, it commits nothing and waits for nothing. Call Finish first, unless a message has made the
+  // application fail: only an end without Finish counts towards `max_deliveries`.
   virtual ~Client() = default;
 
   // Replaces `events` by the next ones, at most `limit` and with at most kMaxBytesInCommit of messages. Waits up to
@@ -39,6 +40,7 @@ class Client {
                         std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
                         std::chrono::nanoseconds timeout = {}, const Entries& changes = {}) = 0;
   // The same, with Options::per_association: it consumes only what `progress` says, and events of no association.
+  // An entry for association zero says how far those are consumed.
   // It takes at most kMaxSendsInCommit entries, and is kInvalid if they consume more than kMaxUncommittedEvents.
   virtual Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends = {},
                                 std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
@@ -89,6 +91,18 @@ class Client {
   // docs/application-protocol.md has the format. Returns a number, or zero if no gateway can be asked now.
   virtual uint64_t SetAside(std::span<const uint8_t> change) = 0;
   virtual Status SetAsideOutcome(uint64_t number) = 0;  // kTimedOut while it is open; kQueueFull if there was no room
+
+  // A request belongs to the ownership in which it began, and gives kNotOwner if that ends while it waits. These three
+  // name an ownership, for a thread that tries again, or that answers an event which another thread has received.
+  virtual OwnershipNumber ownership() = 0;
+  virtual Result SendWithin(OwnershipNumber ownership, const Outgoing& message, std::chrono::nanoseconds timeout) = 0;
+  virtual Result CommitWithin(OwnershipNumber ownership, std::span<const Outgoing> sends,
+                              std::optional<std::span<const uint8_t>> checkpoint, std::chrono::nanoseconds timeout,
+                              const Entries& changes) = 0;
+  virtual Result CommitProgressWithin(OwnershipNumber ownership, std::span<const Progress> progress,
+                                      std::span<const Outgoing> sends,
+                                      std::optional<std::span<const uint8_t>> checkpoint,
+                                      std::chrono::nanoseconds timeout, const Entries& changes) = 0;
 };
 
 const char* Describe(Status status);

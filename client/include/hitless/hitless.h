@@ -276,6 +276,18 @@ hitless_status hitless_commit_progress_changes(hitless_client* client, const hit
                                                size_t progress_count, const hitless_message* sends, size_t send_count,
                                                const void* checkpoint, size_t checkpoint_size, hitless_entries changes,
                                                int timeout_ms, uint64_t* ticket);
+/* Counts the RESUMED events so far. These three give HITLESS_NOT_OWNER once that differs from `ownership`. */
+uint64_t hitless_ownership(hitless_client* client);
+hitless_status hitless_send_within(hitless_client* client, uint64_t ownership, const hitless_message* message,
+                                   int timeout_ms, uint64_t* ticket);
+hitless_status hitless_commit_within(hitless_client* client, uint64_t ownership, const hitless_message* sends,
+                                     size_t send_count, const void* checkpoint, size_t checkpoint_size,
+                                     hitless_entries changes, int timeout_ms, uint64_t* ticket);
+hitless_status hitless_commit_progress_within(hitless_client* client, uint64_t ownership,
+                                              const hitless_progress* progress, size_t progress_count,
+                                              const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                              size_t checkpoint_size, hitless_entries changes, int timeout_ms,
+                                              uint64_t* ticket);
 /* Returns the entry's packed size. It writes the entry only if that is no more than `room`. */
 size_t hitless_pack_entry(void* to, size_t room, const hitless_entry* entry);
 /* Takes the first entry off `entries`, and returns zero if there is none. */

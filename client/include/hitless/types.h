@@ -13,8 +13,9 @@
 // What an application and the library say to each other, in the words of RFC 6458.
 namespace hitless::client {
 
-using Association = uint64_t;  // never zero and never reused
-using Ticket = uint64_t;       // numbers this client's requests from 1
+using Association = uint64_t;      // never zero and never reused
+using Ticket = uint64_t;           // numbers this client's requests from 1
+using OwnershipNumber = uint64_t;  // numbers the Resumed events that this client has returned, from 1
 
 inline constexpr size_t kMaxMessageSize = 1 << 20;
 inline constexpr size_t kMaxCheckpointSize = 64 << 10;
@@ -286,18 +287,22 @@ struct PathChanged {
 };
 
 // This instance now owns the application's mailbox, and goes on from the last commit of any instance.
+// It is the first event of its batch.
 struct Resumed {
   std::vector<uint8_t> checkpoint;
   std::vector<Up> associations;  // those that were up as of that commit
-  bool fresh = false;            // the gateway knows of no commit: it has just started, or made a cold start
-  uint64_t generation = 0;       // grows whenever the workers change; an association has one owner in each
-  uint32_t workers = 0;          // how many share the associations; zero for a sole owner
-  Entries table;                 // all that this instance sees of it, each once, the least recently written first
-  uint32_t worker = 0;           // It has the associations that leave this remainder when divided by `workers`.
+  // The gateway knows of no request: it has just started, or made a cold start. After Lost, it is set until this
+  // instance's first commits are accepted. `table` may then have what other workers have committed meanwhile.
+  bool fresh = false;
+  uint64_t generation = 0;  // grows whenever the workers change; an association has one owner in each
+  uint32_t workers = 0;     // how many share the associations; zero for a sole owner
+  Entries table;            // all that this instance sees of it, each once, the least recently written first
+  uint32_t worker = 0;      // It has the associations that leave this remainder when divided by `workers`.
 };
 
 // Other workers have changed entries that this one sees. It comes ahead of any message that arrived after the change,
 // and needs no commit. It leaves out a change that a commit which this instance has made by now will override.
+// So apply it before your next commit. A batch has at most one, as its first event.
 //
 // From a spool, it has some entries of the lost lineage's table, as the gateway last had it. The spool's last event
 // then has the changes of this instance's own commits that were not accepted. Unless the spool is exact, its table may

@@ -9,11 +9,12 @@ import itertools
 import logging
 import operator
 from collections.abc import Iterable, Iterator
-from typing import Any, overload
+from typing import Any, TypeVar, overload
 
 from .events import Event
 
 _UNREAD_BATCHES_BEFORE_WARNING = 100
+_Kind = TypeVar("_Kind", bound=Event)
 
 
 class Batch:
@@ -92,6 +93,13 @@ class EventQueue:
     def holds(self, kind: type[Event]) -> bool:
         events, source, last_places = self._state
         return last_places.get(kind, -1) >= len(events) - operator.length_hint(source)
+
+    def first_untaken(self, kind: type[_Kind]) -> _Kind | None:
+        if not self.holds(kind):
+            return None
+        events, source, _ = self._state
+        untaken = events[len(events) - operator.length_hint(source) :]
+        return next((event for event in untaken if isinstance(event, kind)), None)
 
     def show(self, limit: int) -> Batch:
         events, source, _ = self._state

@@ -3,6 +3,8 @@
 import struct
 from collections.abc import Mapping
 
+from .buffers import as_bytes
+
 Name = tuple[int, bytes]  # the association and the key
 Changes = Mapping[Name, bytes | None]  # None deletes
 
@@ -15,9 +17,11 @@ def pack(changes: Changes) -> bytes:
     header = _HEADER.pack
     pieces: list[bytes] = []
     for (association, key), value in changes.items():
+        key = as_bytes(key)
         if value is None:
             pieces += header(association, _DELETED, len(key)), key
         else:
+            value = as_bytes(value)
             pieces += header(association, len(value), len(key)), key, value
     return b"".join(pieces)
 

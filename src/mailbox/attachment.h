@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mailbox/delivery_frames.h"
+#include "mailbox/redeliveries.h"
 #include "mailbox/requests.h"
 #include "mailbox/table_feed.h"
 #include "mailbox/unconsumed.h"
@@ -44,6 +45,8 @@ class Attachment {
   // Sends deliveries whose offer has passed the gate. Returns whether it stopped only for lack of time.
   bool Deliver(DeliveryNumber limit = {UINT64_MAX});
   DeliveryNumber delivered() const { return delivered_; }
+  Trial& trial() { return trial_; }
+  InHand in_hand() const { return {share_, delivered_, trial_.alone() == delivered_ ? trial_.alone() : std::nullopt}; }
 
  private:
   enum class Yielding : uint8_t { kNo, kToAsk, kAsked };
@@ -88,6 +91,7 @@ class Attachment {
   bool welcomed_ = false;
   Yielding yielding_ = Yielding::kNo;
   Idleness idleness_;
+  Trial trial_;
 
   DeliveryNumber delivered_;
   DeliveryNumber passed_;  // whose offer has passed the gate

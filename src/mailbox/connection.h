@@ -20,6 +20,7 @@ struct Connection {
   InstanceId instance;  // or the worker
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
+  bool is_at_rest = false;          // as its last Ping said
   RequestDelay delay;
   RequestWindow window;
   int spool_requests = 0;  // not answered yet

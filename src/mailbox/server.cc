@@ -76,7 +76,14 @@ Duration Server::DeliveriesWait() const {
 }
 
 void Server::OnClosed(ConnectionId id) {
-  if (const auto closed = connections_.extract(id)) succession_.OnDeparted(closed.mapped()->instance);
+  const auto closed = connections_.extract(id);
+  if (!closed) return;
+  NoteFailure(*closed.mapped());
+  succession_.OnDeparted(closed.mapped()->instance);
+}
+
+void Server::OnHungUp(Instant now, ConnectionId id) {
+  if (const auto closed = connections_.extract(id)) succession_.OnHungUp(now, closed.mapped()->instance);
 }
 
 void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
@@ -109,7 +116,10 @@ void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<Read
              fmt::format("Refused a connection of application '{}': {}.", connection.application, refusal->reason));
   outbox_.SendNow(id, Encode(*refusal));
   outbox_.Close(id);
-  OnClosed(id);
+  const InstanceId instance = connection.instance;
+  OnHungUp(now, id);
+  // A library that breaks the protocol would do so again, so nobody waits for it.
+  if (refusal->fault != Fault::kVersion) succession_.OnDeparted(instance);
 }
 
 std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
@@ -128,6 +138,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
                  [&](const frame::Ping& ping) {
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
                    connection.delay.OnStamp(connection.last_heard, ping.sent_at);
+                   connection.is_at_rest = ping.is_at_rest;
                    OnEcho(connection, ping);
                    return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
                  },
@@ -143,7 +154,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
                  [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
                  [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
                  [&](const frame::Yield&) {
-                   if (attachment) Depose(connection);
+                   if (attachment) Depose(connection, Ending::kAsked);
                    return Outcome();
                  },
                  [&](const frame::Inquiry& inquiry) -> Outcome {
@@ -211,13 +222,13 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
     OnDispute(connection, "later state than this node holds", Proves(attach, connection.application));
     // What other workers are offered would catch up with it, and it could then resume past deliveries that it never
     // had.
-    if (share.is_workers() && !saw_later_state_) Regroup(connection.application, position.workers());
+    if (share.is_workers() && !saw_later_state_) Regroup(connection.application, position.workers(), Ending::kAsked);
   } else if (attach.worker != WorkerId{}) {
     OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {
     Admit(connection, attach);
   } else if (attach.resuming) {
-    Depose(connection);
+    Depose(connection, Ending::kAsked);
   } else {
     connection.candidacy = attach;
   }
@@ -360,7 +371,7 @@ OwnerSigns Server::SignsOf(const std::string& application, InstanceId owner) con
 void Server::Admit(Connection& connection, frame::Attach attach) {
   const std::string& application = connection.application;
   if (Connection* previous = FindAttached(application); previous && previous->instance != attach.instance) {
-    Depose(*previous);
+    Depose(*previous, Ending::kFailed);
   } else if (previous) {
     // The same instance, on a connection that it has given up.
     outbox_.Close(previous->id);
@@ -383,7 +394,7 @@ void Server::BeforeOwnerChanges(const std::string& application) {
   if (service_->from_wal && inherited > service_->store.PositionOf(application).offered) {
     service_->recorder.Record(Offered{application, inherited});
   }
-  CountDelivery(application);
+  CountCrashes(application);
 }
 
 void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
@@ -392,11 +403,14 @@ void Server::Begin(Connection& connection, const frame::Attach& attach, Share sh
   send_memory_.Divide(config_.send_memory, service_->associations.outbound_bytes(),
                       std::max<size_t>(ApplicationsOf(config_).size(), 1));
   connection.candidacy.reset();
+  if (const auto counted = redeliveries_.find(connection.application); counted != redeliveries_.end())
+    counted->second.OnReturned(connection.instance);
   connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory_,
                                 Line{outbox_, connection.id}, counters_);
 }
 
-void Server::Depose(Connection& connection, bool until_it_receives) {
+void Server::Depose(Connection& connection, Ending ending, bool until_it_receives) {
+  if (ending == Ending::kFailed) NoteFailure(connection);
   frame::Deposed deposed{.term = term_, .until_it_receives = until_it_receives};
   if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
   Detach(connection);

@@ -55,7 +55,8 @@ class Server {
   // The two halves of that. A host may do the first itself.
   std::vector<ReadFrame> Read(ConnectionId id, ByteView bytes);
   void OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<ReadFrame> frames);
-  void OnClosed(ConnectionId id);
+  void OnClosed(ConnectionId id);               // by the other end
+  void OnHungUp(Instant now, ConnectionId id);  // by this one
 
   // Each ends all attachments and announces the new role. The service's stores must live until the next of these calls
   // has returned.
@@ -89,6 +90,11 @@ class Server {
   Instant proven_at() const { return proven_at_; }
 
  private:
+  // Why an ownership ends.
+  enum class Ending : uint8_t {
+    kAsked,   // The instance has yielded, the workers change, or the operator has said so.
+    kFailed,  // It has fallen silent or got stuck, which counts against its messages.
+  };
   // All are asked to yield, and those that have are given no seat meanwhile.
   struct Asking {
     Instant until;
@@ -111,7 +117,8 @@ class Server {
   bool MayRelay() const;
   std::optional<uint64_t> TableRoomOf(const std::string& application) const;
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
-  void CountDelivery(const std::string& application);
+  void NoteFailure(const Connection& connection);
+  void CountCrashes(const std::string& application);
   bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
@@ -127,7 +134,8 @@ class Server {
   OwnerSigns SignsOf(const std::string& application, InstanceId owner) const;
   void OnWorkerAttach(Connection& connection, const frame::Attach& attach);
   void AdmitWorker(Connection& connection, frame::Attach attach);
-  void Regroup(const std::string& application, std::vector<WorkerId> workers);
+  // `others` is why the ownerships end of the instances that are not among these workers.
+  void Regroup(const std::string& application, std::vector<WorkerId> workers, Ending others);
   Instant ReviewWorkers(Instant now, const std::string& application, const Position& position);
   Instant ListStayingWorkers(Instant now, const std::string& application, const Position& position,
                              std::vector<WorkerId>& staying) const;
@@ -136,10 +144,10 @@ class Server {
   bool IsAskingWorkers(const std::string& application) const;
   void FillVacantSeats(const std::string& application, const Position& position, std::span<const WorkerId> staying,
                        std::span<const WorkerId> newcomers);
-  void DeposeWorker(const std::string& application, WorkerId worker);
+  void DeposeWorker(const std::string& application, WorkerId worker, Ending ending);
   void WatchConsumption(Instant now);
-  bool Replace(Instant now, Connection& stuck);
-  void Depose(Connection& connection, bool until_it_receives = false);
+  bool Replace(Instant now, Connection& stuck, Ending ending);
+  void Depose(Connection& connection, Ending ending, bool until_it_receives = false);
   void AnswerInquiry(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();

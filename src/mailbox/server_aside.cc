@@ -1,4 +1,4 @@
-// How the server sets messages aside: for an instance, for the operator, or after too many deliveries.
+// How the server sets messages aside: for an instance, or for the operator.
 #include <fmt/core.h>
 
 #include "mailbox/connection.h"
@@ -43,41 +43,11 @@ std::optional<std::string> Server::Skip(const std::string& application, Delivery
     return fmt::format("{} no longer waits, or not among the oldest {}", name, frame::kMaxUncommitted);
   waiting->item.time = time;
   if (!SetAside(application, {&waiting->item, 1})) return "too many messages are set aside already";
-  Regroup(application, service_->store.PositionOf(application).workers());
+  Regroup(application, service_->store.PositionOf(application).workers(), Ending::kAsked);
   queue->Skip(*std::move(waiting), most_aside_bytes());
   log_.Write(Severity::kWarning, "message_set_aside",
              fmt::format("The operator has set message {} of '{}' aside.", name, application));
   return std::nullopt;
-}
-
-void Server::CountDelivery(const std::string& application) {
-  const auto limit = config_.max_deliveries.find(application);
-  const Mailbox* const mailbox = service_->store.Find(application);
-  if (limit == config_.max_deliveries.end() || !mailbox) return;
-  const std::optional<DeliveryNumber> deadly = redeliveries_[application].OnOwnerChanges(*mailbox, limit->second);
-  std::optional<AsideQueue::Entry> waiting = deadly ? AsideOf(application)->FindWaiting(*deadly) : std::nullopt;
-  if (!waiting) return;
-  waiting->item.reason = AsideItem::Reason::kDeadly;
-  if (!AsideOf(application)->Skip(*waiting, most_aside_bytes())) return;
-  log_.Write(Severity::kAlarm, "message_set_aside",
-             fmt::format("{} instances of '{}' in a row have ended over message {}, so it is set aside.", limit->second,
-                         application, waiting->item.name));
-}
-
-bool Server::DeliverTo(Connection& connection) {
-  Attachment& attachment = *connection.attachment;
-  const auto redeliveries = redeliveries_.find(connection.application);
-  if (redeliveries == redeliveries_.end()) return attachment.Deliver();
-  const Mailbox& mailbox = *service_->store.Find(connection.application);
-  const std::optional<DeliveryNumber> limit = redeliveries->second.Limit(mailbox);
-  if (!limit) return attachment.Deliver();
-  const bool more = attachment.Deliver(*limit);
-  if (attachment.delivered() >= *limit && mailbox.position().Gives(attachment.share(), *mailbox.Find(*limit))) {
-    const auto stuck_after = config_.stuck_after.find(connection.application);
-    const Duration survival = 1s + (stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
-    redeliveries->second.OnHolderHeard(connection.last_heard, survival);
-  }
-  return more;
 }
 
 }  // namespace hitless::mailbox

@@ -37,7 +37,7 @@ std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, cons
   const bool is_repeat = commit.first <= connection.attachment->last_request();
   if (is_repeat || (fits && MayRelay())) return connection.attachment->requests().Execute(commit, payloads);
   is_relaying_barred_ = !MayRelay();
-  Depose(connection);
+  Depose(connection, Ending::kAsked);
   Announce(connection);
   return std::nullopt;
 }

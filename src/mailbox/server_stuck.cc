@@ -19,7 +19,9 @@ void Server::WatchConsumption(Instant now) {
     const auto deadline = config_.stuck_after.find(connection->application);
     if (!connection->attachment || deadline == config_.stuck_after.end()) continue;
     const Duration idle = connection->attachment->IdleFor(now);
-    if (idle < deadline->second || !Replace(now, *connection)) continue;
+    // The library of a worker that is to yield keeps its messages from it for a while.
+    const Duration withheld = connection->attachment->is_asked_to_yield() ? frame::YieldAsked::kPatience : 0s;
+    if (idle < deadline->second + withheld || !Replace(now, *connection, Ending::kFailed)) continue;
     log_.Write(Severity::kAlarm, "application_stuck",
                fmt::format("An instance of '{}' has consumed nothing for {} ms, so another takes its messages.",
                            connection->application, idle / 1ms));
@@ -34,12 +36,12 @@ std::optional<std::string> Server::HandOver(Instant now, const std::string& appl
   }
   Connection* const owner = FindAttached(application);
   if (!owner) return fmt::format("no instance of '{}' owns its mailbox", application);
-  if (!Replace(now, *owner)) return fmt::format("no twin of '{}' is waiting", application);
+  if (!Replace(now, *owner, Ending::kAsked)) return fmt::format("no twin of '{}' is waiting", application);
   return std::nullopt;
 }
 
 // A deposed worker falls silent until its application receives again, and so loses its seat like one that has gone.
-bool Server::Replace(Instant now, Connection& stuck) {
+bool Server::Replace(Instant now, Connection& stuck, Ending ending) {
   const bool is_worker = stuck.attachment->share().is_workers();
   for (const auto& [id, other] : connections_) {
     const bool is_rival = other->application == stuck.application && other->instance != stuck.instance;
@@ -47,7 +49,7 @@ bool Server::Replace(Instant now, Connection& stuck) {
     const bool is_twin =
         other->candidacy && other->candidacy->worker == WorkerId{} && !IsEarlierTry(other->instance, stuck.instance);
     if (is_worker ? !other->attachment : !is_twin) continue;
-    Depose(stuck, /*until_it_receives=*/true);
+    Depose(stuck, ending, /*until_it_receives=*/true);
     if (is_twin) Admit(*other, *other->candidacy);
     return true;
   }

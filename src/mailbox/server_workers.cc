@@ -14,7 +14,7 @@ void Server::OnWorkerAttach(Connection& connection, const frame::Attach& attach)
   if (share.is_workers() && position.seats[share.seat].instance == attach.instance) {
     AdmitWorker(connection, attach);
   } else if (attach.resuming) {
-    Depose(connection);
+    Depose(connection, Ending::kAsked);
   } else {
     connection.candidacy = attach;
   }
@@ -26,9 +26,9 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
   const auto position = [&]() -> const Position& { return service_->store.PositionOf(application); };
   if (position().seats.empty()) {
     worker_timeout_.OnJoined(connection.last_heard, attach.worker);
-    Regroup(application, {attach.worker});
+    Regroup(application, {attach.worker}, Ending::kFailed);
   }
-  DeposeWorker(application, attach.worker);
+  DeposeWorker(application, attach.worker, Ending::kAsked);
   const Share share = position().ShareOf(attach.worker);
   if (position().seats[share.seat].instance != attach.instance) {
     service_->recorder.Record(Seated{application, share.seat, attach.instance});
@@ -36,17 +36,18 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, share, /*predecessor=*/std::nullopt);
 }
 
-void Server::DeposeWorker(const std::string& application, WorkerId worker) {
+void Server::DeposeWorker(const std::string& application, WorkerId worker, Ending ending) {
   for (const auto& [id, connection] : connections_) {
     if (connection->attachment && connection->application == application && connection->instance == worker)
-      Depose(*connection);
+      Depose(*connection, ending);
   }
 }
 
 // Everybody's share changes, so everybody is deposed. What they ask from now on is dropped, until they have bid again.
-void Server::Regroup(const std::string& application, std::vector<WorkerId> workers) {
+void Server::Regroup(const std::string& application, std::vector<WorkerId> workers, Ending others) {
   for (const auto& [id, connection] : connections_) {
-    if (connection->attachment && connection->application == application) Depose(*connection);
+    if (!connection->attachment || connection->application != application) continue;
+    Depose(*connection, std::ranges::count(workers, connection->instance) > 0 ? Ending::kAsked : others);
   }
   regroupings_.erase(application);
   BeforeOwnerChanges(application);
@@ -117,7 +118,7 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   }
   note_dismissals();
   for (const WorkerId newcomer : newcomers) worker_timeout_.OnJoined(now, newcomer);
-  Regroup(application, std::move(workers));
+  Regroup(application, std::move(workers), Ending::kFailed);
   return now;
 }
 
@@ -147,7 +148,7 @@ void Server::FillVacantSeats(const std::string& application, const Position& pos
   if (!service_->recorder.takes_new_facts()) return;
   for (uint32_t seat = 0; seat < position.seats.size() && !newcomers.empty(); ++seat) {
     if (std::ranges::count(staying, position.seats[seat].worker) > 0) continue;
-    DeposeWorker(application, position.seats[seat].worker);
+    DeposeWorker(application, position.seats[seat].worker, Ending::kFailed);
     BeforeOwnerChanges(application);
     service_->recorder.Record(SeatPassed{application, seat, newcomers.front()});
     newcomers = newcomers.subspan(1);

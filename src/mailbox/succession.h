@@ -24,7 +24,9 @@ class Succession {
   Duration ping_interval() const { return ping_interval_; }
 
   void OnTermBegan(Instant now) { term_began_ = now; }
-  void OnDeparted(InstanceId instance);  // its connection has closed
+  void OnDeparted(InstanceId instance) { NoteDeparture({instance, kLongAgo}); }  // It has closed its connection.
+  // The gateway has closed it, which says nothing of the instance. So that has time to dial again.
+  void OnHungUp(Instant now, InstanceId instance);
 
   bool IsAlive(Instant now, Instant last_heard) const {
     return now < GoneAt({.attached = true, .last_heard = last_heard});
@@ -37,9 +39,16 @@ class Succession {
   }
 
  private:
+  struct Departure {
+    InstanceId instance;
+    Instant gone_at;
+  };
+
+  void NoteDeparture(Departure departure);
+
   Duration ping_interval_;
   Instant term_began_ = kLongAgo;
-  std::deque<InstanceId> departed_;
+  std::deque<Departure> departures_;  // the latest first
 };
 
 }  // namespace hitless::mailbox

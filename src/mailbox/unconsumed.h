@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "mailbox/mailbox.h"
@@ -10,8 +12,22 @@ namespace hitless::mailbox {
 // Follows the oldest message of one share. Notices do not count: an application may consume them with the next message.
 class OldestMessage {
  public:
-  // Among the deliveries up to `through`. After a long run of others it stops early, and returns where it stands.
-  std::optional<DeliveryNumber> Find(const Mailbox& mailbox, Share share, DeliveryNumber through);
+  enum class Outcome : uint8_t {
+    kNone,
+    kFound,
+    kNotKnownYet,  // It has stopped after a long run of others, and the next call goes on from there.
+  };
+  struct Finding {
+    Outcome outcome = Outcome::kNone;
+    DeliveryNumber number;  // the message, or how far there is none
+
+    bool is_found() const { return outcome == Outcome::kFound; }
+  };
+  using Choice = absl::FunctionRef<bool(DeliveryNumber, AssociationId)>;
+
+  // Among the deliveries up to `through`. It never comes back to one that it has passed.
+  Finding Find(const Mailbox& mailbox, Choice counts, DeliveryNumber through);
+  Finding Find(const Mailbox& mailbox, Share share, DeliveryNumber through);
 
  private:
   DeliveryNumber from_{1};  // No earlier delivery is such a message.

@@ -44,6 +44,7 @@ class SettingAside : public Site {
       std::ranges::copy_if(batch, std::back_inserter(committed), [](const auto& line) { return line.size() == 1; });
       if (!batch.empty()) instance.Commit({}, "");
     }
+    instance.Step(now, machines);  // The library writes before Receive returns.
     Kill(instance);
     return committed;
   }

@@ -136,5 +136,43 @@ TEST_F(Stuck, OperatorHandsTheMailboxOverOrIsToldWhyNot) {
   EXPECT_THAT(owner.Receive(1), ElementsAre("resumed ''"));
 }
 
+TEST_F(Stuck, IdleWorkerIsNotBlamedForAnothersLongBacklog) {
+  Application& first = StartOwner({.worker = true});
+  Application& second = Start({.worker = true});
+  Application& busy = id.value % 2 == 0 ? first : second;
+  for (int count = 0; count < 160'000; ++count) a().replica->Arrive(id, "x");
+  Run(50ms);
+  a().config.stuck_after = {{"app", 200ms}};
+  for (int round = 0; round < 100; ++round, Run(10ms)) {
+    busy.Receive(3);
+    busy.Commit({}, "");
+  }
+  EXPECT_THAT(a().alarms, IsEmpty());
+}
+
+TEST_F(Stuck, WorkerIsNotBlamedWhileItsLibraryHoldsItsMessagesBack) {
+  a().config.stuck_after = {{"app", 200ms}};
+  a().replica->Open();
+  const AssociationId flowing = a().replica->Open();
+  Application& first = StartOwner({.worker = true});
+  Application& second = Start({.worker = true});
+  Run(50ms);
+  for (const AssociationId each : {id, id.next()}) a().replica->Arrive(each, "kept");
+  const std::array ids{flowing, a().replica->Open()};
+  for (int round = 0; round < 300; ++round) {
+    for (const AssociationId each : ids) a().replica->Arrive(each, "passing");
+    Run(10ms);
+    for (const AssociationId each : ids) {
+      Application& worker = each.value % 2 == 0 ? first : second;
+      worker.Drain();
+      if (round == 0) worker.Send(each, "plain");
+      const client::Progress progress{each.value, UINT64_MAX};
+      std::ignore = worker.core.CommitProgress({&progress, 1}, {}, std::nullopt);
+    }
+    if (round == 0) Start({.worker = true});
+  }
+  EXPECT_THAT(a().alarms, IsEmpty());
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

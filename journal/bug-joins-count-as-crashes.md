@@ -1,0 +1,20 @@
+# Workers that merely started had good messages set aside
+
+Review: new. Found by the outside tests of the libraries and of the core. Status: mended.
+
+**How it showed.** With `max_deliveries = 3`, eight sound workers started 100 ms apart over a backlog. Two SACKed messages were set aside as deadly, and never answered. No process had ended.
+
+**Cause.** Every change of owners counted as a crash: a join, a hand-over, a skip and a clean restart too. It counted against the mailbox's oldest message, whoever had that.
+
+**Fix.** An ownership now ends for a reason, and only an instance that hangs up without notice, falls silent or gets stuck has crashed. The gateway keeps each crash's share and last delivery, and a message's count is the number of those that cover it.
+Each attachment holds its own trial, so a crash slows only the suspects' share. A conviction clears the crashes that it explains.
+
+The gateway cannot see why a connection has closed, so `Ping` says whether the application is *at rest*: it has not received its `Resumed`, or it is leaving in order.
+We first thought of taking every `Finish` for that. But a program may call it amid a batch and then die, so with events in hand it counts only if the client is closed next.
+We also thought of excusing only an exit with nothing in hand. A worker may leave a stuck peer's events unconsumed for good, so each of its restarts would have been a crash.
+
+**What is left.** An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.
+
+**Tests.** `Blame.*`, and `test_only_an_end_without_finish_counts*`.
+
+**Cost.** One byte at the end of `Ping`, which an older gateway ignores, and one more `Ping` at each `Resumed` and `Deposed`.

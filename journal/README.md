@@ -176,10 +176,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
+- [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
 - [one-packet-crashes-both](bug-one-packet-crashes-both.md): A bug that a packet reaches cost both machines.
 - [one-peer-takes-more-than-its-share](bug-one-peer-takes-more-than-its-share.md): One peer could take all of the memory, or of the loop.
 - [peers-that-come-and-go-mislead-the-checks](bug-peers-that-come-and-go-mislead-the-checks.md): Two wrong conclusions from peers that come and go.
+- [plain-protected](bug-plain-protected.md): The pair said plain "protected" though it knew better.
+- [port-fails-again](bug-port-fails-again.md): A port that failed a second time kept its address.
+- [private-addresses](bug-private-addresses.md): We named private addresses to peers that could not use them.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
@@ -188,6 +192,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
+- [trial-omits-the-history](bug-trial-omits-the-history.md): The arbiter's trial did not try what a takeover writes.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.

@@ -67,6 +67,8 @@ class Environment : public EventLog, public Random {
   // (Node::OnWalFailed) nothing more is written to that segment, and none of its later tickets is reported.
   virtual void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) = 0;
   virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
+  // That segment, of an earlier process, is damaged. Its removal takes it out of the WAL, but keeps its bytes.
+  virtual void PreserveWal(uint64_t /*segment*/) {}
   // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;
   // The next process is told, by Node::RecallRevealed, unless the machine boots first.

@@ -7,8 +7,8 @@ namespace hitless::node {
 Follower::Snapshot::Snapshot(Follower& follower, const Replica& replica)
     : associations(replica.associations, follower, &follower), mailboxes(replica.mailboxes, follower, &follower) {}
 
-Follower::Follower(Log& log, replication::Position after, int steps_per_turn)
-    : log_(log), steps_per_turn_(steps_per_turn), feed_(after) {
+Follower::Follower(Log& log, replication::Position after, int steps_per_turn, Signposts* signposts)
+    : log_(log), steps_per_turn_(steps_per_turn), signposts_(signposts), feed_(after) {
   log_.HandOut();
   log_.followers_.push_back(this);
 }
@@ -52,11 +52,15 @@ void Follower::Restate(const auto& fact) {
   restated_ += feed_.open().size() - before;
 }
 
-void Follower::Record(const sctp::Fact& fact) { Restate(fact); }
+void Follower::Record(const sctp::Fact& fact) {
+  if (signposts_) signposts_->OnRestated(fact);
+  Restate(fact);
+}
 
 void Follower::Record(const mailbox::Fact& fact) {
   const auto* const message = urgent_ ? std::get_if<mailbox::Restated<mailbox::Received>>(&fact) : nullptr;
   if (message) snapshot_->associations.HurryImage(message->content.association);
+  if (signposts_) signposts_->OnRestated(fact);
   Restate(fact);
 }
 

@@ -4,6 +4,7 @@
 #include "node/config.h"
 #include "node/holdings.h"
 #include "node/log.h"
+#include "node/signposts.h"
 #include "node/unreplicated.h"
 #include "replication/feed.h"
 #include "sctp/state/snapshot.h"
@@ -16,7 +17,8 @@ namespace hitless::node {
 // it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.
 class Follower final : private sctp::Recorder, private mailbox::Recorder, private sctp::Reuser {
  public:
-  Follower(Log& log, replication::Position after, int steps_per_turn = Config().snapshot_steps_per_turn);
+  Follower(Log& log, replication::Position after, int steps_per_turn = Config().snapshot_steps_per_turn,
+           Signposts* signposts = nullptr);
   Follower(const Follower&) = delete;
   ~Follower() override;
 
@@ -84,6 +86,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
 
   Log& log_;
   int steps_per_turn_;
+  Signposts* signposts_;  // of a WAL
   replication::Feed feed_;
   std::optional<Unreplicated> urgent_;
   replication::Position urgent_end_;

@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "node/replica.h"
+#include "node/salvage.h"
 #include "node/wal.h"
 #include "pair/progress.h"
 #include "replication/segment_reader.h"
@@ -16,6 +17,7 @@ class Recovery {
  public:
   struct Found {
     std::unique_ptr<Replica> replica = std::make_unique<Replica>();
+    std::vector<std::unique_ptr<Replica>> salvaged;  // from behind the flaws of its segments
     pair::Remains remains;
     uint64_t first_segment = 0;
     WalEnd end;
@@ -23,23 +25,40 @@ class Recovery {
     bool relied_on = false;  // Something may have been revealed on the strength of it, though it is not whole.
   };
 
-  explicit Recovery(EventLog& log) : log_(log) {}
+  // Each of `applications` is to be told if the WAL has lost something.
+  explicit Recovery(EventLog& log, std::set<std::string> applications = {})
+      : log_(log), applications_(std::move(applications)) {}
 
   void Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as = {});
-  void OnUnreadable() { misfit_ = true; }  // what follows in this segment may have been confirmed
+  void OnUnreadable() { misfit_ = true; }  // what is missing of this segment may have been confirmed
   void OnRevoked() { OnDamage(); }         // by version 1; so may what no segment has
+  // After the last segment. A lone primary reveals only what its own disk has, so a shorter WAL has lost something.
+  void HoldAgainst(const pair::Revealed& note);
   // Every copy that no whole, later one has replaced, in the order of their lineages. Only the last can be sound.
-  std::vector<Found> Finish();
+  // A WAL that is too damaged to name its lineage is taken to be of the `presumed` one.
+  std::vector<Found> Finish(const Lineage& presumed = {});
+  const std::vector<uint64_t>& damaged_segments() const { return damaged_segments_; }
 
  private:
   void Take(const replication::SegmentHeader& header);
   void Take(const replication::WalBatch& batch);
+  void BeginSalvage();
+  void TakeBehindFlaw(const replication::WalBatch& batch);
+  void EndSalvage(bool is_corrupt);
+  void Keep(std::unique_ptr<Replica> salvaged);
+  void BeginCopy(const WalEnd& end);
   void EndSegment();
+  void NameFirstCopy(const Lineage& presumed);
   void OnDamage();
   void PassOverUnreliedOn();
 
   EventLog& log_;
-  uint64_t segment_ = 0;  // that is being read
+  std::set<std::string> applications_;
+  std::vector<uint64_t> damaged_segments_;
+  uint64_t segment_ = 0;              // that is being read
+  bool has_header_ = false;           // of that one
+  std::optional<Salvage> salvage_;    // likewise
+  replication::WalName behind_flaw_;  // what the batches there say of it
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;
   std::vector<Found> earlier_;  // each followed by a gap

@@ -43,7 +43,8 @@ struct Replica {
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
-  bool whole = false;  // it has had the end of a snapshot
+  bool whole = false;        // it has had the end of a snapshot
+  bool is_salvaged = false;  // It is what a WAL had behind a flaw, and that WAL has lost something.
   // Of the log that its last fact came from.
   Lineage lineage;
   Epoch epoch;

@@ -29,6 +29,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
     order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
                             ended.provisional, ended.no_successor});
     order.copies.back().is_partial = !copy->whole;
+    order.copies.back().is_salvaged = copy->is_salvaged;
     consignment.bytes += order.copies.back().bytes();
   }
   coordinator_.Hand(std::move(order));

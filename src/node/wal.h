@@ -138,6 +138,7 @@ class Wal {
   Phase phase_ = Phase::kFilling;
   uint64_t sole_ = 0;
   bool comparable_ = false;
+  Signposts signposts_{log_.replica()};
   std::optional<Follower> follower_;
   std::deque<Pending> pending_;
   std::deque<Queued> queued_;  // the last of those

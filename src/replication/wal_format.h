@@ -63,6 +63,10 @@ struct WalBatch {
   bool relied_on = false;   // Output may have relied on this batch, even if no snapshot before it is whole.
   MatesReach mate;
 
+  // For a reader that has lost the header, or other batches: see node/signposts.h. Version 2.0.0 has neither.
+  Lineage lineage;
+  ByteView signposts;
+
   bool has_stamp() const { return epoch != Epoch{}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.position, self.durable, self.facts);
@@ -70,7 +74,8 @@ struct WalBatch {
   }
   static void FieldsAfterFacts(auto& self, auto&& visit) {
     visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole),
-          Appended(self.comparable), Appended(self.relied_on), Appended(self.mate));
+          Appended(self.comparable), Appended(self.relied_on), Appended(self.mate), Appended(self.lineage),
+          Appended(self.signposts));
   }
 };
 

@@ -30,7 +30,7 @@ Status StatusOf(const Index& index, State state) {
           .state = state,
           .exact = !index.is_damaged() && index.head->summary.exact,
           .provisional = index.label.provisional,
-          .damaged = index.is_damaged(),
+          .damaged = index.shows_loss(),
           .unreleased = index.Unreleased(),
           .file_size = index.file_size,
           .wal_synced = index.label.wal_synced};

@@ -9,7 +9,7 @@ constexpr int kInspectionsWithoutPiece = 5;
 void CutHead(const Index& index, exchange::Piece& piece) {
   piece.cursor = index.cursor;
   if (!index.head) return;
-  piece.head = {index.head->summary, index.head->branch, {}, index.head->is_partial};
+  piece.head = {index.head->summary, index.head->branch, {}, index.head->is_partial, index.head->is_salvaged};
   uint32_t next = piece.answers.release_piece;
   for (size_t size = 0; next < index.head->releases.size() && size < kPieceSize; ++next)
     size += piece.head->releases.emplace_back(index.head->releases[next]).bytes();

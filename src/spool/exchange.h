@@ -55,6 +55,7 @@ struct Message {
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
+    if (self.piece && self.piece->head) visit(Appended(self.piece->head->is_salvaged));
   }
 };
 

@@ -35,6 +35,7 @@ Extract::Extract(Copy copy, const std::string& application)
            .branch = copy_.associations->first_since_wal().value};
   for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
   head_.is_partial = copy_.is_partial;
+  head_.is_salvaged = copy_.is_salvaged;
   CutTable();
   TakeDeliveries(mailbox);
   for (const AssociationId id : mailbox.checkpoints().ids()) remnants_[id].checkpoint = mailbox.checkpoints().Of(id);
@@ -69,6 +70,9 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
               {received.tsns, &received.message, number <= position.offered});
         },
         [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
+        [&](const mailbox::Up& up) {
+          if (copy_.is_salvaged) remnants_[up.info.id].info = up.info;
+        },
         [&](const mailbox::Down& down) { remnants_[down.info.id].info = down.info; }, [](const auto&) {}});
   };
   // Only a successor could lack one of its commits.

@@ -22,6 +22,7 @@ struct Copy {
   bool no_successor = false;  // Nobody went on from it. That holds for an exact one, and for the last primary's WAL.
   WalReach wal_synced;        // as its primary last said. No copy that stems from less of that WAL replaces it.
   bool is_partial = false;
+  bool is_salvaged = false;  // as in Head
 
   size_t bytes() const {
     return associations->inbound_bytes() + associations->outbound_bytes() + mailboxes->table_bytes();
@@ -38,7 +39,9 @@ class Extract {
   static std::vector<std::string> ApplicationsOf(const Copy& copy);
 
   const Head& head() const { return head_; }
-  bool empty() const { return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty(); }
+  bool empty() const {
+    return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty() && !head_.is_salvaged;
+  }
   uint32_t blocks() const { return static_cast<uint32_t>(slices_.size()); }
   mailbox::SpoolBlock Block(uint32_t number) const;
 

@@ -73,7 +73,7 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   } else {
     Head& head = std::get<Head>(frame.content);
     decoder(head.summary, Appended(frame.label.wal_synced), Appended(head.branch), Appended(head.releases),
-            Appended(frame.release_pieces), Appended(head.is_partial));
+            Appended(frame.release_pieces), Appended(head.is_partial), Appended(head.is_salvaged));
   }
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
@@ -151,7 +151,7 @@ void AppendFrame(Bytes& out, const Label& label, const Head& head) {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
     AppendChecked(out, label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch, some, pieces,
-                  head.is_partial);
+                  head.is_partial, head.is_salvaged);
   } while (next != head.releases.end());
 }
 

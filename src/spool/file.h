@@ -48,7 +48,8 @@ struct Head {
   uint64_t branch = 0;
   // What the application had released, in that lineage, of earlier lineages' spools.
   std::vector<mailbox::ReleasedNames> releases;
-  bool is_partial = false;  // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
+  bool is_partial = false;   // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
+  bool is_salvaged = false;  // It stems from a WAL that has lost something. Whatever carries a head appends this.
 
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
 };
@@ -95,6 +96,8 @@ struct Index {
   uint64_t file_size = 0;
 
   bool is_damaged() const { return !head || blocks.size() < label.blocks; }
+  // The application must be told that something is missing, here or in the WAL that it stems from.
+  bool shows_loss() const { return is_damaged() || head->is_salvaged; }
   // It has only the fragments of a spool that has been released. They wait for a copy with the rest of their messages.
   bool is_leftover() const { return label.epoch == Epoch{} && !label.application.empty(); }
   // Version 1 recorded so that it had been released to its end.

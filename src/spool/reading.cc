@@ -15,7 +15,8 @@ const Head& HeadOf(const Spool& spool) {
 
 auto Recency(const Spool* spool) {
   const mailbox::SpoolSummary& summary = HeadOf(*spool).summary;
-  return std::tuple(spool->index.label.epoch, summary.last_request, summary.last, summary.committed, summary.exact);
+  return std::tuple(spool->index.label.epoch, summary.last_request, !HeadOf(*spool).is_salvaged, summary.last,
+                    summary.committed, summary.exact);
 }
 
 // The copies of the earliest branch whose checkpoints are yet to be given. `spools` have the latest first.
@@ -92,6 +93,7 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
     const bool is_skipped = opened_.summary.exact && spool != spools.front();
     (is_skipped ? skipped_ : sources_).push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
     if (is_skipped) continue;
+    opened_.damaged |= spool->index.shows_loss();
     if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
     const mailbox::SpoolCount count = spool->index.Unreleased();
     opened_.unreleased.messages += count.messages;
@@ -225,7 +227,7 @@ bool Reading::Conclude(frame::SpoolBlocks& out) const {
 bool Reading::IsDamaged() const {
   return std::ranges::any_of(sources_, [&](const Source& source) {
     const Spool* const spool = collection_.Find(source.id);
-    return spool != nullptr && spool->index.is_damaged();
+    return spool != nullptr && spool->index.shows_loss();
   });
 }
 

@@ -14,7 +14,7 @@ std::optional<exchange::Message> DecodeMessage(ByteView bytes) {
 
 // It was written only to pass releases on.
 bool IsSilent(const Index& index) {
-  return index.label.blocks == 0 && index.head && index.head->summary.checkpoint.empty();
+  return index.label.blocks == 0 && !index.shows_loss() && index.head->summary.checkpoint.empty();
 }
 
 // A spare's provisional spool would otherwise stay until its lineage ends, and then repeat what was consumed long ago.

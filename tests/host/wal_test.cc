@@ -1,5 +1,6 @@
 #include "host/wal/wal.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -25,6 +26,19 @@ extern "C" int fdatasync(int file) {
     return -1;
   }
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+// Runs before each read. The read fails if this returns false.
+static std::atomic<bool (*)(int file, size_t size)> on_read = nullptr;
+
+extern "C" ssize_t ReadOrFail(int file, void* bytes, size_t size) asm("read");
+ssize_t ReadOrFail(int file, void* bytes, size_t size) {
+  if (const auto hook = on_read.load(); hook && !hook(file, size)) {
+    errno = EIO;
+    return -1;
+  }
+  static const auto next = reinterpret_cast<ssize_t (*)(int, void*, size_t)>(dlsym(RTLD_NEXT, "read"));
+  return next(file, bytes, size);
 }
 
 static std::atomic<bool> disk_is_full = false;
@@ -77,7 +91,10 @@ std::string Noise(size_t size, unsigned seed) {
 
 class WalTest : public testing::Test {
  protected:
-  ~WalTest() override { on_sync = nullptr; }
+  ~WalTest() override {
+    on_sync = nullptr;
+    on_read = nullptr;
+  }
 
   // As a process would: recovers, works, and exits. Returns what it recovered, without the zeros that may follow.
   Contents Live(const std::function<void(Wal&)>& work = [](Wal&) {}) {
@@ -274,6 +291,58 @@ TEST_F(WalTest, SegmentWhoseSyncFailsInARecoveryIsReadAndCannotBeResumed) {
   Live([](Wal& wal) { wal.Append(2, AsAppend("b"), 1); });
   on_sync = [](int) { return false; };
   EXPECT_EQ(Live(), (Contents{{1, "unreadable a"}, {2, "unreadable b"}}));
+}
+
+TEST_F(WalTest, ReadThatFailsAFewTimesIsTriedAgain) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  static int failures;
+  failures = 3;
+  on_read = [](int, size_t) { return failures-- <= 0; };
+  EXPECT_EQ(Live(), (Contents{{1, "a"}}));
+  EXPECT_LT(failures, 0);
+}
+
+TEST_F(WalTest, BlockThatCannotBeReadHidesNothingBehindIt) {
+  std::string bytes = Noise(20'000, 1);
+  Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes), 1); });
+  on_read = [](int file, size_t size) {
+    const auto at = static_cast<size_t>(lseek(file, 0, SEEK_CUR));
+    return at + size <= 4 * kKiB || at >= 8 * kKiB;
+  };
+  bytes.replace(8 * 492, 8 * 492, 8 * 492, '\0');
+  EXPECT_TRUE(Live() == (Contents{{1, "unreadable " + bytes}}));
+}
+
+TEST_F(WalTest, ProcessThatIsShortOfDescriptorsTakesNoFileForDamaged) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  const std::filesystem::path path = FileOf(1);
+  rlimit usual;
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none = {0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const absl::Status read = ReadFromDisk(path, [](ByteView) {});
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(absl::IsFailedPrecondition(read)) << read;
+}
+
+TEST_F(WalTest, ShortFirstFileThatHasLostEveryStampHidesNoLaterOne) {
+  WalFile first = *WalFile::Create(folder_.path(), {1, 0}), second = *WalFile::Create(folder_.path(), {1, 3});
+  ASSERT_TRUE(first.Append(AsBytes("one")).ok() && first.Sync().ok());
+  ASSERT_TRUE(second.Append(AsBytes("two")).ok() && second.Sync().ok());
+  std::ofstream(first.path()) << std::string(4 * kKiB, '\0');
+  EXPECT_EQ(Live(), (Contents{{1, "unreadable two"}}));
+}
+
+TEST_F(WalTest, DamagedSegmentOutlastsItsRemoval) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  const std::filesystem::path path = FileOf(1);
+  const std::string bytes = Load(path);
+  Live([](Wal& wal) {
+    wal.Preserve(1);
+    wal.Remove(0, 2);
+  });
+  EXPECT_EQ(Live(), Contents{});
+  EXPECT_TRUE(Load(folder_.path() / kDamagedWalFolder / path.filename()) == bytes);
 }
 
 TEST_F(WalTest, FileThatCannotTellItsPlaceLeavesTheWalInDoubt) {

@@ -85,6 +85,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) override;
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
   void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
+  void PreserveWal(uint64_t segment) override { wal_.Preserve(segment); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
     wal_.Restock(node_.stopping());

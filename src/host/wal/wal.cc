@@ -1,6 +1,9 @@
 #include "host/wal/wal.h"
 
+#include <sys/stat.h>
+
 #include "host/system/durable_file.h"
+#include "host/system/errors.h"
 #include "host/wal/plain_segment.h"
 
 namespace hitless::host {
@@ -143,6 +146,11 @@ void Wal::Perform(const Removing& removing) {
   }
 }
 
+void Wal::Perform(Preserving preserving) {
+  if (const auto found = segments_.find(preserving.segment); found != segments_.end())
+    found->second.is_preserved = true;
+}
+
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
@@ -163,10 +171,20 @@ void Wal::AsKeeper(const Removal& removal) {
   stock_.Trim();
   for (const auto& [offset, path] : files.chain) {
     if (offset == 0 && path != RevokedPath(path) && !Check(RemoveFile(RevokedPath(path)))) return;
-    if (!Check(files.plain || files.suspect ? RemoveFile(path) : stock_.Recycle(path))) return;
+    const bool is_reusable = !files.plain && !files.suspect;
+    if (!Check(files.is_preserved ? SetAside(path) : is_reusable ? stock_.Recycle(path) : RemoveFile(path))) return;
     if (offset == 0 && files.chain.size() > 1 && !Check(stock_.Settle())) return;
   }
   stock_.Settle().IgnoreError();
+}
+
+// It keeps its name, without which its stamps mean nothing.
+absl::Status Wal::SetAside(const std::filesystem::path& path) {
+  const std::filesystem::path kept = folder_ / kDamagedWalFolder / path.filename();
+  mkdir(kept.parent_path().c_str(), 0700);
+  if (rename(path.c_str(), kept.c_str()) != 0) return SystemError("move " + path.string());
+  log_.Write(Severity::kWarning, "wal_kept", "A file of a damaged segment is kept as " + kept.string() + ".");
+  return SyncFolder(kept.parent_path());
 }
 
 void Wal::AsKeeper(const FailedRemoval& failed) { Check(failed.why); }

@@ -38,6 +38,7 @@ class Wal {
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
+  void Preserve(uint64_t segment) { writer_.Push(Preserving{segment}); }
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
  private:
@@ -53,7 +54,10 @@ class Wal {
   struct SyncingRemovals {
     uint64_t ticket;
   };
-  using Operation = std::variant<Appending, Removing, SyncingRemovals>;
+  struct Preserving {
+    uint64_t segment;
+  };
+  using Operation = std::variant<Appending, Removing, Preserving, SyncingRemovals>;
 
   struct Removal {
     SegmentFiles files;
@@ -69,6 +73,7 @@ class Wal {
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
+  void Perform(Preserving preserving);
   void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
   absl::Status AdoptPlainSegments();
   absl::Status Write(const replication::WalAppend& append);
@@ -78,6 +83,7 @@ class Wal {
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
+  absl::Status SetAside(const std::filesystem::path& path);
   void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking restocking);

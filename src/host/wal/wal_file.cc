@@ -3,8 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <bit>
+#include <thread>
 
 #include "base/codec.h"
 #include "host/system/durable_file.h"
@@ -45,14 +47,55 @@ bool BearsStamp(ByteView sector, ByteView stamp) {
 
 absl::Status Lost(const std::string& doing) { return absl::DataLossError(SystemError(doing).message()); }
 
+// Repeats the calls on one file that fail. It waits for about a second in all, so a dead disk holds up a start for long
+// only if it has many files.
+class Retries {
+ public:
+  auto Of(auto&& call) {
+    auto result = call();
+    if (result < 0) result = call();
+    for (; result < 0 && errno != ENOENT && errno != EACCES && pause_ < 1s; result = call())
+      std::this_thread::sleep_for(std::exchange(pause_, 2 * pause_));
+    return result;
+  }
+
+ private:
+  Duration pause_ = 1ms;
+};
+
+// An error that is not the disk's says nothing of the file, so no recovery may go on without it.
 absl::StatusOr<FileDescriptor> OpenToRead(const std::filesystem::path& path) {
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  FileDescriptor file(Retries().Of([&] { return open(path.c_str(), O_RDONLY | O_CLOEXEC); }));
   if (file.valid()) return file;
-  const bool forbidden = errno == EACCES || errno == EPERM;
+  const int error = errno;
   const absl::Status lost = Lost("read " + path.string());
-  if (!forbidden) return lost;
+  if (error == EIO || error == EUCLEAN || error == EBADMSG || error == ENOENT) return lost;
+  const char* const advice =
+      error == EACCES || error == EPERM ? "give it to the gateway's user" : "it is not passed over";
   return absl::FailedPreconditionError(
-      fmt::format("{}. It may hold messages, so give it to the gateway's user", std::string(lost.message())));
+      fmt::format("{}. It may hold messages, so {}", std::string(lost.message()), advice));
+}
+
+// Fills `bytes` from that offset on, with zeros for each block that the disk will not give up. Returns the last error.
+int ReadAround(int file, size_t offset, std::span<uint8_t> bytes, Retries& retries) {
+  int error = 0;
+  for (size_t done = 0; done < bytes.size();) {
+    const size_t wanted = std::min(bytes.size() - done, error != 0 ? kBlockSize - done % kBlockSize : SIZE_MAX);
+    size_t size = std::min(wanted, kBlockSize - done % kBlockSize);
+    const auto read_some = [&](size_t count) {
+      return lseek(file, static_cast<off_t>(offset + done), SEEK_SET) < 0 ? -1 : read(file, &bytes[done], count);
+    };
+    ssize_t result = read_some(wanted);
+    if (result < 0) result = retries.Of([&] { return read_some(size); });
+    if (result > 0) {
+      size = static_cast<size_t>(result);
+    } else {
+      error = result < 0 ? errno : ENODATA;
+      std::ranges::fill(bytes.subspan(done, size), 0);
+    }
+    done += size;
+  }
+  return error;
 }
 
 }  // namespace
@@ -77,14 +120,19 @@ std::filesystem::path RevokedPath(std::filesystem::path path) { return path.repl
 absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take) {
   const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
   if (!file.ok()) return file.status();
-  absl::Status synced = fdatasync(file->get()) == 0 ? absl::OkStatus() : Lost("sync " + path.string());
-  if (synced.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-  Bytes buffer(kMiB);
-  while (const ssize_t size = read(file->get(), buffer.data(), buffer.size())) {
-    if (size < 0) return Lost("read " + path.string());
-    take(ByteView(buffer).first(static_cast<size_t>(size)));
+  absl::Status status = fdatasync(file->get()) == 0 ? absl::OkStatus() : Lost("sync " + path.string());
+  if (status.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  Retries retries;
+  struct stat facts {};
+  if (retries.Of([&] { return fstat(file->get(), &facts); }) < 0) return Lost("read " + path.string());
+  Bytes piece;
+  for (size_t offset = 0, size = static_cast<size_t>(facts.st_size); offset < size; offset += piece.size()) {
+    piece.resize(std::min(kMiB, size - offset));
+    errno = ReadAround(file->get(), offset, piece, retries);
+    if (errno != 0) status.Update(Lost("read " + path.string()));
+    take(piece);
   }
-  return synced;
+  return status;
 }
 
 // Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
@@ -92,9 +140,10 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
   const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
   if (!file.ok()) return file.status();
   absl::Status unread;
+  Retries retries;
   for (size_t at = 0; at < WalFile::kSize; at = std::max(2 * at, kSectorSize)) {
     Bytes found(kStampSize);
-    if (pread(file->get(), found.data(), kStampSize, static_cast<off_t>(at)) < 0)
+    if (retries.Of([&] { return pread(file->get(), found.data(), kStampSize, static_cast<off_t>(at)); }) < 0)
       unread = Lost("read " + path.string());
     PlaceInWal place;
     Decoder{found}(place.segment, place.offset);
@@ -127,6 +176,8 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
   if (!status.ok() || !size || left == 0) return status;
   return absl::DataLossError(fmt::format("segment {} lacks {} bytes after {}", place.segment, left, path.string()));
 }
+
+size_t WalFile::SizeFor(uint64_t bytes) { return (bytes + kBytesPerBlock - 1) / kBytesPerBlock * kBlockSize; }
 
 absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, PlaceInWal place) {
   const std::filesystem::path path = NewWalFilePath(folder);

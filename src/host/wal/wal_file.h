@@ -33,9 +33,9 @@ bool IsWalFile(const std::filesystem::path& path);
 // What the first file of a segment is called once that has been revoked.
 std::filesystem::path RevokedPath(std::filesystem::path path);
 
-// Syncs the file, and then hands over what the disk itself holds of it. The error is FailedPrecondition if this user
-// may not open it. It is DataLoss if some of it was not read, or may not be on the disk: all that can be read is handed
-// over even then.
+// Syncs the file, and then hands over what the disk itself holds of it. A call that fails is tried again. The error is
+// FailedPrecondition if this process cannot open it, through no fault of the disk. It is DataLoss if some of it was not
+// read, or may not be on the disk: all that can be read is handed over even then, with zeros for the rest.
 absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take);
 
 // Nothing, if the file has not been written under its present name. The errors are those of ReadFromDisk().
@@ -50,6 +50,8 @@ class WalFile {
  public:
   static constexpr size_t kSize = 4 * kMiB;
 
+  // Of one that has grown to hold so many bytes of the stream.
+  static size_t SizeFor(uint64_t bytes);
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
   // One of kSize, whose name is durable and has not been used.

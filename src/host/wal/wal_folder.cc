@@ -35,6 +35,22 @@ absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
+// A segment's first file may be so short that one bad block takes all its stamps. The segment would then pass for one
+// whose removal was cut short. But a removal leaves no short file behind, so its size tells it.
+void FindFirstFile(WalFolder& found, SegmentFiles& files) {
+  const size_t size = WalFile::SizeFor(files.chain.begin()->first);
+  if (size == 0 || size >= WalFile::kSize) return;
+  std::vector<std::filesystem::path> nameless = found.unused;
+  for (const auto& [path, failure] : found.unreadable) nameless.push_back(path);
+  for (const std::filesystem::path& path : nameless) {
+    if (std::error_code gone; std::filesystem::file_size(path, gone) != size) continue;
+    files.chain[0] = path;
+    std::erase(found.unused, path);
+    found.unreadable.erase(path);
+    return;
+  }
+}
+
 }  // namespace
 
 bool SegmentFiles::IsRevoked() const {
@@ -64,6 +80,7 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
     if (absl::Status added = AddFile(found, entry->path()); !added.ok()) return added;
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
+  for (auto& [segment, files] : found.segments) FindFirstFile(found, files);
   for (const uint64_t number : *plain) {
     const uint64_t segment = found.segments.empty() ? number : std::max(number, found.segments.rbegin()->first + 1);
     found.segments[segment] = {.chain = {{0, PlainSegmentPath(folder, number)}}, .plain = number};

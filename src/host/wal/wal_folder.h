@@ -8,6 +8,8 @@
 
 namespace hitless::host {
 
+inline constexpr std::string_view kDamagedWalFolder = "damaged-wal";
+
 // The files of one segment.
 struct SegmentFiles {
   // By the offset at which each begins. A segment exists for as long as the file at offset 0 does, so that one step
@@ -15,6 +17,7 @@ struct SegmentFiles {
   std::map<uint64_t, std::filesystem::path> chain;
   std::optional<uint64_t> plain;  // If its one file is of version 1.0.0, the number that this gave it.
   bool suspect = false;           // the disk has failed on one of its files, so none is used again
+  bool is_preserved = false;      // Its removal moves its files to the folder kDamagedWalFolder.
 
   bool IsRevoked() const;
   // The errors are those of ReadFromDisk().

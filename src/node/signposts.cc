@@ -1,0 +1,73 @@
+#include "node/signposts.h"
+
+namespace hitless::node {
+namespace {
+
+constexpr size_t kWidestBadBlock = 4 * kKiB;
+constexpr size_t kWalBytesPerByteOfStandings = 32;
+
+// A mailbox that is still being restated may lack what has been set aside.
+mailbox::DeliveryNumber ConsumedThrough(const mailbox::Mailbox& mailbox) {
+  if (mailbox.lacks_deliveries()) return {};
+  const std::optional<mailbox::DeliveryNumber> oldest = mailbox.aside().FirstFrom({});
+  return oldest ? mailbox::DeliveryNumber{oldest->value - 1} : mailbox.position().committed;
+}
+
+}  // namespace
+
+void Signposts::BeginSegment() {
+  first_unseen_ = replica_.associations.next_id();
+  handshakes_.clear();
+  new_names_.clear();
+  repeated_.clear();
+  standings_due_at_ = 0;
+}
+
+void Signposts::OnRestated(const sctp::Fact& fact) {
+  if (const auto* const restated = std::get_if<sctp::ImageRestated>(&fact)) Name(restated->image.control.id);
+}
+
+void Signposts::OnRestated(const mailbox::Fact& fact) {
+  if (const auto* const down = std::get_if<mailbox::Restated<mailbox::Down>>(&fact))
+    AppendRecord(new_names_, AssociationNamed{down->application, down->content.info});
+}
+
+void Signposts::Name(AssociationId id) {
+  const sctp::Tcb* const tcb = replica_.associations.table().Find(id);
+  if (tcb == nullptr) return;
+  if (!tcb->is_up()) return handshakes_.push_back(id);
+  AppendRecord(new_names_, AssociationNamed{tcb->application, replica_.associations.InfoOf(id)});
+}
+
+void Signposts::NameNewAssociations() {
+  const sctp::Store& store = replica_.associations;
+  if (std::exchange(associations_up_, store.associations()) != store.associations()) {
+    for (const AssociationId id : std::exchange(handshakes_, {})) Name(id);
+  }
+  if (first_unseen_ == store.next_id()) return;
+  const AssociationId seen{std::max<uint64_t>(std::exchange(first_unseen_, store.next_id()).value, 1) - 1};
+  for (const sctp::Tcb* tcb = store.table().After(seen); tcb != nullptr; tcb = store.table().After(tcb->id))
+    Name(tcb->id);
+}
+
+void Signposts::AddStandings(size_t offset) {
+  if (offset < standings_due_at_) return;
+  for (const auto& [application, mailbox] : replica_.mailboxes.mailboxes())
+    AppendRecord(encoded_, MailboxStanding{application, ConsumedThrough(mailbox), mailbox.position().last});
+  standings_due_at_ = offset + kWalBytesPerByteOfStandings * encoded_.size();
+}
+
+ByteView Signposts::OfBatch(size_t offset, size_t facts) {
+  encoded_.clear();
+  AddStandings(offset + facts);
+  // Only now is it known where the batch with the latest facts has ended.
+  if (!repeated_.empty() && repeated_.back().until_offset == 0)
+    repeated_.back().until_offset = offset + kWidestBadBlock;
+  for (const Names& names : repeated_) Append(encoded_, names.records);
+  while (!repeated_.empty() && repeated_.front().until_offset <= offset) repeated_.pop_front();
+  NameNewAssociations();
+  if (!new_names_.empty()) repeated_.push_back({std::exchange(new_names_, {})});
+  return encoded_;
+}
+
+}  // namespace hitless::node

@@ -19,6 +19,7 @@ void Follower::BeginSnapshot(std::unique_ptr<Holdings> holdings) {
   holdings_ = std::move(holdings);
   const bool first = snapshot_end_ == replication::Position{};
   if (first) lacks_ = Log::kInherited;
+  restated_in_all_ = 0;
   snapshot_.emplace(*this, log_.replica());
 }
 
@@ -50,6 +51,7 @@ void Follower::Restate(const auto& fact) {
   const size_t before = feed_.open().size();
   AppendRecord(feed_.open(), fact);
   restated_ += feed_.open().size() - before;
+  restated_in_all_ += feed_.open().size() - before;
 }
 
 void Follower::Record(const sctp::Fact& fact) {

@@ -54,6 +54,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
+  size_t restated_in_all() const { return restated_in_all_; }  // in bytes, by the latest snapshot
   bool wants_turn() const {
     return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
   }
@@ -94,7 +95,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   std::optional<Snapshot> snapshot_;
   std::optional<AwakeTime> paused_until_;
   replication::Position snapshot_end_;
-  size_t restated_ = 0;                         // bytes, in this turn
+  size_t restated_ = 0;  // bytes, in this turn
+  size_t restated_in_all_ = 0;
   std::optional<replication::LogIndex> lacks_;  // the first index that this turn's batch brings
 };
 

@@ -56,7 +56,13 @@ link::OnDisk LocalLog::Report() const {
           .is_sound = wal_ && wal_->is_whole() && wal_->keeps_up(),
           .always = context_.config.pair.wal_always,
           .released = log_.released(),
-          .needs_witness = needs_witness_};
+          .needs_witness = needs_witness_,
+          .wal_room = context_.wal_room};
+}
+
+size_t LocalLog::room() const {
+  if (context_.config.pair.wal_optional || (!wal_ && !context_.config.pair.wal_always)) return SIZE_MAX;
+  return std::max(context_.wal_room, mates_disk_.is_sound && context_.mate.alive() ? mates_disk_.wal_room : 0);
 }
 
 std::optional<pair::LogStamp> LocalLog::stamp() const {

@@ -11,7 +11,7 @@ Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       replica_(std::make_unique<Replica>()),
       local_(std::make_unique<LocalLog>(context_, *replica_)),
-      work_(Joining{.recovery = std::make_unique<Recovery>(environment)}),
+      work_(Joining{.recovery = std::make_unique<Recovery>(environment, context_.config.sctp.Applications())}),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
               context_.config.pair.ping_interval(), context_.config.pair_name) {}
 
@@ -28,7 +28,14 @@ void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadab
 
 // A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
 void Node::FinishRecovery(Joining& joining) {
-  std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
+  const std::unique_ptr<Recovery> recovery = std::move(joining.recovery);
+  if (!context_.config.pair.wal_optional) recovery->HoldAgainst(context_.revealed.note());
+  // No other machine has a copy of a single gateway's lineage, so any name will do for it.
+  Lineage presumed = context_.revealed.note().lineage;
+  if (presumed == Lineage{} && context_.config.pair.single)
+    presumed = {static_cast<uint32_t>(context_.membership.self().incarnation.value), Epoch{1}};
+  std::vector<Recovery::Found> found = recovery->Finish(presumed);
+  for (const uint64_t segment : recovery->damaged_segments()) context_.environment.PreserveWal(segment);
   if (found.empty()) return;
   pair::Remains remains = found.back().remains;
   if (!context_.succeeds_version_one) remains.of_version_one.reset();  // It may be a backup.
@@ -36,9 +43,15 @@ void Node::FinishRecovery(Joining& joining) {
   while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
 
   std::vector<Spooler::Ended> ended;
-  for (auto one = found.begin(); one != current; ++one) ended.push_back({std::move(one->replica)});
+  for (auto one = found.begin(); one != current; ++one) {
+    ended.push_back({std::move(one->replica)});
+    for (std::unique_ptr<Replica>& copy : one->salvaged) ended.push_back({std::move(copy)});
+  }
   if (!ended.empty()) spooler_.Keep(std::move(ended), found.back().first_segment, Spooler::Source::kWal);
-  for (; current != found.end(); ++current) kept_.Keep(ReplaceCopy(std::move(current->replica)));
+  for (; current != found.end(); ++current) {
+    kept_.Keep(ReplaceCopy(std::move(current->replica)));
+    for (std::unique_ptr<Replica>& copy : current->salvaged) kept_.Keep(std::move(copy));
+  }
   local_ = std::make_unique<LocalLog>(context_, *replica_, found.back().end);
   context_.mate_reached = remains.sharing.value_or(pair::Sharing{}).mate_reached;
   context_.membership.Inherit(remains, context_.revealed.note());
@@ -165,7 +178,16 @@ void Node::Ask(ConnectionId connection, const std::string& application, const ma
 // Copies that the spool still has in memory count against the limit. Some is always left, so that peers can connect.
 void Node::ShareReceiveMemory() {
   const size_t most_for_spools = receive_memory_ - receive_memory_ / 8;
-  context_.config.sctp.receive_memory = receive_memory_ - std::min(spooler_.bytes_in_memory(), most_for_spools);
+  context_.config.sctp.receive_memory =
+      std::min(disk_budget_.receive_memory(), receive_memory_ - std::min(spooler_.bytes_in_memory(), most_for_spools));
+}
+
+void Node::FollowDiskRoom() {
+  const size_t before = disk_budget_.receive_memory();
+  if (!disk_budget_.Follow(local_->room())) return;
+  disk_budget_.LimitGrants(context_.config.sctp);
+  ShareReceiveMemory();
+  if (primary() && disk_budget_.receive_memory() != before) primary()->engine().Reconfigure(context_.watch.now());
 }
 
 // A snapshot leaves out what has been committed, though the primary's WAL may yet lose that commit. So a new copy
@@ -190,6 +212,7 @@ Instant Node::Turn(Instant now) {
   if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
   if (standby() && kept_.empty() && standby()->disk().PollWalNeedless()) EraseWal();
 
+  FollowDiskRoom();
   context_.load.OnDeliveriesWait(server_.DeliveriesWait());
   context_.load.OnApplicationsWait(server_.unfinished_for());
   context_.load.OnMessages(context_.counters.sctp.messages_received, context_.counters.mailbox.sends);
@@ -358,6 +381,8 @@ void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) 
   config.clock_origin = context_.config.sctp.clock_origin;
   context_.config.sctp = std::move(config);
   receive_memory_ = context_.config.sctp.receive_memory;
+  disk_budget_.Configure(context_.config.sctp);
+  disk_budget_.LimitGrants(context_.config.sctp);
   ShareReceiveMemory();
   if (primary()) primary()->engine().Reconfigure(now);
 }

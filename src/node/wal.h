@@ -127,10 +127,13 @@ class Wal {
   bool IsQuickerToBeginAnew() const;
   size_t window() const { return context_.config.wal_window; }
   bool IsOvertaken() const { return relief_.on_mates_disk > held_; }
-  bool HasRoomForSnapshot() const { return context_.disk_room / 2 >= follower_->snapshot_size() + kMiB; }
+  size_t snapshot_size() const { return follower_->snapshot_size() + underestimate_; }
+  bool FitsSnapshot(size_t room) const { return room / 2 >= snapshot_size() + kMiB; }
+  bool HasRoomForSnapshot() const { return FitsSnapshot(context_.disk_room); }
   void RemoveReplacedSegments();
   void WatchSize();
   bool WorthCompacting() const;
+  bool IsLastChanceToCompact() const;
 
   Context& context_;
   Log& log_;
@@ -163,6 +166,8 @@ class Wal {
   replication::Position segment_after_;
   replication::LogIndex segment_began_at_;
   AwakeTime segment_opened_at_;
+  size_t estimate_ = 0;        // of its snapshot
+  size_t underestimate_ = 0;   // of the last snapshot: checkpoints, releases and the streams of large images
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   std::optional<Replacement> replacement_;
 

@@ -86,6 +86,7 @@ absl::Status Gateway::Start() {
   absl::Status status = wal_.Recover(
       [this](SegmentNumbers numbers, ByteView piece) { node_.Recover(numbers.segment, piece, numbers.written_as); },
       [this] { node_.OnSegmentUnreadable(); }, [this] { node_.OnSegmentRevoked(); });
+  node_.OnDiskMeasured(FreeRoom(state_dir_, wal_.reserve()), WalRoom(state_dir_));
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   if (status.ok()) status = connections_.acceptor().Start(config_);
   if (status.ok()) MarkAsOfThisVersion(config_.application_socket());
@@ -262,13 +263,24 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
 }
 
 void Gateway::AppendWal(uint64_t segment, replication::WalAppend append, uint64_t ticket) {
+  // If other files fill the disk, the windows must close before the stock of files is used up.
+  if ((wal_bytes_unmeasured_ += append.size()) >= WalFile::kSize) {
+    wal_bytes_unmeasured_ = 0;
+    disk_trials_.Push(0);
+  }
   wal_.Append(segment, std::move(append), ticket);
+}
+
+void Gateway::MeasureDisk() {
+  loop_.Post([this, free = FreeRoom(state_dir_, wal_.reserve()), room = WalRoom(state_dir_)] {
+    node_.OnDiskMeasured(free, room);
+  });
 }
 
 void Gateway::RunDiskTrial(size_t room) {
   const absl::Status result = host::TryDisk(state_dir_, room);
-  loop_.Post([this, result, free = FreeRoom(state_dir_, wal_.reserve())] {
-    node_.OnDiskMeasured(free);
+  MeasureDisk();
+  loop_.Post([this, result] {
     const std::string why(result.message());
     node_.OnDiskTried(result.ok() ? std::nullopt : std::optional(why));
   });

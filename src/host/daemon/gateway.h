@@ -59,6 +59,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void OnSpoolReport(const spool::Report& report);
   void RepeatRouteTrials(Instant now);
   void RunDiskTrial(size_t room);
+  void MeasureDisk();
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return random_.Next(); }
@@ -115,7 +116,12 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Worker<std::shared_ptr<void>> disposal_;
   Wal wal_;
   RevealedNote revealed_;
-  Worker<size_t> disk_trials_{"wal-trial", [this](std::span<size_t> rooms) { RunDiskTrial(rooms.back()); }};
+  // It takes the room that a trial must find, or zero for a measurement alone.
+  Worker<size_t> disk_trials_{"wal-trial", [this](std::span<size_t> rooms) {
+                                const size_t room = std::ranges::max(rooms);
+                                room > 0 ? RunDiskTrial(room) : MeasureDisk();
+                              }};
+  size_t wal_bytes_unmeasured_ = 0;
   SpoolThread spools_;
   CourierConnections couriers_;
   PeerNetwork peers_;

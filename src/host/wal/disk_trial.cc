@@ -27,6 +27,12 @@ size_t FreeRoom(const std::filesystem::path& folder, size_t reserve) {
   return error ? SIZE_MAX : available + reserve;
 }
 
+// Stamps take 4% of it. A segment also leaves its last file part empty, and so does its successor.
+size_t WalRoom(const std::filesystem::path& folder) {
+  const size_t room = FreeRoom(folder, WalBytesIn(folder));
+  return room == SIZE_MAX ? room : room - room / 25 - std::min(room / 4, 2 * WalFile::kSize);
+}
+
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {
   if (absl::Status written = SyncOneBlock(folder / "trial"); !written.ok()) return written;
   size_t available = FreeRoom(folder);

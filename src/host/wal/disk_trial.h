@@ -12,5 +12,7 @@ absl::Status TryDisk(const std::filesystem::path& folder, size_t room);
 
 // The most, if it is not known.
 size_t FreeRoom(const std::filesystem::path& folder, size_t reserve = 0);
+// How many bytes of segments the disk can hold, with those that it has.
+size_t WalRoom(const std::filesystem::path& folder);
 
 }  // namespace hitless::host

@@ -470,7 +470,9 @@ void Gateway::TryDisk(size_t) {
   run_.After(machine_.disk.DrawLatency(), [this] {
     const auto failure = machine_.disk.full() ? std::optional("No space left on device") : std::nullopt;
     Post(Source::kDisk, [this, failure] {
-      node_->OnDiskMeasured(failure ? 0 : SIZE_MAX);
+      size_t taken = 0;
+      for (const auto& [segment, file] : machine_.disk.files()) taken += file.bytes.size();
+      node_->OnDiskMeasured(failure ? 0 : SIZE_MAX, failure ? taken : SIZE_MAX);
       node_->OnDiskTried(failure);
     });
   });

@@ -1,0 +1,87 @@
+// Disks that are smaller than the limits of memory need.
+#include "two_disks_fixture.h"
+
+namespace hitless::node {
+namespace {
+
+class SmallDisks : public WalOnDisk {
+ protected:
+  static constexpr size_t kDisk = 24 * kMiB;
+  static constexpr size_t kMessage = 8 * kKiB;
+
+  SmallDisks() {
+    pair.wal_always = true;
+    pair.wal_slack = 64 * kMiB;
+  }
+
+  void OpenAssociations() {
+    pair.Form();
+    for (pair.peer_port = 5000; pair.peer_port < 5020; ++pair.peer_port) tags_.push_back(pair.Open(Side::kA).value());
+  }
+  // Each stays within the window of its handshake. Together they offer more than the disk holds.
+  void OfferABacklog() {
+    for (tsn = 1; tsn <= 200; ++tsn, pair.RunFor(16ms)) {
+      pair.peer_port = 5000;
+      for (const uint32_t each : tags_) {
+        pair.FromPeer(Side::kA, each, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, kMessage));
+        ++pair.peer_port;
+      }
+    }
+    pair.RunFor(2s);
+  }
+  void ExpectThatItCanBeRead() {
+    const Node& node = pair.node(Side::kA);
+    EXPECT_GT(node.store().inbound_bytes(), kDisk / 10);
+    pair.Bid(Side::kA, {1}, 64 * kMiB);
+    pair.RunFor(1s);
+    ASSERT_EQ(pair.attachments, 1U);
+    for (int round = 0; round < 100; ++round, pair.RunFor(50ms))
+      pair.FromApplication(Side::kA,
+                           mailbox::frame::Consumed{node.copies().front()->mailboxes.PositionOf("echo").offered});
+    EXPECT_EQ(node.store().inbound_bytes(), 0U);
+    EXPECT_EQ(node.counters().wal_failures, 0U);
+  }
+
+ private:
+  std::vector<uint32_t> tags_;
+};
+
+TEST_F(SmallDisks, TakeNoBacklogThatCouldNotBeRead) {
+  pair.disk_size = kDisk;
+  OpenAssociations();
+  OfferABacklog();
+  ExpectThatItCanBeRead();
+}
+
+TEST_F(SmallDisks, ThatOtherFilesFillLeaveALonePrimaryRoomForAReader) {
+  OpenAssociations();
+  pair.Kill(Side::kB);
+  pair.disk_size = kDisk;  // the files that the WAL has
+  pair.RunFor(2s);
+  OfferABacklog();
+  ExpectThatItCanBeRead();
+}
+
+TEST_F(SmallDisks, CloseNoWindowWhileTheOtherHasRoom) {
+  pair.disk_size = kDisk;
+  pair.sound_disk = Side::kB;
+  OpenAssociations();
+  OfferABacklog();
+  EXPECT_GT(pair.node(Side::kA).store().inbound_bytes(), kDisk);
+}
+
+TEST_F(TwoDisks, StandbyKeepsItsWalIfNoSnapshotWouldFitInItsPlace) {
+  Receive(200);
+  pair.RunFor(1s);
+  pair.sound_disk = Side::kA;
+  pair.disk_size = 0;
+  for (const auto& [segment, bytes] : pair.wal(Side::kB)) pair.disk_size += bytes.size();
+  Receive(400);
+  pair.RunFor(10s);
+  ASSERT_NE(state(Side::kB), WalState::kComplete);
+  KillBoth();
+  EXPECT_GE(SpooledBy(Side::kB), 200U);
+}
+
+}  // namespace
+}  // namespace hitless::node

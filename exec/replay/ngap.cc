@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
 #include "replay/protocol.h"
 
 // 3GPP TS 38.413, 8.7: NG Setup, and the configuration updates that amend it. The encoding is aligned PER. An update
@@ -16,18 +20,25 @@ size_t TakeLength(ByteView message, size_t& at) {
   return length;
 }
 
-std::vector<uint32_t> ElementsOf(ByteView message) {
+// The lists of TNL associations to add, remove and update replace nothing, but change one common list. So each has that
+// list's key, and one made of its own bytes.
+std::vector<uint32_t> KeysOfUpdate(ByteView message) {
+  constexpr uint32_t kListChanges[] = {6, 7, 8, 167}, kBeyondIdentifiers = 1U << 31;
   size_t at = kNgapLengthAt;
   TakeLength(message, at);
-  const size_t count = NumberAt(message, at + 1, 2);
-  std::vector<uint32_t> identifiers;
-  for (at += 3; identifiers.size() < count && at + 4 <= message.size();) {
-    identifiers.push_back(NumberAt(message, at, 2));
-    at += 3;
+  size_t left = NumberAt(message, at + 1, 2);
+  std::vector<uint32_t> keys;
+  for (at += 3; left > 0 && at + 4 <= message.size(); --left) {
+    const size_t begin = std::exchange(at, at + 3);
     const size_t length = TakeLength(message, at);
-    at += length;
+    at = std::min(at + length, message.size());
+    if (const uint32_t identifier = NumberAt(message, begin, 2); std::ranges::count(kListChanges, identifier) == 0) {
+      keys.push_back(identifier);
+    } else {
+      keys.insert(keys.end(), {kListChanges[0], kBeyondIdentifiers | Crc32c(message.subspan(begin, at - begin))});
+    }
   }
-  return identifiers;
+  return keys;
 }
 
 }  // namespace
@@ -48,7 +59,7 @@ Move ClassifyNgap(ByteView message) {
   if (procedure != kRanConfigurationUpdate && procedure != kAmfConfigurationUpdate) return {};
   Move update{.kind = kind, .effect = Move::Effect::kSet, .procedure = procedure, .habitual = false};
   if (kind != Move::Kind::kRequest) return update;
-  update.keys = ElementsOf(message);
+  update.keys = KeysOfUpdate(message);
   return update.keys.empty() ? Move{} : update;  // One without elements changes nothing.
 }
 

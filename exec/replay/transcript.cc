@@ -67,7 +67,7 @@ void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
 bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream) {
   const Move move = Classify(protocol, payload);
   if (move.kind == Move::Kind::kOther) return false;
-  if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return false;
+  if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return ForgetOverridden(steps_, move);
   protocol_ = protocol;
   if (protocol == Protocol::kDiameter && from == Party::kProgram && move.effect == Move::Effect::kOpen)
     origin_state_ = OriginStateOf(payload);
@@ -76,7 +76,7 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
                        : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter))
                        : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
-                       : from == Party::kPeer                 ? OnAnnouncement(std::move(letter))
+                       : from == Party::kPeer                 ? OnAnnouncement(move, std::move(letter))
                        : move.state != 0                      ? OnState(move)
                                                               : OnDestinations(move);
   if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
@@ -148,11 +148,24 @@ bool Transcript::OnRejection(Party asker, const Move& move) {
 }
 
 // A program that has asked for a state may wait to be told that it is in it.
-bool Transcript::OnAnnouncement(Letter letter) {
+bool Transcript::OnAnnouncement(const Move& move, Letter letter) {
   const auto step = std::find_if(steps_.rbegin(), steps_.rend(), [](const Step& each) { return each.answered; });
-  if (step == steps_.rend() || step->asker != Party::kProgram || step->from_peer.size() > 2) return false;
+  if (step == steps_.rend() || step->asker != Party::kProgram) return false;
+  ForgetOverridden({&*step, 1}, move);
+  if (step->from_peer.size() > 2) return false;
   step->from_peer.push_back(std::move(letter));
   return true;
+}
+
+bool Transcript::ForgetOverridden(std::span<Step> steps, const Move& news) const {
+  const auto is_overridden = [&](const Letter& letter) {
+    const Move kept = Classify(protocol_, letter.payload);
+    const bool is_alike = kept.procedure == news.procedure || (kept.reassures && news.kind == Move::Kind::kDoubt);
+    return kept.kind == Move::Kind::kAnnouncement && is_alike && Overlap(kept.keys, news.keys);
+  };
+  size_t forgotten = 0;
+  for (Step& step : steps) forgotten += std::erase_if(step.from_peer, is_overridden);
+  return forgotten != 0;
 }
 
 bool Transcript::OnDestinations(const Move& move) {

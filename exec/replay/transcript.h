@@ -110,7 +110,8 @@ class Transcript {
  private:
   bool OnRequest(Party asker, const Move& move, Letter letter);
   bool OnAcceptance(Party asker, const Move& move, Letter letter);
-  bool OnAnnouncement(Letter letter);
+  bool OnAnnouncement(const Move& move, Letter letter);
+  bool ForgetOverridden(std::span<Step> steps, const Move& news) const;  // among the peer's announcements
   bool OnDestinations(const Move& move);
   bool OnState(const Move& move);
   bool OnRejection(Party asker, const Move& move);

@@ -43,6 +43,13 @@ Association* FindEarlier(const Socket& socket, const Association& association) {
   return nullptr;
 }
 
+// A Diameter node that has yet to be replayed a peer's capabilities request takes that peer for absent, and may dial
+// it. With two associations open, the election of RFC 6733, 5.6.4 could end the inherited one.
+bool WouldForceElection(const Association& attempt, const Association& inherited) {
+  return inherited.up.context == 0 && inherited.transcript.protocol() == Protocol::kDiameter &&
+         std::ranges::any_of(attempt.peers, [&](const IpAddress& ip) { return inherited.HasProven(ip); });
+}
+
 }  // namespace
 
 void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
@@ -320,6 +327,8 @@ void Lifecycle::Order(Association& connecting) {
   }
   if (!context_.ownership.is_caught_up() || std::exchange(connecting.ordered, true)) return;
   if (ClaimFor(connecting)) return;
+  const auto is_its_rival = [&](const Association* inherited) { return WouldForceElection(connecting, *inherited); };
+  if (std::ranges::any_of(context_.associations.awaited, is_its_rival)) return FailConnect(connecting, ECONNREFUSED);
   // The peer sees it, so it waits for the commit of what the program has done before.
   ++context_.commons.steps;
   context_.uplink->OrderAfterCommit([this, attempt = connecting.shared_from_this()] {

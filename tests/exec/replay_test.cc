@@ -297,6 +297,20 @@ TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
   EXPECT_TRUE(replay.done());
 }
 
+TEST_F(Succession, AspIsReplayedNoAnnouncementThatALaterOneHasOverridden) {
+  const auto about_destination = [](uint16_t code) {
+    Bytes message = M3ua(code);
+    for (const uint32_t word : {0x00120008u, 7u}) Put(message, word, 4);
+    return message;
+  };
+  Asks(kProgram, Active({1}), ActiveAck({1}));
+  for (const Bytes& news : {kAsInactive, about_destination(0x0202), kAsActive, about_destination(0x0201)})
+    Says(kPeer, news);
+  Replay replay(transcript);
+  replay.OnWritten(Active({1}));
+  EXPECT_EQ(Due(replay), (Messages{ActiveAck({1}), kAsActive}));
+}
+
 TEST_F(Succession, StateThatIsNotOnRecordIsAnnouncedAfterTheReplay) {
   const Bytes all_inactive = M3ua(0x0001, {2, 3, 4, 5, 6}, 0x00010002), second_active = M3ua(0x0001, {2}, 0x00010003);
   Asks(kPeer, kUp, kUpAck);
@@ -408,6 +422,13 @@ TEST_F(Succession, NewNgSetupErasesTheOtherSidesUpdatesToo) {
   Replay replay(transcript);
   replay.OnWritten(Ngap(0, 21));
   EXPECT_EQ(Due(replay), Messages{Ngap(1, 21, {1}, 3)});
+}
+
+TEST_F(Succession, NgapUpdatesThatChangeAListAreAllReplayedInTheirOrder) {
+  protocol = Protocol::kNgap;
+  const Bytes add_one = Ngap(0, 0, {6}, 1), add_other = Ngap(0, 0, {6}, 2), remove_one = Ngap(0, 0, {7}, 1);
+  for (const Bytes& update : {add_one, add_other, remove_one, add_one}) Asks(kPeer, update, Ngap(1, 0));
+  EXPECT_EQ(Replayed(), (Messages{add_other, remove_one, add_one}));
 }
 
 TEST_F(Succession, MessagesThatAreCutShortOrDamagedKeepItWithinItsLimit) {

@@ -90,6 +90,19 @@ while got := link.recv(200):
 """
 
 
+def test_a_diameter_successor_cannot_dial_the_peer_whose_association_it_is_about_to_be_given(run, peer, port):
+    peer.listen(port)
+    first, association = run(NEIGHBOUR % ("", 1)), peer.connect(port)
+    peer.send(association, diameter(0x80, 257, bytes(8)))
+    peer.await_messages(1)
+    first.stop()
+    second = run(NEIGHBOUR % ("say('dialled', errno.errorcode.get(sctp().connect_ex(PEER)))", 1))
+    assert second.await_saying("dialled") == ["ECONNREFUSED"]
+    peer.send(association, diameter(0x80, 280, bytes(8)))
+    peer.await_messages(2)
+    assert len(peer.of(hitless.Up)) == 1
+
+
 def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened_with(run, peer, port):
     program, association = run(NEIGHBOUR % ("", 1)), peer.connect(port)
     peer.send(association, diameter(0x80, 257, bytes(8)))

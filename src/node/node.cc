@@ -231,7 +231,7 @@ Instant Node::Turn(Instant now) {
   if (ReplacesProvisionalSpools()) spooler_.OnWholeCopy(replica_->lineage);
   if (primary()) {
     const bool has_mate = context_.mate.alive() || primary()->has_mate();
-    primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
+    FollowMatesVersion();
     primary()->log().SetLacksWal(has_mate && context_.config.pair.wal_always && !wal());
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
   }
@@ -277,6 +277,11 @@ bool Node::StepMembership() {
   const pair::Incarnation standby = context_.membership.standby_waited_for();
   if (std::exchange(waits_for_, standby) != standby) context_.environment.RenewDeathNotice();
   return role_changed;
+}
+
+void Node::FollowMatesVersion() {
+  const bool has_mate = context_.mate.alive() || primary()->has_mate();
+  primary()->log().AllowNewFacts(!has_mate || context_.MateIsCurrent());
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.

@@ -53,6 +53,12 @@ class Gateway:
     def start(self):
         self._process = subprocess.Popen([BIN / "hitless", "run", "--config", self._configuration])
 
+    def reload(self):
+        subprocess.run([BIN / "hitless", "reload", "--config", self._configuration], check=True)
+
+    def edit(self, before, after):
+        self._configuration.write_text(self._configuration.read_text().replace(before, after))
+
     def signal(self, number):
         self._process.send_signal(number)
 

@@ -2,7 +2,7 @@ import subprocess
 
 import hitless
 import pytest
-from rig import BIN
+from rig import BIN, TIMEOUT_S
 
 
 def certificate(folder, name):
@@ -40,6 +40,37 @@ def test_a_gateway_whose_certificate_names_another_host_is_not_trusted(folder, f
 
 def test_a_client_with_a_key_does_not_settle_for_a_certificate(folder, near, attach):
     assert "verify failed" in attach(near.address, "other", key_file=folder / "app.key").next(hitless.Refused).reason
+
+
+def test_only_the_removal_of_its_own_authority_closes_a_connection(folder, attach, capfd, near):
+    near.kill()
+    near.start()  # now that its log is captured
+    application = attach(near.address, **certificate(folder, "app"))
+    application.next(hitless.Resumed)
+    ours, unused = (folder / "authority.pem").read_text(), (folder / "stranger.pem").read_text()
+    near.edit("authority.pem", "authorities.pem")
+    for authorities in unused + ours, ours:
+        (folder / "authorities.pem").write_text(authorities)
+        near.reload()
+        application.client.finish(TIMEOUT_S)
+    (folder / "authorities.pem").write_text(unused)
+    near.reload()
+    application.next(hitless.Refused)
+    near.stop()
+    assert "".join(capfd.readouterr()).count("whose credential has been replaced") == 1
+
+
+def test_a_change_of_key_gives_the_mailbox_to_no_twin(folder, near, attach):
+    (folder / "own.key").write_text((folder / "app.key").read_text())
+    owner = attach(near.address, key_file=folder / "own.key")
+    owner.next(hitless.Resumed)
+    attach(near.socket)  # The twin's connection stays open.
+    (folder / "draft").write_text((folder / "wrong.key").read_text())
+    (folder / "draft").rename(folder / "own.key")
+    near.edit('key_file = "app.key" }', 'key_file = "wrong.key" }')
+    near.reload()
+    for _ in range(2):
+        owner.client.finish(TIMEOUT_S)
 
 
 @pytest.mark.parametrize("pair, outcome", [("near", hitless.Resumed), ("another", hitless.Refused)])

@@ -318,4 +318,8 @@ void Gateway::OnClosed(Party party, ConnectionId id) {
   party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(id);
 }
 
+void Gateway::OnHungUp(Party party, ConnectionId id) {
+  party == Party::kMate || couriers_.Has(id) ? OnClosed(party, id) : node_.OnHungUpOnApplication(Now(), id);
+}
+
 }  // namespace hitless::host

@@ -106,6 +106,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void OnBytes(Party party, ConnectionId id, ByteView bytes) override;
   void OnFrames(ConnectionId id, size_t bytes, std::span<mailbox::ReadFrame> frames) override;
   void OnClosed(Party party, ConnectionId id) override;
+  void OnHungUp(Party party, ConnectionId id) override;
   bool WantsRequests() const override { return node_.WantsRequests(); }
 
   const Config& config_;

@@ -75,7 +75,7 @@ Stream* Connections::PrepareSend(ConnectionId id, size_t size) {
     log_.Write(Severity::kWarning, "connection_overflowed",
                fmt::format("Closed a connection that had left {} MiB unread.", limit / kMiB));
     connection->overflowed = true;
-    loop_.Post([this, id] { Drop(id); });
+    loop_.Post([this, id] { Drop(id, &Observer::OnHungUp); });
     return nullptr;
   }
   Count(*connection, size);
@@ -239,7 +239,7 @@ void Connections::OnCredentials(std::shared_ptr<const Credentials> credentials) 
     log_.Write(Severity::kWarning, "application_refused",
                fmt::format("Closed a connection of '{}', whose credential has been replaced.", connection.identity));
   }
-  for (const ConnectionId id : revoked) Drop(id);
+  for (const ConnectionId id : revoked) Drop(id, &Observer::OnHungUp);
 }
 
 void Connections::OnReady(ConnectionId id) {
@@ -284,11 +284,11 @@ bool Connections::MayReadOn(Party party) const {
   return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(node::TurnShares::kRequests);
 }
 
-void Connections::Drop(ConnectionId id) {
+void Connections::Drop(ConnectionId id, void (Observer::*tell)(Party, ConnectionId)) {
   const auto dropped = connections_.extract(id);
   if (dropped && dropped.mapped().stream && dropped.mapped().stream->lent())
     GroupOf(dropped.mapped().party).has_news = true;
-  if (dropped && !dropped.mapped().closed) observer_.OnClosed(dropped.mapped().party, id);
+  if (dropped && !dropped.mapped().closed) (observer_.*tell)(dropped.mapped().party, id);
 }
 
 Connections::Connection* Connections::FindOpen(ConnectionId id) {

@@ -26,6 +26,8 @@ class Connections {
     // In place of OnBytes, after DecodeFrames.
     virtual void OnFrames(ConnectionId, size_t /*bytes*/, std::span<mailbox::ReadFrame>) {}
     virtual void OnClosed(Party party, ConnectionId id) = 0;
+    // In place of OnClosed, if this end has closed it of its own accord.
+    virtual void OnHungUp(Party party, ConnectionId id) { OnClosed(party, id); }
     // While it does not, each application is read only a little, now and then.
     virtual bool WantsRequests() const { return true; }
   };
@@ -110,7 +112,7 @@ class Connections {
   size_t ReadOnce(ConnectionId id, Connection& connection, size_t most);
   void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
-  void Drop(ConnectionId id);
+  void Drop(ConnectionId id, void (Observer::*tell)(Party, ConnectionId) = &Observer::OnClosed);
   Connection* FindOpen(ConnectionId id);
   void ListForFlush(ConnectionId id, Connection& connection);
 

@@ -5,8 +5,6 @@
 #include <pwd.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "host/spool/courier.h"
 
 namespace hitless::host {
@@ -37,15 +35,18 @@ absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config&
     }
   }
   credentials->keys_.merge(CourierIdentities(config));
-  std::getline(std::ifstream(config.application_tls.ca_file), credentials->authorities_, '\0');
   auto tls = TlsContext::ForServer(credentials->keys_, config.application_tls);
   if (!tls.ok()) return tls.status();
   credentials->tls_ = *std::move(tls);
+  credentials->authorities_ = credentials->tls_->Authorities();
   return credentials;
 }
 
 Credentials::Proof Credentials::ProofOf(const TlsSession& session) const {
-  return session.by_certificate() ? Proof(authorities_) : Proof(session.key());
+  if (!session.by_certificate()) return session.key();
+  std::vector<Fingerprint> vouchers = session.VerifiedChain();
+  std::erase_if(vouchers, [&](const Fingerprint& each) { return !authorities_.contains(each); });
+  return vouchers;
 }
 
 // Root and our own user can read every key anyway.
@@ -60,7 +61,9 @@ bool Credentials::Admits(const std::string& identity, const Proof& proof) const 
   if (found == keys_.end()) return false;
   if (const Key* key = std::get_if<Key>(&proof)) return std::ranges::count(found->second, *key) > 0;
   if (IsCourier(identity)) return false;  // No authority speaks for the pair's machines.
-  return authorities_.find(std::get<std::string>(proof)) != std::string::npos;  // An authority may have been added.
+  const auto& vouchers = std::get<std::vector<Fingerprint>>(proof);
+  return !vouchers.empty() &&
+         std::ranges::all_of(vouchers, [&](const Fingerprint& each) { return authorities_.contains(each); });
 }
 
 }  // namespace hitless::host

@@ -11,8 +11,8 @@ namespace hitless::host {
 // Who may connect as which application, by one reading of the configuration.
 class Credentials {
  public:
-  // What a connection was admitted on: a key, the text of the authorities that vouched for it, or a local user.
-  using Proof = std::variant<std::monostate, Key, std::string, uid_t>;
+  // What a connection was admitted on: a key, the authorities that vouched for it, or a local user.
+  using Proof = std::variant<std::monostate, Key, std::vector<Fingerprint>, uid_t>;
 
   static absl::StatusOr<std::shared_ptr<const Credentials>> Of(const Config& config);
 
@@ -24,7 +24,7 @@ class Credentials {
 
  private:
   TlsContext::Identities keys_;
-  std::string authorities_;
+  std::set<Fingerprint> authorities_;
   std::map<uid_t, std::string> users_;
   std::shared_ptr<const TlsContext> tls_;
 };

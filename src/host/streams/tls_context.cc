@@ -74,6 +74,14 @@ std::shared_ptr<const TlsContext> TlsContext::ForClient(std::string identity, co
   return client;
 }
 
+std::set<Fingerprint> TlsContext::Authorities() const {
+  std::set<Fingerprint> fingerprints;
+  STACK_OF(X509)* const all = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_));
+  for (int index = 0; index < sk_X509_num(all); ++index) fingerprints.insert(FingerprintOf(sk_X509_value(all, index)));
+  sk_X509_pop_free(all, X509_free);
+  return fingerprints;
+}
+
 int TlsContext::FindKey(SSL* ssl, const uint8_t* identity, size_t size, SSL_SESSION** key) {
   constexpr size_t kMaxQuoted = 200;
   const std::string_view name(reinterpret_cast<const char*>(identity), size);

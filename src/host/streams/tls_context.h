@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <map>
+#include <set>
 
 #include "host/config/config.h"
 #include "host/streams/tls_session.h"
@@ -26,6 +27,7 @@ class TlsContext {
 
   // The context must outlive the session's handshake.
   std::unique_ptr<TlsSession> NewSession(int socket) const { return std::make_unique<TlsSession>(context_, socket); }
+  std::set<Fingerprint> Authorities() const;
   bool Knows(std::string_view identity) const { return identities_.contains(identity); }
 
  private:

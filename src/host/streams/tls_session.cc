@@ -26,6 +26,12 @@ std::string TlsError() {
   return reason ? reason : "the connection failed";
 }
 
+Fingerprint FingerprintOf(const X509* certificate) {
+  Fingerprint fingerprint{};
+  HITLESS_ASSERT(X509_digest(certificate, EVP_sha256(), fingerprint.data(), nullptr) == 1);
+  return fingerprint;
+}
+
 TlsSession::TlsSession(SSL_CTX* context, int socket) : ssl_(SSL_new(context)) {
   HITLESS_ASSERT(ssl_ && SSL_set_fd(ssl_, socket) && SSL_set_app_data(ssl_, this));
   SSL_is_server(ssl_) ? SSL_set_accept_state(ssl_) : SSL_set_connect_state(ssl_);
@@ -35,6 +41,14 @@ TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 // To OpenSSL, a pre-shared key resumes a session. Without one, it has verified a certificate.
 bool TlsSession::by_certificate() const { return !SSL_session_reused(ssl_); }
+
+std::vector<Fingerprint> TlsSession::VerifiedChain() const {
+  std::vector<Fingerprint> fingerprints;
+  const STACK_OF(X509)* const chain = SSL_get0_verified_chain(ssl_);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    fingerprints.push_back(FingerprintOf(sk_X509_value(chain, index)));
+  return fingerprints;
+}
 
 TlsSession::Progress TlsSession::Handshake() {
   ERR_clear_error();

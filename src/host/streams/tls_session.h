@@ -3,12 +3,17 @@
 #include <absl/status/statusor.h>
 #include <openssl/types.h>
 
+#include <array>
 #include <memory>
+#include <vector>
 
 #include "host/key.h"
 #include "host/streams/byte_queue.h"
 
 namespace hitless::host {
+
+using Fingerprint = std::array<uint8_t, 32>;  // of a certificate
+Fingerprint FingerprintOf(const X509* certificate);
 
 // One TLS 1.3 connection. The handshake uses the socket; after it the session only turns bytes into other bytes, so
 // that its owner decides when to make a system call.
@@ -24,7 +29,8 @@ class TlsSession {
   // Who the other end has proved to be, once the handshake is done.
   const std::string& identity() const { return identity_; }
   bool by_certificate() const;
-  const Key& key() const { return key_; }  // at the server, unless by certificate
+  std::vector<Fingerprint> VerifiedChain() const;  // if by certificate
+  const Key& key() const { return key_; }          // at the server, unless by certificate
   const std::string& failure() const { return failure_; }
 
   // A number that the two ends of this session share, and nobody else (RFC 8446, 7.5).

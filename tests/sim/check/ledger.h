@@ -50,8 +50,10 @@ class Ledger : public Witness {
   }
   Letter WriteOutbound(Process writer, client::Association association, Letter form);
   // Only one writer's letters have an order.
-  Letter WriteRelayed(Process writer, client::Association association, Letter form) {
-    return Write({.letter = form, .association = association, .writer = writer}, association ^ (writer + 1) << 48);
+  // A writer may name an association that only another lineage has. Such a send fails, and precedes none in that one.
+  Letter WriteRelayed(Process writer, client::Association association, uint64_t lineage, Letter form) {
+    const auto chain = relayed_chains_.try_emplace({writer, association, lineage}, ~uint64_t{relayed_chains_.size()});
+    return Write({.letter = form, .association = association, .writer = writer}, chain.first->second);
   }
   Instant WrittenAt(uint32_t letter) const { return entries_[letter].written; }
   void OnSeen(const client::Event& event);
@@ -193,6 +195,7 @@ class Ledger : public Witness {
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
+  std::map<std::tuple<Process, client::Association, uint64_t>, uint64_t> relayed_chains_;  // their names in that
   std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
   std::set<std::tuple<client::Association, uint64_t, uint32_t>> last_words_;  // with the sequence, and any letter
   std::vector<bool> living_;                                                  // by Process

@@ -38,7 +38,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
 void Spooler::OnReport(const spool::Report& report) {
   coordinator_.OnReport(report);
   has_report_ = true;
-  for (const spool::Status& spool : report.spools) context_.membership.NoteEpoch(spool.epoch);
+  for (const spool::Status& spool : report.spools) context_.membership.NoteCopy(spool.lineage, spool.epoch);
   last_report_ = {.spools = report.spools,
                   .incomplete = report.incomplete,
                   .has_files = report.has_files,

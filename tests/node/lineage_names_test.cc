@@ -14,6 +14,45 @@ class ForgetfulArbiter : public TwoDisks {
     return pair.arbiter().record->lineage;
   }
 
+  // A sleeps, and B takes over and acknowledges seven messages more.
+  void GoOnWithoutA() {
+    pair.paused = Side::kA;
+    pair.carries_heartbeats = [](pair::Network) { return false; };
+    pair.RunFor(1s);
+    ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+    for (int i = 0; i < 7; ++i)
+      pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    pair.RunFor(1s);
+  }
+  // A is alone and sleeps. B makes a cold start, and later restarts together with an empty arbiter.
+  void EndLineageOfSleepingA(bool in_empty_store) {
+    pair.writes_spools = true;
+    pair.PowerOff(Side::kB);
+    pair.RunFor(1s);
+    pair.paused = Side::kA;
+    pair.carries_heartbeats = [](pair::Network) { return false; };
+    if (in_empty_store) pair.arbiter() = {.arbiter = 2};
+    pair.Start(Side::kB);
+    pair.RunFor(10s);
+    ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+    pair.PowerOff(Side::kB);
+    pair.arbiter() = {.arbiter = 3};
+    pair.Start(Side::kB);
+    pair.RunFor(200ms);
+  }
+  void ExpectLineageToEndAsAWakes() {
+    pair.paused.reset();
+    pair.carries_heartbeats = [](pair::Network) { return true; };
+    pair.RunFor(100ms);
+    const Node& woken = pair.node(Side::kA);
+    EXPECT_FALSE(woken.role() == Role::kPrimary && woken.copies().back()->lineage == earlier.record->lineage);
+    pair.RunFor(15s);
+    ASSERT_TRUE(pair.arbiter().record);
+    EXPECT_NE(pair.arbiter().record->lineage, earlier.record->lineage);
+    EXPECT_TRUE(pair.arbiter().record->standby);
+    EXPECT_EQ(pair.exact_spools, 0U);
+  }
+
   const pair::Reading earlier = pair.arbiter();
 };
 
@@ -36,6 +75,37 @@ TEST_F(ForgetfulArbiter, MakesNoMachineFoundTheLineageOfItsAbsentMate) {
   pair.Start(Side::kA);
   pair.RunFor(3s);
   EXPECT_EQ(pair.spooled_messages, 7U);
+}
+
+TEST_F(ForgetfulArbiter, MakesNoMachineGiveUpALaterCopyForAStalePrimary) {
+  GoOnWithoutA();
+  pair.PowerOff(Side::kB);
+  pair.arbiter() = earlier;
+  pair.Start(Side::kB);
+  pair.RunFor(200ms);
+  EXPECT_EQ(pair.spooled_messages, 9U);
+  ExpectLineageToEndAsAWakes();
+}
+
+TEST_F(ForgetfulArbiter, LetsNoStalePrimaryHideALaterSpool) {
+  GoOnWithoutA();
+  pair.PowerOff(Side::kB);
+  pair.wal(Side::kB).clear();
+  pair.spools = {{.application = "echo", .lineage = earlier.record->lineage, .epoch = pair.arbiter().record->epoch}};
+  pair.arbiter() = earlier;
+  pair.Start(Side::kB);
+  pair.RunFor(200ms);
+  ExpectLineageToEndAsAWakes();
+}
+
+TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedLineage) {
+  EndLineageOfSleepingA(/*in_empty_store=*/false);
+  ExpectLineageToEndAsAWakes();
+}
+
+TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {
+  EndLineageOfSleepingA(/*in_empty_store=*/true);
+  ExpectLineageToEndAsAWakes();
 }
 
 TEST_F(ForgetfulArbiter, RenamesNoLivingLineageByAFlippedBit) {

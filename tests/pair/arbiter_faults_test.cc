@@ -565,8 +565,12 @@ TEST_F(ArbiterThatReturns, AndGoesAgainAfterATakeoverThereLeavesOnePrimary) {
 
   world_.store = restored;
   a_->running = a_->swaps_reach_arbiter = true;
-  Run(5s);
-  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+  for (const Instant end = world_.now + 5s; world_.now < end;) {
+    Run(1ms);
+    const bool goes_on = RoleOf(a_) == Role::kPrimary && a_->membership.term().lineage == former_.record->lineage;
+    ASSERT_TRUE(!goes_on || AWaitsForB()) << "two primaries serve one lineage";
+    ASSERT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB() || RoleOf(b_) != Role::kPrimary);
+  }
 }
 
 // A lone primary goes back to the former store, while its mate has read the restoration and knocked on it.

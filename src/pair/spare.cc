@@ -5,6 +5,11 @@
 #include "base/assert.h"
 
 namespace hitless::pair {
+namespace {
+
+constexpr int kMostReadsAtOnce = 8;
+
+}  // namespace
 
 Spare::Spare(const std::vector<Candidate>& candidates, Prepare prepare, std::optional<Claim> earlier)
     : prepare_(std::move(prepare)), earlier_(earlier) {
@@ -15,18 +20,30 @@ std::optional<Spare::Request> Spare::PollRequest(Instant now) {
   if (place_) return std::nullopt;
   if (earlier_) RepeatEarlierClaim();
   if (!claim_ && !earlier_) ChooseClaim(now);
-  for (size_t pair = 0; pair < watched_.size(); ++pair) {
-    Watched& watched = watched_[pair];
-    if (now < watched.ask_at) continue;
-    const bool claiming = claim_ && claim_->pair == pair;
-    if (watched.awaited != 0) watched.sight = Sight::kLost;
-    Request request = claiming ? *claim_ : Request{pair};
-    watched.awaited = request.request.id = ++last_id_;
-    const Duration timeout = watched.candidate.timeout;  // An answer counts only until the next request.
-    watched.ask_at = now + (claiming ? timeout : std::max(timeout, watched.candidate.poll));
-    return request;
-  }
-  return std::nullopt;
+  polled_at_ = now;
+  const size_t pair = NextToAsk();
+  Watched& watched = watched_.at(pair);
+  if (now < watched.ask_at) return std::nullopt;
+  const bool claiming = claim_ && claim_->pair == pair;
+  if (watched.awaited != 0) watched.sight = Sight::kLost;
+  Request request = claiming ? *claim_ : Request{pair};
+  watched.awaited = request.request.id = ++last_id_;
+  const Duration timeout = watched.candidate.timeout;  // An answer counts only until the next request.
+  watched.ask_at = now + (claiming ? timeout : std::max(timeout, watched.candidate.poll));
+  return request;
+}
+
+// The pair that is due first, of those for which there is room. Pairs whose arbiter answers have room of their own, so
+// that no dead arbiter keeps them waiting. A claim needs none.
+size_t Spare::NextToAsk() const {
+  const auto is_under_way = [&](const Watched& each) { return each.awaited != 0 && polled_at_ < each.ask_at; };
+  std::array<int, 2> under_way{};
+  for (const Watched& each : watched_) under_way[each.sight == Sight::kAnswered] += is_under_way(each) ? 1 : 0;
+  const auto due_at = [&](const Watched& each) {
+    const bool has_room = is_under_way(each) || under_way[each.sight == Sight::kAnswered] < kMostReadsAtOnce;
+    return has_room || (claim_ && &each == &watched_[claim_->pair]) ? each.ask_at : kNever;
+  };
+  return std::ranges::min_element(watched_, {}, due_at) - watched_.begin();
 }
 
 // A lone primary renews its record at every poll. One that does not is dead, and a spare would be wasted on it.
@@ -85,7 +102,7 @@ void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
     watched.sight = reply.reading ? Sight::kAnswered : Sight::kLost;
   }
   if (!reply.reading || place_) return;
-  Learn(now, pair, *reply.reading);
+  Learn(now, pair, *reply.reading, reply.id);
   ReturnIfForgotten(now, pair);
 }
 
@@ -101,15 +118,19 @@ void Spare::ReturnIfForgotten(Instant now, size_t pair) {
   if (watched.candidate.names[Index(side)] == MachineName()) place_ = {pair, side};
 }
 
-void Spare::Learn(Instant now, size_t pair, Reading reading) {
+// An answer may be late, and so older than what is known. To a later request, it shows a store that has gone back.
+void Spare::Learn(Instant now, size_t pair, Reading reading, uint64_t request) {
   Watched& watched = watched_[pair];
   const bool same_store = reading.arbiter == watched.reading.arbiter;
-  if (same_store && reading.revision <= watched.reading.revision) return;
+  const bool goes_on = same_store && reading.revision > watched.reading.revision;
+  if (same_store && !goes_on && request <= watched.learnt_after) return;
   const bool posted = reading.record && reading.record->is_posted_offer();
   if (reading.record && reading.record->arbiter != reading.arbiter && !posted) reading.record.reset();  // restored
+  if (reading == watched.reading) return;
   watched.reading = reading;
+  watched.learnt_after = last_id_;
   watched.passed_over = false;
-  watched.changed_at = same_store ? now : kLongAgo;
+  watched.changed_at = goes_on ? now : kLongAgo;
   const auto claim = claim_ && claim_->pair == pair ? std::exchange(claim_, std::nullopt) : std::nullopt;
   // A posted offer may be a restored one, so its names count only where this machine has just written its own.
   if (posted && !(claim && claim->request.replacement == reading.record)) return;
@@ -119,11 +140,7 @@ void Spare::Learn(Instant now, size_t pair, Reading reading) {
   }
 }
 
-Instant Spare::deadline() const {
-  Instant next = kNever;
-  for (const Watched& watched : watched_) next = std::min(next, watched.ask_at);
-  return next;
-}
+Instant Spare::deadline() const { return watched_.at(NextToAsk()).ask_at; }
 
 size_t Spare::pairs_in_sight() const { return std::ranges::count(watched_, Sight::kAnswered, &Watched::sight); }
 

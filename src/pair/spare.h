@@ -13,6 +13,9 @@ namespace hitless::pair {
 //
 // It claims one side at a time, and repeats that claim until the record has moved on, so it never wins two. Of several
 // spares, the arbiter lets one win.
+//
+// Only a few reads are under way at once. Each may need a handshake, and hundreds of those keep an arbiter too busy to
+// finish any.
 class Spare {
  public:
   struct Candidate {
@@ -68,22 +71,25 @@ class Spare {
     std::optional<Side> last_primary;  // of the last record that was seen
     Instant stirred_at = kLongAgo;     // when the store last changed, or held a record
     Instant ask_at = kLongAgo;
-    uint64_t awaited = 0;      // the id of a request
-    bool passed_over = false;  // until the record changes
+    uint64_t awaited = 0;       // the id of a request
+    uint64_t learnt_after = 0;  // the id of the last request that was made before `reading` came
+    bool passed_over = false;   // until the record changes
   };
 
   static std::optional<Side> SideOnOffer(const Watched& watched, Instant now);
+  size_t NextToAsk() const;
   void ChooseClaim(Instant now);
   void RepeatEarlierClaim();
   void MakeClaim(size_t pair, Side side);
   void ReturnIfForgotten(Instant now, size_t pair);
-  void Learn(Instant now, size_t pair, Reading reading);
+  void Learn(Instant now, size_t pair, Reading reading, uint64_t request);
 
   Prepare prepare_;
   std::optional<Claim> earlier_;
   std::vector<Watched> watched_;
   std::optional<Request> claim_;  // it may have landed, or may yet
   std::optional<Place> place_;
+  Instant polled_at_ = kLongAgo;
   uint64_t last_id_ = 0;
 };
 

@@ -45,6 +45,43 @@ TEST_F(SpareSearch, IsNotWastedOnAPrimaryThatHasDied) {
   EXPECT_EQ(arbiter_[1].record->holders, (Holders{{"", "spare"}}));
 }
 
+TEST_F(SpareSearch, HeedsAnOfferInAStoreThatHasGoneBackInTime) {
+  arbiter_[1] = {kStore, 500, Record{.arbiter = kStore}};
+  Poll();
+  arbiter_[1] = Offer();
+  Poll();
+  EXPECT_TRUE(claims_.empty()) << "nothing shows that its primary lives";
+  Renew(1);
+  Poll();
+  EXPECT_TRUE(spare_.place());
+}
+
+TEST_F(SpareSearch, TakesNoLateAnswerForAStoreThatHasGoneBackInTime) {
+  const auto late = spare_.PollRequest(now_);
+  arbiter_[0] = {kStore, 500, Record{.arbiter = kStore}};
+  Poll();
+  const Reading former{kStore, 1, Record{.arbiter = kStore, .holders = {{"", "spare"}}}};
+  spare_.OnReply(now_, 0, {late->request.id, former});
+  EXPECT_FALSE(spare_.place());
+}
+
+TEST_F(SpareSearch, AsksASilentArbiterLittleAndInTurnAndGoesOnReadingOneThatAnswers) {
+  spare_ = Spare(std::vector(301, candidate_));
+  std::vector<int> asked(301);
+  for (int second = 0; second < 40; ++second) {
+    now_ += 1s;
+    int unanswered = 0;
+    while (const auto request = spare_.PollRequest(now_)) {
+      ++asked[request->pair];
+      request->pair == 0 ? spare_.OnReply(now_, 0, {request->request.id, Offer()}) : void(++unanswered);
+    }
+    EXPECT_EQ(unanswered, 8);
+    EXPECT_EQ(spare_.deadline(), now_ + 1s);
+  }
+  EXPECT_EQ(asked[0], 40);
+  EXPECT_EQ(std::ranges::count(asked, 0), 0);
+}
+
 TEST_F(SpareSearch, ClaimsNothingElseUntilALostClaimCanNoLongerLand) {
   Poll();
   Renew(0);

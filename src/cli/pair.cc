@@ -103,6 +103,13 @@ Pair Pair::Around(const host::Config& config) {
     pair.nodes.push_back({mate.name, host::AdminClient::Remote(config, mate)});
   }
   pair.Refresh();
+  // The file may have a new port, while both gateways still run with the former one.
+  host::Config running = config;
+  running.ports.admin = pair.nodes.front().status.value_or(Json::object()).value("admin_port", config.ports.admin);
+  if (Node& mate = pair.nodes.back(); !mate.status.ok() && running.ports.admin != config.ports.admin) {
+    mate.client = host::AdminClient::Remote(running, config.mate());
+    mate.Refresh(/*fresh=*/true);
+  }
   return pair;
 }
 

@@ -9,7 +9,7 @@ bool HasPathIn(const Json& association, const IpNetwork& network) {
   const Json& paths = association.at("paths");
   return std::any_of(paths.begin(), paths.end(), [&](const Json& path) {
     const std::optional<IpAddress> address = IpAddress::Parse(Text(path.at("address")));
-    return address && network.Contains(*address);
+    return address && network.Contains(*address) && path.value("confirmed", true);
   });
 }
 

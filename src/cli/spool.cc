@@ -30,6 +30,17 @@ absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, co
   return ids;
 }
 
+// Only the running gateway knows of these.
+Json SpoolsInMemory(const host::Config& config) {
+  Json spools = Json::array();
+  if (config.away) return spools;
+  const Json status = ParseReply(host::AdminClient::Local(config).Query("/status")).value_or(Json::object());
+  for (const Json& spool : status.value("spools", Json::array())) {
+    if (spool.at("state") != "on-disk") spools.push_back(spool);
+  }
+  return spools;
+}
+
 // Returns whether all of it could be read.
 bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& exporter) {
   const spool::Index index = spool::ReadIndex(folder, id);
@@ -66,10 +77,7 @@ Outcome SpoolList(const host::Config& config, Format format) {
     if (!index.is_leftover() && !index.is_spent())
       spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
-  const Json status = config.away ? Json::object() : Pair::Around(config).nodes.front().status.value_or(Json::object());
-  for (const Json& spool : status.value("spools", Json::array())) {
-    if (spool.at("state") != "on-disk") spools.push_back(spool);
-  }
+  for (const Json& spool : SpoolsInMemory(config)) spools.push_back(spool);
 
   Table table = {{"ID", "APPLICATION", "LINEAGE", "EPOCH", "MESSAGES", "SENDS", "SIZE", "STATE", "CONTENTS"}};
   for (const Json& spool : spools) {
@@ -110,6 +118,10 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   if (!SaveExport(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);
   if (!damaged.empty())
     return absl::DataLossError("All that can be read is exported, but these are damaged:" + damaged);
+  if (const Json absent = options.ids.empty() ? SpoolsInMemory(config) : Json(); !absent.empty()) {
+    return absl::UnavailableError(fmt::format("Spool {} is not on this disk, and is left out. Export it on the mate.",
+                                              Text(absent.front().at("id"))));
+  }
   return Exit::kDone;
 }
 

@@ -19,7 +19,9 @@ pair::Findings Node::Measure() const {
   self_test_.Measure(findings);
   findings.Set(Check::kDisk, self_test_.disk().finding());
   if (primary()) findings.Note(Check::kLinkRate, !primary()->link_is_too_slow());
-  findings.Note(Check::kUnsavedSpool, !spooler_.has_single_copy());
+  // A mate of version 1 can take no copy, and counts its own spools as saved on one disk.
+  const bool one_disk_will_do = context_.mate.alive() && !context_.MateIsCurrent();
+  findings.Note(Check::kUnsavedSpool, one_disk_will_do ? !spooler_.has_only_copy() : !spooler_.has_single_copy());
   findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
                 context_.arbiter.longest_unseen_loss());
   return findings;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "pair/application_set.h"
 #include "pair/checks.h"
@@ -28,11 +29,12 @@ struct PeerReach {
 
 // Of the settings in which a standby must be like its primary.
 struct Digests {
-  uint32_t listeners = 0;  // and dials
-  uint32_t keys = 0;       // of applications
-  uint32_t limits = 0;     // and named peers and permits
-  uint16_t udp_port = 0;   // of SCTP over UDP
-  bool adopts = false;     // It would listen on its mate's address too, and on that port.
+  uint32_t listeners = 0;          // and dials
+  uint32_t keys = 0;               // of applications
+  uint32_t limits = 0;             // and named peers and permits
+  uint16_t udp_port = 0;           // of SCTP over UDP
+  bool adopts = false;             // It would listen on its mate's address too, and on that port.
+  std::optional<uint32_t> others;  // the rest that a reload can change; versions up to 2.0.0 send none
 
   friend bool operator==(const Digests&, const Digests&) = default;
 };

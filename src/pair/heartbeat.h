@@ -118,6 +118,7 @@ struct NodeStatus {
     // What c1eee994 lacks.
     append(self.latest_epoch);
     append(fitness.applications.roster, fitness.applications.listed, self.exposed_associations);
+    append(fitness.digests.others);
   }
 };
 

@@ -145,6 +145,35 @@ TEST_P(ArbiterTest, HistoryHasOnlyTheEpochsOfThePresentCluster) {
   }
 }
 
+TEST_P(ArbiterTest, ARecordIsAnotherPairsIfNeitherItsKeyNorAnAddressIsOurs) {
+  Config ours = server_->ConfigFor("pair");
+  ours.key_names = {"ours"};
+  Config other = ours;
+  other.machines[0].admin = "203.0.113.3:7412";
+  other.machines[1].admin = "203.0.113.4:7412";
+  const auto is_refused = [](const Config& config) { return !Must(Connect(config))->Read().ok(); };
+  const pair::Reading of_earlier_version = Swap(empty_, 1);
+  EXPECT_TRUE(is_refused(other));
+
+  Must(TrySwap(*Must(Connect(ours)), of_earlier_version, RecordOfEpoch(2)));
+  EXPECT_FALSE(is_refused(other)) << "it has only been renumbered";
+  other.key_names = ours.key_names = {"another"};
+  EXPECT_TRUE(is_refused(other));
+  EXPECT_FALSE(is_refused(ours)) << "it has only changed its key";
+}
+
+TEST_P(ArbiterTest, TheLargestRecordFits) {
+  Config config = server_->ConfigFor(std::string(64, 'p'));
+  const std::string address = "[2001:db8:1111:2222:3333:4444:5555:6666]:17412";
+  config.machines = {{{std::string(64, 'a'), address}, {std::string(64, 'b'), address}}};
+  pair::Record record = RecordOfEpoch(1);
+  record.holders.names = {std::string(64, 'c'), std::string(64, 'd')};
+  record.former = {record.lineage, record.wal};
+  record.epoch_ends.stamps.assign(pair::EpochEnds::kMostKept, {Epoch{100000}, UINT64_MAX});
+  const auto arbiter = Must(Connect(config));
+  EXPECT_EQ(Must(TrySwap(*arbiter, Must(arbiter->Read()), record)).record, record);
+}
+
 TEST_P(ArbiterTest, AnotherPairOfTheSameNameIsToldSo) {
   Swap(empty_, 1);
   Config config = server_->ConfigFor("pair");

@@ -80,10 +80,22 @@ class EveryKey : public testing::Test {
     std::set<Settings> seen;
     if (key != "shadowing") seen.insert(SettingsOf(LoadWith("", "pair", *file_.get("pair")).value()));
     for (const toml::node& value : *values_["values"].as_array()) {
-      if (const auto config = LoadWith(table, key, value); config.ok()) seen.insert(SettingsOf(*config));
+      const absl::StatusOr<Config> config = LoadWith(table, key, value);
+      if (!config.ok()) continue;
+      seen.insert(SettingsOf(*config));
+      ExpectMateToNotice(*config);
       if (seen.size() > 1) return true;
     }
     return false;
+  }
+
+  // What a reload can change, and the machines must agree on, is in the digests of their heartbeats.
+  void ExpectMateToNotice(const Config& config) {
+    const Config usual = LoadWith("", "pair", *file_.get("pair")).value();
+    for (const std::string& part : Differences(SettingsOf(usual), SettingsOf(config))) {
+      if (!MustMatchMate(part) || !IsReloadable(part) || IsCredential(part)) continue;
+      EXPECT_NE(DigestsForMate(usual), DigestsForMate(config)) << part;
+    }
   }
 
   ScratchFolder folder_;

@@ -20,14 +20,14 @@ def line(name):
 class Operator:
     """A protected pair with one idle association, and no application."""
 
-    def __init__(self, site):
-        self.site = site
+    def __init__(self, site, program="hitless", peers_host=None):
+        self.site, self.programs = site, dict.fromkeys("ab", program)
         site.start_arbiter()
         self.boot("a", "b")
         (site.folder / "table").write_text("0 10000 2905 192.0.2.1 dial\n")
-        site.office.shell(f"ip address add {PEER}/24 dev switch")
+        peers_host = peers_host or site._add_host("peer", PEER)
         peer = f"hitless-peer --address {PEER} --udp-port 9899 --associations table --record record --command open"
-        site.office.start(*peer.split(), "--heartbeat-ms", 60000, stdin=subprocess.PIPE)  # It bears any outage.
+        peers_host.start(*peer.split(), "--heartbeat-ms", 60000, stdin=subprocess.PIPE)  # It bears any outage.
         site.await_associations(1, probed=False)
 
     def plug(self, name):
@@ -38,7 +38,8 @@ class Operator:
 
     def boot(self, *names):
         for name in names:
-            getattr(self.site, name).start()
+            gateway = getattr(self.site, name)
+            gateway.process = gateway.host.start(self.programs[name], "run", gateway.config)
         self.await_protection()
 
     def await_protection(self):

@@ -104,6 +104,14 @@ def test_expiry_is_told_and_reload_says_that_it_took_up_a_new_certificate(certif
     assert "expired" in site.a.ask("reload", expect=1)["error"] and days_left() == 90
 
 
+def test_an_expired_authority_is_not_hidden_by_another_unless_that_is_its_renewal(certified):
+    _certify(certified, "issuer")
+    certified.office.shell("cd site/a; openssl x509 -in issuer.pem -key issuer.key -days -1 >>ca.pem")
+    assert "UTC (/CN=issuer)" in _check(certified.a)
+    certified.office.shell("cd site/a; cat issuer.pem >>ca.pem")
+    assert _check(certified.a).startswith("Good")
+
+
 def test_check_warns_of_a_change_that_reload_would_refuse(make_site):
     site = make_site()
     site.start()

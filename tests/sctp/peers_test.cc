@@ -212,9 +212,26 @@ TEST_P(Peers, BlockOfOneAssociationSparesThePeersOthersAndHoldsAtItsOtherAddress
   Give(Directive::kBlock, {.address = kPeer, .peer_port = peer.port, .local_port = kServicePort});
   MaybeHandOver();
   other.other_addresses = {kPeer};
-  EXPECT_EQ(TryToConnect(other), Lines{"ABORT cause 12"});
+  const AssociationId association = other.Connect();
+  for (int round = 0; round < 20; ++round) {
+    gateway.Advance(100ms);
+    other.AnswerEveryHeartbeat();
+  }
+  EXPECT_EQ(gateway.store().table().Find(association), nullptr);
   ++peer.port;
   EXPECT_EQ(TryToConnect(peer), Lines{});
+}
+
+TEST_P(Peers, BlockAndResetSpareAPeerThatHasMerelyListedTheAddress) {
+  other.other_addresses = {kPeer};
+  const AssociationId association = other.Connect();
+  Give(Directive::kReset, {.address = kPeer});
+  Give(Directive::kBlock, {.address = kPeer});
+  MaybeHandOver();
+  gateway.Advance(100ms);
+  EXPECT_NE(gateway.store().table().Find(association), nullptr);
+  ++other.port;
+  EXPECT_EQ(TryToConnect(other), Lines{});
 }
 
 TEST_P(Peers, BlockByNameKeepsItsAddressesWhenTheNameGoes) {

@@ -16,6 +16,7 @@ constexpr size_t kMostCallers = 128;
 constexpr size_t kAcceptedAtOnce = kMostCallers / 8;  // so that each is read a few times before it can be the oldest
 constexpr Duration kTimeForRequest = 1s;
 constexpr Duration kTimeForReply = 5s;
+constexpr Duration kRestAfterFailedAccept = 100ms;
 
 std::string BadRequest(const std::string& why) {
   const std::string body = nlohmann::json{{"error", why}}.dump();
@@ -39,8 +40,7 @@ Callers::Callers(FileDescriptor listener, Admit admit, Respond respond)
       eventfd_write(bell_.get(), 1);
     });
   }
-  poller_.emplace("admin", std::vector{listener_.get(), ready_.get(), bell_.get()},
-                  [this](Instant now) { return Step(now); });
+  poller_.emplace("admin", std::vector{ready_.get(), bell_.get()}, [this](Instant now) { return Step(now); });
 }
 
 Instant Callers::Step(Instant now) {
@@ -51,17 +51,24 @@ Instant Callers::Step(Instant now) {
   }
   std::array<epoll_event, kMostCallers> events;
   for (int left = epoll_wait(ready_.get(), events.data(), events.size(), 0); left > 0; --left) {
-    Caller& caller = *static_cast<Caller*>(events[left - 1].data.ptr);
-    caller.stage == Stage::kReading ? Read(caller, now) : Write(caller);
+    auto* const caller = static_cast<Caller*>(events[left - 1].data.ptr);  // null for the listener
+    if (caller) caller->stage == Stage::kReading ? Read(*caller, now) : Write(*caller);
   }
   for (auto caller = callers_.begin(); caller != callers_.end();) {
     caller = caller->stage == Stage::kDone || caller->due <= now ? HangUp(caller) : std::next(caller);
   }
-  Accept(now);
+  if (now >= listens_again_at_) Listen(kNever);
+  if (listens_again_at_ == kNever) Accept(now);
   Assign();
-  Instant due = kNever;
+  Instant due = listens_again_at_;
   for (const Caller& caller : callers_) due = std::min(due, caller.due);
   return due;
+}
+
+void Callers::Listen(Instant rests_until) {
+  listens_again_at_ = rests_until;
+  epoll_event event = {.events = EPOLLIN};
+  epoll_ctl(ready_.get(), rests_until == kNever ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, listener_.get(), &event);
 }
 
 void Callers::Accept(Instant now) {
@@ -69,7 +76,11 @@ void Callers::Accept(Instant now) {
     SocketAddress name;
     socklen_t size = sizeof name;
     FileDescriptor accepted(accept4(listener_.get(), name.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!accepted.valid()) return;
+    if (!accepted.valid()) {
+      // Without a descriptor or memory the caller stays in the kernel's queue, and would wake this thread for ever.
+      if (errno != EAGAIN && errno != ECONNABORTED) Listen(now + kRestAfterFailedAccept);
+      return;
+    }
     GuardedSocket socket(std::move(accepted));
     if (!admit_(socket.get()) || (callers_.size() == kMostCallers && !MakeRoom())) continue;
     const std::string source = name.family() == AF_UNIX ? "" : name.address().ToString();

@@ -36,6 +36,7 @@ class Callers {
   static constexpr size_t kAnswerers = 3;
 
   Instant Step(Instant now);
+  void Listen(Instant rests_until);  // kNever for no rest
   void Accept(Instant now);
   bool MakeRoom();
   void Read(Caller& caller, Instant now);
@@ -46,9 +47,10 @@ class Callers {
   void Heed(const Caller& caller, uint32_t events) const;
 
   const FileDescriptor listener_;
-  const FileDescriptor ready_;  // an epoll set of the callers that are being read or written
+  const FileDescriptor ready_;  // an epoll set of the listener, and the callers that are being read or written
   const Admit admit_;
   const Respond respond_;
+  Instant listens_again_at_ = kLongAgo;
   std::list<Caller> callers_;  // oldest first
   std::array<Caller*, kAnswerers> assigned_{};
   std::array<std::atomic<bool>, kAnswerers> answered_{};

@@ -20,8 +20,8 @@ bool AreOfOneCluster(const pair::Record& a, const pair::Record& b) {
 
 class JsonArbiter : public Arbiter {
  public:
-  JsonArbiter(Machines machines, std::unique_ptr<Store> store)
-      : machines_(std::move(machines)), store_(std::move(store)) {}
+  JsonArbiter(const Config& config, std::unique_ptr<Store> store)
+      : machines_(config.machines), key_names_(config.key_names), store_(std::move(store)) {}
 
   void Ask(const pair::ArbiterRequest& request, Done done) override {
     std::atomic<int>& waiting = request.replacement && !request.is_trial() ? swaps_waiting_ : reads_waiting_;
@@ -63,7 +63,8 @@ class JsonArbiter : public Arbiter {
 
  private:
   arbiter::Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
-    NamedRecord named{record, machines_, std::chrono::system_clock::now()};
+    NamedRecord named{record, machines_, std::chrono::system_clock::now(),
+                      key_names_.empty() ? "" : key_names_.front()};
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     // A trial stands for a takeover, so it must need every key and as much room.
     const bool is_trial = expected.revision == pair::ArbiterRequest::kNoRevision;
@@ -85,14 +86,28 @@ class JsonArbiter : public Arbiter {
     const auto named = RecordFromJson(stored.record);
     if (!named.ok()) return named.status();
     const auto& [a, b] = named->machines;
-    if (a.name != machines_[0].name || b.name != machines_[1].name) {
+    if (!IsOurs(*named)) {
       return absl::FailedPreconditionError(
-          fmt::format("the record belongs to nodes {} and {}: give each pair a name of its own", a.name, b.name));
+          fmt::format("the record belongs to nodes {} and {}, at {} and {}: give each pair a name of its own", a.name,
+                      b.name, a.admin, b.admin));
     }
     return pair::Reading{stored.identity, stored.revision, named->record};
   }
 
+  // A pair may change its key or its addresses, but not both at once. Where the record names no key, the hosts must do,
+  // since `ports.admin` changes for both nodes together.
+  bool IsOurs(const NamedRecord& named) const {
+    const auto place = [&](const Machine& machine) {
+      return named.key_name.empty() ? machine.admin.substr(0, machine.admin.rfind(':')) : machine.admin;
+    };
+    const auto& [a, b] = named.machines;
+    if (a.name != machines_[0].name || b.name != machines_[1].name) return false;
+    return std::ranges::count(key_names_, named.key_name) > 0 || place(a) == place(machines_[0]) ||
+           place(b) == place(machines_[1]);
+  }
+
   const Machines machines_;
+  const std::vector<std::string> key_names_;
   std::atomic<int> reads_waiting_ = 0;
   std::atomic<int> swaps_waiting_ = 0;
   std::unique_ptr<Store> store_;  // last, so that its thread ends first
@@ -112,7 +127,7 @@ absl::StatusOr<pair::Reading> Arbiter::Swap(const pair::Reading& expected, const
 absl::StatusOr<std::unique_ptr<Arbiter>> Connect(const Config& config) {
   auto store = config.kind == Kind::kEtcd ? ConnectToEtcd(config) : ConnectToEmbedded(config);
   if (!store.ok()) return store.status();
-  return std::make_unique<JsonArbiter>(config.machines, *std::move(store));
+  return std::make_unique<JsonArbiter>(config, *std::move(store));
 }
 
 }  // namespace hitless::host::arbiter

@@ -23,6 +23,7 @@ struct Config {
   Kind kind = Kind::kEmbedded;
   std::string pair;
   Machines machines;
+  std::vector<std::string> key_names;  // that stand for the pair's keys, its own first; they give none away
   // Embedded: one "host:port", UDP. etcd: "https://host:port" or "http://host:port" for each member.
   std::vector<std::string> endpoints;
 

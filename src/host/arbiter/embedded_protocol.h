@@ -11,7 +11,7 @@
 // reply must carry the nonce of a request that is still waiting, and a swap names a revision that never returns.
 namespace hitless::host::arbiter {
 
-inline constexpr size_t kMaxDatagram = 2 * kKiB;
+inline constexpr size_t kMaxDatagram = 64 * kKiB;  // UDP carries no more, so no record is ever cut off
 
 // With neither a swap nor a slot, it reads the record.
 struct Question {

@@ -48,6 +48,7 @@ NamedRecord Decode(const Json& json) {
     named.machines[side] = {machine.at("name"), machine.at("admin")};
   }
   named.written_at += milliseconds(json.at("written_ms").get<int64_t>());
+  named.key_name = json.value("key", "");
 
   pair::Record& record = named.record;
   record.sequence = json.at("sequence");
@@ -79,7 +80,7 @@ NamedRecord Decode(const Json& json) {
 std::string_view NameOf(pair::Reason reason) { return kReasons.at(static_cast<size_t>(reason)); }
 
 std::string ToJson(const NamedRecord& named) {
-  const auto& [record, machines, written_at] = named;
+  const auto& [record, machines, written_at, key_name] = named;
   Json json = {
       {"sequence", record.sequence},
       {"arbiter", record.arbiter},
@@ -95,6 +96,7 @@ std::string ToJson(const NamedRecord& named) {
   for (const Side side : kSides) {
     if (!record.holders.of(side).empty()) json["held_by"][machines[Index(side)].name] = record.holders.of(side);
   }
+  if (!key_name.empty()) json["key"] = key_name;
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
   if (record.same_holders.since != Epoch{}) json["same_holders_since"] = record.same_holders.since.value;

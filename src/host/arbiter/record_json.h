@@ -10,6 +10,7 @@ struct NamedRecord {
   pair::Record record;
   Machines machines;
   std::chrono::system_clock::time_point written_at;  // by its writer's clock
+  std::string key_name;                              // see Config; versions up to 2.0.0 write none
 };
 
 std::string ToJson(const NamedRecord& named);

@@ -6,6 +6,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <map>
 #include <memory>
 
 #include "host/key.h"
@@ -43,6 +44,24 @@ WallTime TimeOf(const ASN1_TIME* time) {
   return std::chrono::system_clock::from_time_t(std::clamp<time_t>(timegm(&parts), 0, kLatest));
 }
 
+// Any authority may be the one that the other end needs, so the first to expire counts, unless it has been renewed.
+// One that is not valid yet has only been added early.
+Validity ValidityOf(const std::filesystem::path& file, const std::vector<Certificate>& certificates,
+                    bool are_authorities) {
+  std::vector<WallTime> from;
+  std::map<std::string, WallTime> until;  // by subject
+  for (const Certificate& each : certificates) {
+    std::array<char, 1024> subject{};
+    X509_NAME_oneline(X509_get_subject_name(each.get()), subject.data(), subject.size());
+    from.push_back(TimeOf(X509_get0_notBefore(each.get())));
+    const WallTime end = TimeOf(X509_get0_notAfter(each.get()));
+    WallTime& known = until.try_emplace(subject.data(), end).first->second;
+    known = are_authorities ? std::max(known, end) : std::min(known, end);
+  }
+  const auto first = std::ranges::min_element(until, {}, [](const auto& each) { return each.second; });
+  return {file, are_authorities ? std::ranges::min(from) : std::ranges::max(from), first->second, first->first};
+}
+
 absl::Status Unusable(const std::filesystem::path& file, std::string_view why) {
   return absl::InvalidArgumentError(fmt::format("cannot use {}: {}", file.string(), why));
 }
@@ -71,7 +90,8 @@ std::string DateText(WallTime time) {
 
 absl::Status Validity::At(WallTime now) const {
   if (now < from) return Unusable(file, "it is not valid before " + DateText(from) + "; is the clock right?");
-  return now < until ? absl::OkStatus() : Unusable(file, "it expired at " + DateText(until));
+  return now < until ? absl::OkStatus()
+                     : Unusable(file, fmt::format("it expired at {} ({})", DateText(until), first_to_expire));
 }
 
 void Certificates::Inspect() {
@@ -79,14 +99,8 @@ void Certificates::Inspect() {
     if (file->empty()) continue;
     digest = Crc32c(Key::Read(*file).value_or(Key{}).Derive("digest").bytes, digest);
     if (file == &private_key_file) continue;
-    std::vector<WallTime> from, until;
-    for (const Certificate& each : CertificatesIn(*file)) {
-      from.push_back(TimeOf(X509_get0_notBefore(each.get())));
-      until.push_back(TimeOf(X509_get0_notAfter(each.get())));
-    }
-    if (from.empty()) continue;
-    validities.push_back(file == &ca_file ? Validity{*file, std::ranges::min(from), std::ranges::max(until)}
-                                          : Validity{*file, std::ranges::max(from), std::ranges::min(until)});
+    const std::vector<Certificate> certificates = CertificatesIn(*file);
+    if (!certificates.empty()) validities.push_back(ValidityOf(*file, certificates, file == &ca_file));
   }
 }
 
@@ -98,8 +112,7 @@ absl::Status Certificates::Try(Use use, WallTime now) const {
     if (certificates.empty())
       return Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends");
     if (certificates.size() < CountBeginnings(*file)) {
-      return Unusable(
-          *file, "a certificate in it cannot be read; each must begin on a line of its own");
+      return Unusable(*file, "a certificate in it cannot be read; each must begin on a line of its own");
     }
     if (file == &certificate_file) status.Update(TryOwn(*this, certificates.front().get(), use));
   }

@@ -14,6 +14,7 @@ using WallTime = std::chrono::system_clock::time_point;
 struct Validity {
   std::filesystem::path file;
   WallTime from, until;
+  std::string first_to_expire;  // its subject
 
   absl::Status At(WallTime now) const;
 
@@ -36,7 +37,7 @@ struct Certificates {
   std::filesystem::path private_key_file;
 
   uint32_t digest = 0;  // of their content
-  // A chain is valid while all its certificates are, and a file of authorities while any is.
+  // A chain is valid while all its certificates are, and a file of authorities while each has one that is.
   std::vector<Validity> validities;
 };
 

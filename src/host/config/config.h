@@ -40,7 +40,7 @@ struct ArbiterConfig {
   Certificates certificates;
   std::string user;
   std::filesystem::path password_file;
-  uint32_t password_digest = 0;
+  std::string password;  // as that file had it when the configuration was loaded
   // `password_in_clear`: lets a pair use an etcd that has a password but no TLS. No gain in speed was measured. Off
   // because whoever reads the password can rewrite the record. Turn it on only if nobody else can listen on that
   // network. See journal/bug-secrets-travel-too-far.md.

@@ -33,14 +33,17 @@ arbiter::Config ArbiterPart(const Config& config) {
                           .certificate_file = arbiter.certificates.certificate_file,
                           .private_key_file = arbiter.certificates.private_key_file,
                           .user = arbiter.user,
+                          .password = arbiter.password,
                           .password_may_be_clear = arbiter.password_may_be_clear,
                           .timeout = config.node.pair.suspect_after / kSuspicionPerMaxTimeout};
   for (size_t side = 0; side < config.machines.size(); ++side) {
     const Machine& machine = config.machines[side];
     part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};
   }
-  for (const Key& key : config.accepted_keys()) part.keys.push_back(ArbiterKey(key));
-  if (!arbiter.password_file.empty()) part.password = ReadPassword(arbiter.password_file).value_or("");
+  for (const Key& key : config.accepted_keys()) {
+    part.keys.push_back(ArbiterKey(key));
+    part.key_names.push_back(key.Derive("record").Name());
+  }
   return part;
 }
 

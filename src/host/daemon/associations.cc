@@ -24,6 +24,7 @@ Json PathsOf(const Report& report, const sctp::AssociationStatus& association) {
                      {"address", path.address.ToString()},
                      {"udp_port", path.udp_port},
                      {"state", ToString(path.state)},
+                     {"confirmed", path.confirmed},
                      {"primary", path.primary},
                      {"in_use", path.in_use},
                      {"rtt_ms", Milliseconds(path.round_trip)},

@@ -1,15 +1,20 @@
 #include "host/daemon/block_note.h"
 
+#include <fmt/format.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/codec.h"
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
+#include "host/wal/plain_segment.h"
 
 namespace hitless::host {
+namespace {
 
-std::string BlocksToJson(const sctp::Blocks& blocks) {
+nlohmann::json BlocksToJson(const sctp::Blocks& blocks) {
   nlohmann::json json = {{"in_force", nlohmann::json::array()}, {"lifted", nlohmann::json::array()}};
   for (const sctp::Block& block : blocks.in_force) {
     std::vector<std::string> networks;
@@ -21,11 +26,10 @@ std::string BlocksToJson(const sctp::Blocks& blocks) {
                                 {"networks", networks}});
   }
   for (const auto& [turn, id] : blocks.lifted) json["lifted"].push_back({{"turn", turn}, {"id", id}});
-  return json.dump() + '\n';
+  return json;
 }
 
-absl::StatusOr<sctp::Blocks> BlocksFromJson(std::string_view text) try {
-  const auto json = nlohmann::json::parse(text);
+absl::StatusOr<sctp::Blocks> BlocksFromJson(const nlohmann::json& json) try {
   sctp::Blocks listed, blocks;
   for (const auto& each : json.at("in_force")) {
     sctp::Block& block = listed.in_force.emplace_back();
@@ -44,20 +48,102 @@ absl::StatusOr<sctp::Blocks> BlocksFromJson(std::string_view text) try {
   return absl::InvalidArgumentError(error.what());
 }
 
-absl::StatusOr<sctp::Blocks> ReadBlockNote(const std::filesystem::path& state_dir) {
+absl::StatusOr<BlockNote> ParseBlockNote(const std::string& text) try {
+  const auto json = nlohmann::json::parse(text);
+  const absl::StatusOr<sctp::Blocks> known = BlocksFromJson(json);
+  const absl::StatusOr<sctp::Blocks> unnumbered = BlocksFromJson(json.value("unnumbered", BlocksToJson({})));
+  if (!known.ok() || !unnumbered.ok()) return known.ok() ? unnumbered.status() : known.status();
+  return BlockNote{*known, json.value("agreed_in", uint64_t{0}), *unnumbered, json.value("lineage", uint64_t{0})};
+} catch (const nlohmann::json::exception& error) {
+  return absl::InvalidArgumentError(error.what());
+}
+
+// Only that version writes plain segments, though its standby may leave none. It also leaves its socket dated until
+// the next boot: see wal/predecessor.h.
+bool HasVersionOneRunSince(const std::filesystem::path& note, const std::filesystem::path& socket) {
+  std::vector traces{socket};
+  for (const uint64_t segment : ListPlainSegments(note.parent_path()).value_or(std::set<uint64_t>{}))
+    traces.push_back(PlainSegmentPath(note.parent_path(), segment));
+  return std::ranges::any_of(traces, [&](const std::filesystem::path& trace) {
+    std::error_code absent;  // It then has the earliest time.
+    return last_write_time(trace, absent) > last_write_time(note, absent);
+  });
+}
+
+bool HasBlockWithId(const sctp::Blocks& blocks, uint64_t id) {
+  return std::ranges::count(blocks.in_force, id, &sctp::Block::id) > 0;
+}
+
+std::string SignatureOfBlocks(const nlohmann::json& blocks, const Key& pair_key, uint64_t nonce) {
+  const Key signature = pair_key.Derive("blocks").Derive(fmt::format("{} {}", nonce, blocks.dump()));
+  return fmt::format("{:02x}", fmt::join(signature.bytes, ""));
+}
+
+}  // namespace
+
+void BlockNote::Learn(const Sight& sight, const sctp::Blocks& of_mate) {
+  const auto is_missing = [&](const sctp::Block& block) { return !HasBlockWithId(sight.blocks, block.id); };
+  if (sight.is_current && sight.lineage == agreed_in && !sight.may_have_forgotten)
+    std::erase_if(known.in_force, is_missing);
+  if (sight.is_current && sight.lineage != lineage) known.Merge(unnumbered);
+  if (sight.is_current || unnumbered.size() == 0) {
+    unnumbered = {};
+    for (sctp::Block block : sight.blocks.in_force) {
+      if (block.id != 0) continue;
+      // Both machines give it the same id, so that either one can lift it for both.
+      const Key digest = Key{}.Derive(fmt::format("{} {}", sight.lineage, block.whom.ToString()));
+      Decoder{digest.bytes}(block.id);
+      unnumbered.in_force.push_back(std::move(block));
+    }
+    lineage = unnumbered.size() == 0 ? 0 : sight.lineage;
+  }
+  known.Merge(sight.blocks);
+  known.Merge(of_mate);
+  if (sight.follows_version_1) known.LiftAllBut(sight.blocks);
+  if (sight.is_current)
+    agreed_in = known.size() == 0 || std::ranges::any_of(known.in_force, is_missing) ? 0 : sight.lineage;
+}
+
+absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir,
+                                          const std::filesystem::path& application_socket) {
   const std::string path = state_dir / kBlocksFile;
   std::ifstream file(path);
-  if (!file && errno == ENOENT) return sctp::Blocks{};
+  if (!file && errno == ENOENT) return BlockNote{};
   if (!file) return SystemError("read " + path);
   std::ostringstream text;
   text << file.rdbuf();
-  absl::StatusOr<sctp::Blocks> blocks = BlocksFromJson(text.str());
-  if (blocks.ok()) return blocks;
-  return absl::DataLossError(path + " is damaged: " + std::string(blocks.status().message()));
+  absl::StatusOr<BlockNote> note = ParseBlockNote(text.str());
+  if (!note.ok()) return absl::DataLossError(path + " is damaged: " + std::string(note.status().message()));
+  if (!HasVersionOneRunSince(path, application_socket)) return note;
+  const BlockNote emptied{.known = {.lifted = note->known.lifted}};
+  const absl::Status written = WriteBlockNote(state_dir, emptied);
+  return written.ok() ? absl::StatusOr<BlockNote>(emptied) : written;
 }
 
-absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const sctp::Blocks& blocks) {
-  return ReplaceFile(state_dir / kBlocksFile, BlocksToJson(blocks));
+absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note) {
+  nlohmann::json json = BlocksToJson(note.known);
+  json["agreed_in"] = note.agreed_in;
+  if (note.unnumbered.size() > 0)
+    json.update({{"unnumbered", BlocksToJson(note.unnumbered)}, {"lineage", note.lineage}});
+  return ReplaceFile(state_dir / kBlocksFile, json.dump() + '\n');
+}
+
+std::string SignedBlocks(const sctp::Blocks& blocks, const Key& pair_key, uint64_t nonce) {
+  nlohmann::json json = BlocksToJson(blocks);
+  const std::string signature = SignatureOfBlocks(json, pair_key, nonce);
+  json["signature"] = signature;
+  return json.dump();
+}
+
+absl::StatusOr<sctp::Blocks> VerifiedBlocks(std::string_view answer, std::span<const Key> accepted, uint64_t nonce) {
+  auto json = nlohmann::json::parse(answer, nullptr, /*allow_exceptions=*/false);
+  if (json.contains("signature")) {
+    const nlohmann::json signature = json["signature"];
+    json.erase("signature");
+    const auto signed_it = [&](const Key& key) { return signature == SignatureOfBlocks(json, key, nonce); };
+    if (std::ranges::any_of(accepted, signed_it)) return BlocksFromJson(json);
+  }
+  return absl::UnauthenticatedError("the mate's blocks are not signed with the pair's key");
 }
 
 }  // namespace hitless::host

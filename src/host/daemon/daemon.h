@@ -3,6 +3,7 @@
 #include <future>
 
 #include "host/admin/server.h"
+#include "host/daemon/block_note.h"
 #include "host/daemon/gateway.h"
 #include "host/daemon/ownership.h"
 #include "host/log.h"
@@ -72,6 +73,7 @@ class Daemon {
   bool MayStop(Instant now);
 
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
+  BlockNote block_note_;
   Config config_;
   std::function<void(const Config&)> config_watcher_;
   SpoolWatcher spool_watcher_;
@@ -87,7 +89,7 @@ class Daemon {
   bool noted_with_mate_ = false;
   ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
   uint64_t reported_repairs_ = 0;
-  sctp::Blocks blocks_seen_;  // in the node's state
+  BlockNote::Sight blocks_seen_;
   Instant blocks_seen_at_ = kLongAgo;
   Instant blocks_offered_at_ = kLongAgo;
   std::atomic<bool> offering_blocks_ = false;

@@ -9,6 +9,7 @@
 #include "host/daemon/block_note.h"
 #include "host/daemon/safe_change.h"
 #include "host/system/clock.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host {
 namespace {
@@ -137,16 +138,23 @@ AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::s
   return reply;
 }
 
-AdminReply TellBlocks(Daemon& daemon) {
-  const auto known = daemon.OnLoop([&daemon] { return daemon.config().node.sctp.known_blocks; });
-  return known ? AdminReply{.body = BlocksToJson(*known)} : AdminReply::Error(503, "the loop does not respond");
+AdminReply TellBlocks(Daemon& daemon, const std::string& body) {
+  const Json asked = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const uint64_t nonce =
+      asked.contains("nonce") && asked["nonce"].is_number_unsigned() ? asked["nonce"].get<uint64_t>() : 0;
+  const std::optional<Config> config = daemon.OnLoop([&daemon] { return daemon.config(); });
+  if (!config) return AdminReply::Error(503, "the loop does not respond");
+  return {.body = SignedBlocks(config->node.sctp.known_blocks, config->key, nonce)};
 }
 
 AdminReply FetchBlocks(Daemon& daemon) {
   const std::optional<Config> config = daemon.OnLoop([&daemon] { return daemon.config(); });
   if (!config || config->node.pair.single) return AdminReply::Error(409, "there is no mate to ask");
-  const absl::StatusOr<std::string> text = AdminClient::Remote(*config, config->mate()).Command("/blocks");
-  const absl::StatusOr<sctp::Blocks> blocks = text.ok() ? BlocksFromJson(*text) : text.status();
+  const uint64_t nonce = RandomNumber();
+  const absl::StatusOr<std::string> text =
+      AdminClient::Remote(*config, config->mate()).Command("/blocks", Json{{"nonce", nonce}}.dump());
+  const absl::StatusOr<sctp::Blocks> blocks =
+      text.ok() ? VerifiedBlocks(*text, config->accepted_keys(), nonce) : text.status();
   if (!blocks.ok()) return AdminReply::Error(409, std::string(blocks.status().message()));
   daemon.OnLoop([&daemon, blocks = *blocks] { return daemon.LearnBlocks(blocks); });
   return {.body = "{}"};

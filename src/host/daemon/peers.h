@@ -28,7 +28,7 @@ struct PeerList {
 AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::string& body);
 
 // Between the two machines. The first says all that this one knows of blocks, and the second asks the mate for that.
-AdminReply TellBlocks(Daemon& daemon);
+AdminReply TellBlocks(Daemon& daemon, const std::string& body);
 AdminReply FetchBlocks(Daemon& daemon);
 
 }  // namespace hitless::host

@@ -30,17 +30,23 @@ absl::StatusOr<Login> LogInAgain(const Config& config, const std::vector<std::st
       std::string(reading.status().message()));
 }
 
-// Whether the new keys would leave each machine accepting the other's. A mate that does not answer cannot be split off.
-bool KeysKeepThePairTogether(const Config& config, const std::vector<std::string>& changed) {
-  if (config.node.pair.single || std::none_of(changed.begin(), changed.end(), IsCredential)) return true;
-  const AdminClient mate = AdminClient::Remote(config, config.mate());
-  if (!mate.Query("/status").ok()) return true;
+// Each machine must go on accepting the other's key. Only a mate that is not even heard cannot be split off.
+absl::Status CheckKeysKeepThePairTogether(Daemon& daemon, const Config& running, const Config& loaded) {
+  if (loaded.node.pair.single || loaded.accepted_keys() == running.accepted_keys()) return absl::OkStatus();
+  const AdminClient mate = AdminClient::Remote(loaded, loaded.mate());
+  if (!mate.Query("/status").ok()) {
+    if (daemon.OnLoop([&daemon] { return daemon.gateway().node().hears_mate(); }) == false) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        "nothing was changed, because the mate runs but cannot be asked which keys it takes, so those might split the "
+        "pair. Mend the way to its admin port first");
+  }
   const std::string reply = mate.Command("/settings").value_or("{}");  // fails unless it accepts our key
   const auto settings = nlohmann::json::parse(reply, nullptr, /*allow_exceptions=*/false);
-  const std::vector<Key> accepted = config.accepted_keys();
-  return settings.contains("key_file") && std::any_of(accepted.begin(), accepted.end(), [&](const Key& key) {
-           return settings["key_file"] == DigestOfKey(key);
-         });
+  const auto is_mates = [&](const Key& key) { return settings["key_file"] == DigestOfKey(key); };
+  if (settings.contains("key_file") && std::ranges::any_of(loaded.accepted_keys(), is_mates)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "nothing was changed, because those keys would split the pair. Take each step on both machines before the "
+      "next: add the new key as spare_key_file, exchange the two, and remove the spare");
 }
 
 }  // namespace
@@ -76,11 +82,7 @@ absl::StatusOr<Reloaded> Reload(Daemon& daemon, bool dry_run) {
       return absl::FailedPreconditionError("nothing was changed: " + objection);
   }
 
-  if (!KeysKeepThePairTogether(*loaded, changed)) {
-    return absl::FailedPreconditionError(
-        "nothing was changed, because those keys would split the pair. Take each step on both machines before the "
-        "next: add the new key as spare_key_file, exchange the two, and remove the spare");
-  }
+  if (absl::Status keys = CheckKeysKeepThePairTogether(daemon, *running, *loaded); !keys.ok()) return keys;
 
   // What can fail comes first. A socket that was opened for nothing does no harm.
   const auto arbiter = LogInAgain(*loaded, changed);

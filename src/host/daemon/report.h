@@ -17,6 +17,7 @@ struct Report {
   std::string pair;
   std::vector<Machine> machines;
   Side side = Side::kA;
+  uint16_t admin_port = 0;
   bool has_spares = false;
   std::chrono::system_clock::time_point started;
   node::Status status;

@@ -215,7 +215,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);
   command("/settings", &Routes::PostSettings);
-  server.AddCommand("/blocks", [&daemon](const AdminRequest&) { return TellBlocks(daemon); });
+  server.AddCommand("/blocks", [&daemon](const AdminRequest& request) { return TellBlocks(daemon, request.body); });
   server.AddCommand("/blocks/fetch", [&daemon](const AdminRequest&) { return FetchBlocks(daemon); });
   AddMailboxCommands(server, daemon);
   using enum sctp::Directive;

@@ -30,6 +30,7 @@ struct Common {
   Duration extra_sack_delay{};
   std::optional<std::string> accuser{};  // the first peer to say that the WAL was not the latest
   bool condemned = false;
+  bool has_blocked_address = false;  // An association has just confirmed one, so the PeerSweep is due.
   bool has_standby = false;
   bool followers_are_current = false;  // They can read the facts that version 1 lacks.
   PathMtus path_mtus{};

@@ -25,6 +25,7 @@ struct PathStatus {
   Duration round_trip{};  // smoothed; zero until this primary has measured it
   Duration rto{};
   size_t congestion_window = 0;
+  bool confirmed = true;  // The peer has shown that it has that address, and not merely listed it.
 };
 
 struct AssociationStatus {

@@ -50,7 +50,7 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   const Tcb* const existing = FindExisting(identity, cookie.offer);
   const auto owner = FindOwner(identity, cookie.offer, existing, cookie.written_to);
   if (!owner || (!existing && !HasRoom()) ||
-      Admit(context_, cookie.offer.addresses, identity.peer_port, identity.local_port, existing) !=
+      Admit(context_, {&cookie.offer.addresses.front(), 1}, identity.peer_port, identity.local_port, existing) !=
           Admission::kGranted) {
     return RefuseCookie(incoming, "a cookie that we can no longer honour");
   }

@@ -83,7 +83,8 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   if (!existing && !HasRoom()) {
     return Refuse(incoming, offer.tag, "an INIT when the gateway was full", Objection{CauseCode::kOutOfResource});
   }
-  switch (Admit(context_, offer.addresses, incoming.header.source_port, incoming.header.destination_port, existing)) {
+  switch (Admit(context_, {&offer.addresses.front(), 1}, incoming.header.source_port, incoming.header.destination_port,
+                existing)) {
     case Admission::kBlocked:
       return Refuse(incoming, offer.tag, "an INIT while it is blocked",
                     Objection{CauseCode::kUserInitiatedAbort, AsBytes("blocked by the operator")});

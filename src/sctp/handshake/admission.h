@@ -7,7 +7,8 @@ namespace hitless::sctp {
 enum class Admission { kGranted, kBlocked, kPeerIsFull };
 
 // Whether the operator, and the peer's own limit, allow an association in either direction. The first of `addresses`
-// is the one that the handshake uses. One that `replaces` another takes no more room. It allocates nothing.
+// is the one that the handshake uses, and none is one that the peer has merely listed. One that `replaces` another
+// takes no more room. It allocates nothing.
 Admission Admit(const Context& context, std::span<const IpAddress> addresses, uint16_t peer_port, uint16_t local_port,
                 bool replaces = false);
 

@@ -154,6 +154,10 @@ bool Heartbeats::RecordProof(const Path& path) {
   addresses.list[path.destination].reached_from |= 1 << path.local;
   if (!paths_.IsConfirmed(path) && !context_.exclusive().store.table().IsFree(tcb_.id, tcb_.identity, addresses))
     return false;
+  const Selector::Candidate proven{
+      {}, {&addresses.list[path.destination].ip, 1}, tcb_.identity.peer_port, tcb_.identity.local_port};
+  if (!paths_.IsConfirmed(path) && context_.exclusive().store.directives().blocks.Match(proven))
+    context_.exclusive().has_blocked_address = true;
   context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
   return true;
 }

@@ -274,7 +274,8 @@ std::vector<PathStatus> Paths::Describe() const {
          .in_use = &path == &Best(),
          .round_trip = measured_by_data ? destination.rto.smoothed_round_trip() : RoundTripOfHeartbeat(path),
          .rto = destination.rto.value(),
-         .congestion_window = destination.congestion.size()});
+         .congestion_window = destination.congestion.size(),
+         .confirmed = IsConfirmed(path)});
   }
   std::ranges::stable_sort(described, {}, [&](const PathStatus& path) {
     return std::pair(path.side != context_.config.side, tcb_.addresses.IndexOf(path.address));

@@ -87,9 +87,13 @@ void PeerSweep::Begin() {
 }
 
 Instant PeerSweep::Step() {
+  if (next_step_ == kNever && context_.common.has_blocked_address) Begin();
   if (next_step_ > context_.now) return next_step_;
   association_table_.Settle();
-  if (walked_ == AssociationId{}) RecallBlocks();
+  if (walked_ == AssociationId{}) {
+    context_.exclusive().has_blocked_address = false;
+    RecallBlocks();
+  }
   for (size_t visits = 0; visits < kPeerVisitsPerStep;) {
     const Tcb* const tcb = context_.store.table().After(walked_);
     if (!tcb) {
@@ -108,7 +112,9 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
   if (changed) context_.recorder.Record(Reaffiliated{tcb.id, std::move(peer)});
   context_.exclusive().memory.Review(tcb, changed);
   absl::InlinedVector<IpAddress, kMaxPeerAddresses + 1> addresses = {tcb.peer.origin};
-  for (const PeerAddress& address : tcb.addresses.list) addresses.push_back(address.ip);
+  for (const PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed) addresses.push_back(address.ip);  // Any peer can list an address.
+  }
   const Selector::Candidate candidate{tcb.peer.name, addresses, tcb.identity.peer_port, tcb.identity.local_port};
   const Directives& directives = context_.store.directives();
   const bool blocked = directives.blocks.Match(candidate);

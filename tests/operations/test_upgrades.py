@@ -1,0 +1,82 @@
+"""Blocks, waiting and set-aside messages, and calls come through an upgrade, a return and a second upgrade.
+
+HITLESS_EARLIER has the `hitless` programs of earlier releases, with colons between them.
+"""
+
+import os
+import subprocess
+import time
+
+import pytest
+from commands import Operator, line
+from far_peer import FarPeer, add_router
+from rig import BIN, eventually
+
+EARLIER = [each for each in os.environ.get("HITLESS_EARLIER", "").split(":") if each]
+LIVE = """
+[[application]]
+name = "live"
+key_file = "echo.key"
+
+[[listener]]
+port = 2905
+transport = "ip"
+application = "live"
+"""
+
+
+def _install(operator, node, program):
+    """The steps of docs/deployment.md."""
+    gateway = getattr(operator.site, node)
+    operator.programs[node] = program
+    operator.run("check", node=node)
+    eventually(lambda: gateway.ask("drain", expect=None)["result"] == "ready")  # once its paths are proven
+    gateway.process.terminate()
+    assert gateway.process.wait(30) == 0
+    operator.boot(node)
+    assert gateway.host.run("hitless", "status", gateway.config).returncode in (0, 4)
+
+
+@pytest.mark.parametrize("earlier", EARLIER)
+def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier):
+    site = make_site(steering="adoption", settings=LIVE)
+    router = add_router(site)
+    operator = Operator(site, earlier, router)
+    site.start_application("live", "site/application/echo.key")
+    calls = FarPeer(site, router, "usrsctp", seconds=20)
+    has_mailbox = "mailbox" in subprocess.check_output([earlier, "help"], text=True)
+
+    def store(name, *verbs):
+        (site.folder / "line").write_text(line(name))
+        for verb in verbs if has_mailbox else ():
+            site.a.host.shell(f"{earlier} mailbox {verb} -a echo --config {site.a.config} <line")
+
+    store("waiting", "import", "feed --all")
+    store("aside", "import")
+    associations = [each["id"] for each in site.a.ask("associations")]
+    for address in "192.0.2.201", "192.0.2.202":
+        operator.run("block", "--peer", address)
+    _install(operator, "a", BIN / "hitless")
+    operator.run("switchover", "--to", "a")
+    time.sleep(1)
+    _install(operator, "a", earlier)
+    operator.run("unblock", "--peer", "192.0.2.202")
+    for node in "ba":
+        _install(operator, node, BIN / "hitless")
+    time.sleep(3)  # A standby offers its blocks once a second.
+
+    assert [operator.blocks(each) for each in ("192.0.2.201", "192.0.2.202")] == [1, 0]
+    assert [each["id"] for each in site.a.ask("associations")] == associations
+    assert operator.count("aside") == operator.count("waiting", "--waiting") == has_mailbox
+    calls.await_echoes(calls.count // 2)
+    calls.expect_every_echo()
+
+
+@pytest.mark.parametrize("earlier", EARLIER)
+def test_a_block_outlasts_a_power_cut_between_the_installation_and_the_restarts(make_site, earlier):
+    operator = Operator(make_site(), earlier)
+    operator.run("block", "--peer", "192.0.2.201")
+    operator.cut_power("a", "b")
+    operator.programs = dict.fromkeys("ab", "hitless")
+    operator.boot("a", "b")
+    assert operator.blocks("192.0.2.201") == 1

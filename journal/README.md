@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
+- [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
 - [exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): Under overload a successor aborted sound associations.
 - [exec-peek-answered-twice](bug-exec-peek-answered-twice.md): A message that was answered on a peek was answered twice.

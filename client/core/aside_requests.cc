@@ -9,8 +9,10 @@ uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
   frame::SetAside request{answered_ + frames_.size() + 1};
   Decoder decoder(change);
   decoder(request.change);
+  // Retained reads have nowhere else to go, so they wait for a primary like the commit that follows them.
+  const bool can_wait = request.change.retention.run != 0;
   if (!decoder.ok() || change.size() > frame::kMaxSize / 2 || bytes_ > kMostBytes ||
-      std::ranges::none_of(links, can_take_it) || std::ranges::any_of(links, is_earlier)) {
+      (!can_wait && std::ranges::none_of(links, can_take_it)) || std::ranges::any_of(links, is_earlier)) {
     return 0;
   }
   AppendRecord(frames_.emplace_back(), request);

@@ -263,6 +263,7 @@ void Commits::Commit(Kind kind) {
     const bool has_all_writes = context_.now > retry_at_ + kStalledAfter && !uplink.has_writes_left_out();
     if (!has_rested && has_all_writes && !context_.succession.is_over()) context_.unfinished.FinishAnsweredInTurn();
     context_.unfinished.BeforeCommit(has_rested);
+    context_.retainer.Save();
     // The program need not wait while the commit is made. What it does meanwhile is collected only afterwards.
     if (has_rested && context_.succession.Is<Serving>()) {
       cadence_.OnCommitted(kind);
@@ -280,6 +281,7 @@ void Commits::Commit(Kind kind) {
     context_.counters.clean_commits += has_rested && kind == Kind::kClean ? 1 : 0;
     context_.counters.doubtful_commits += has_uncommitted_reads_ && kind == Kind::kDoubtful ? 1 : 0;
   }
+  if (!context_.can_commit()) context_.retainer.Save();
   committed_ = collected_;
   if (is_exposed) exposed_ = collected_;
   deadline_ = awaited_ > committed_ ? context_.now : kNever;
@@ -323,6 +325,7 @@ void Commits::Tick() {
 void Commits::SetFreshReadsAside() {
   died_at_ = kNever;
   if (!context_.can_commit() || context_.succession.is_over()) return;
+  context_.retainer.KeepAll();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) SetUnfinishedAside(*association);
 }
 
@@ -431,6 +434,7 @@ void Commits::Undo() {
     attempt->for_work = false;
   }
   context_.uplink->DropOrders();
+  context_.retainer.Undo();
   Log("The program's last {} reads and {} writes are undone. Its successor makes those reads again.",
       context_.counters.reads_undone - before.reads_undone, context_.counters.writes_undone - before.writes_undone);
   has_uncommitted_reads_ = false;
@@ -456,6 +460,7 @@ void Commits::WriteOff(bool is_undone) {
   is_jammed_ = has_uncommitted_reads_ = false;
   unanswered_ = {};
   context_.unfinished.Abandon();
+  context_.retainer.KeepAll();
   context_.clearance.Forget();
   context_.forwards = {};
   awaited_since_ = kNever;

@@ -12,6 +12,7 @@
 #include "sidecar/outflow.h"
 #include "sidecar/ownership.h"
 #include "sidecar/replays.h"
+#include "sidecar/retainer.h"
 #include "sidecar/set_aside.h"
 #include "sidecar/settings.h"
 #include "sidecar/socket_table.h"
@@ -65,6 +66,7 @@ struct Context {
   Ownership ownership{*this};
   SetAside aside{*this};
   Unfinished unfinished{*this};
+  Retainer retainer{*this};
 };
 
 }  // namespace hitless::exec

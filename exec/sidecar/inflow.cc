@@ -278,6 +278,7 @@ void Inflow::OnMessageRead(Record& record) {
   const bool is_unanswerable = is_repeatable && !is_request;
   const Errand errand = is_unanswerable ? Errand::kOpaque : ErrandOf(protocol, record.payload);
   ++context_.counters.messages_read;
+  context_.retainer.OnRead(record);
   context_.counters.reads_maybe_repeated += record.maybe_seen && context_.ownership.may_repeat_effects() ? 1 : 0;
   context_.commits.OnRead(association, /*is_message=*/true, errand);
   association.unanswered.OnRead(errand);

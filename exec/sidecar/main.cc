@@ -53,6 +53,7 @@ void Declare(CLI::App& app, Settings& settings) {
   duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
   duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
   duration("--finish-within", settings.finish_within, "At SIGTERM, give the program this long to act on its reads");
+  duration("--retain-for", settings.retain_for, "Have the pair keep a copy of each read for at least this long");
   app.add_flag("--fence-every-send", settings.fence_every_send, "Let send return only once the pair has the message");
   app.add_flag("--one-way", settings.one_way, "The program owes no answers, so set no unanswered message aside");
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");

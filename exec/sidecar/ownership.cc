@@ -24,7 +24,7 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
       predecessors.settled ? "" : " Its predecessor vanished.");
   context_.counters.reads_maybe_lost += predecessors.maybe_lost;
   if (predecessors.maybe_lost != 0) {
-    Log("{} of its predecessor's reads were taken as finished with no sure answer. Any that it held are lost.",
+    Log("{} of its predecessor's reads were taken as finished with no sure answer. Any that it held are only retained.",
         predecessors.maybe_lost);
   }
 

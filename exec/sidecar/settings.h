@@ -17,6 +17,7 @@ struct Settings {
   Duration claim_within = 10s;
   Duration stop_within = 1s;  // for a program that has handed over to end, since its successor may be waiting for that
   Duration finish_within = 1s;  // before a handover, for the program to finish what it has read
+  Duration retain_for = 60s;    // The pair keeps a copy of each read for at least this long.
   // A send returns only once the pair has it, so that not even one that a timer has caused can be undone. Off because
   // a thread then sends about 2,000 messages a second, against more than 100,000. Turn it on if the program has an
   // effect that neither the filter nor the sidecar can see. See journal/exec-output-commit.md.

@@ -122,6 +122,7 @@ void Stack::Tick() {
   if (!context_.succession.Is<Settling>()) CloseDropped();
   context_.commits.Tick();
   context_.aside.Tick();
+  context_.retainer.Tick();
   if (is_owner()) context_.ownership.Tick();
   if (!is_owner()) return;
   context_.uplink->Retry();

@@ -40,6 +40,7 @@ class Unfinished {
   bool CanExitFinish() const;
   void FinishAll();
   const Balance& balance() const { return balance_; }
+  bool may_hold_any() const { return balance_.owed() != 0 || has_unrested(); }
   Hands& hands() { return hands_; }
 
  private:

@@ -13,7 +13,8 @@
 namespace hitless::aside {
 namespace {
 
-constexpr std::array kReasonNames{"in_doubt", "deadly", "unread", "state_lost", "unsent", "unanswered", "skipped"};
+constexpr std::array kReasonNames{"in_doubt", "deadly",     "unread",  "state_lost",
+                                  "unsent",   "unanswered", "skipped", "retained"};
 
 using Line = nlohmann::json;
 

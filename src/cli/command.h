@@ -75,6 +75,7 @@ struct MailboxOptions {
   bool all = false;
   uint64_t association = 0;  // to feed them on; zero for the one that has their addresses and ports
   bool waiting = false;      // those that wait for the application, and not those that are set aside
+  bool retained = false;     // or the copies of what its programs have read
 };
 // `verb` is "list", "export", "skip", "feed", "drop" or "import".
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options);

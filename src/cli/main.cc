@@ -359,11 +359,14 @@ class CommandLine {
           ->delimiter(',')
           ->allow_extra_args(false);
     };
-    for (CLI::App* command : {add("list", "List the messages that are set aside."),
-                              add("export", "Print each of them as a line of JSON.")}) {
+    CLI::App* list = add("list", "List the messages that are set aside.");
+    CLI::App* print = add("export", "Print each of them as a line of JSON.");
+    for (CLI::App* command : {list, print}) {
       name(command);
       command->add_flag("--waiting", mailbox_.waiting, "Instead, those that wait for the application");
     }
+    print->add_flag("--retained", mailbox_.retained, "Instead, what programs under `hitless exec` have lately read")
+        ->excludes("--waiting", "--name");
     name(add("skip", "Set waiting messages aside. The application goes on from its last commit."))->required();
     CLI::App* feed = add("feed", "Give set-aside messages to the application, behind all that waits.");
     Option(feed, "--association", "ID", mailbox_.association, "The successor of their link, if that has another port");
@@ -371,6 +374,7 @@ class CommandLine {
       CLI::Option_group* which = command->add_option_group("which");
       name(which);
       which->add_flag("--all", mailbox_.all, "All of them");
+      if (command != feed) which->add_flag("--retained", mailbox_.retained, "The retained reads of ended programs");
       which->require_option(1);
     }
     add("import", "Set aside the exported messages on the standard input.");

@@ -8,6 +8,8 @@
 #include "cli/output.h"
 #include "host/spool/spool_json.h"
 #include "mailbox/aside_queue.h"
+#include "mailbox/retained_block.h"
+#include "mailbox/retained_reads.h"
 #include "spool/shelf.h"
 #include "wire/data.h"
 #include "wire/ip.h"
@@ -27,6 +29,7 @@ class JsonLines final : public SpoolExporter {
   void Begin(const spool::Index& index) override {
     lineage_ = index.label.lineage;
     is_set_aside_ = mailbox::AsideQueue::IsMailboxOfOne(index.label.application);
+    is_retained_ = mailbox::RetainedReads::IsMailboxOfOne(index.label.application);
     place_ = {0, index.Unreleased().sends};
     if (is_set_aside_) return;  // Its lines are those of `hitless mailbox export`.
     Json line = {{"type", "spool"}};
@@ -57,6 +60,11 @@ class JsonLines final : public SpoolExporter {
   }
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
+    if (is_retained_) {
+      for (const aside::Item& item : mailbox::ItemsInBlock(send.message.payload.view()))
+        Write(Json::parse(aside::Export(item)));
+      return;
+    }
     if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
       ++place_.line;
       return Write(Json::parse(aside::Export(*item, place_)));
@@ -104,6 +112,7 @@ class JsonLines final : public SpoolExporter {
   FILE* file_;
   Lineage lineage_;
   bool is_set_aside_ = false;
+  bool is_retained_ = false;
   aside::Place place_;
 };
 

@@ -20,6 +20,7 @@ struct AsideItem {
     kUnsent = 4,      // likewise, of a message that was on its way to the peer
     kUnanswered = 5,  // A program has read it, and has ended with answers owed.
     kSkipped = 6,     // by the operator
+    kRetained = 7,    // A program has read it, and has shown no sign of holding it: see RetainedReads.
   };
 
   static constexpr size_t kLongestText = 128;
@@ -48,6 +49,16 @@ struct AsideItem {
   }
 };
 
+// A change to the RetainedReads. If it is carried out twice, its block is there twice.
+struct Retention {
+  uint32_t run = 0;              // names the blocks that the sidecar may still release; zero if there is no change
+  uint32_t second = 0;           // of the block, by the sidecar's clock
+  uint32_t released_before = 0;  // The run's blocks of earlier seconds are no longer needed.
+  Bytes block;                   // see retained_block.h
+
+  static void Fields(auto& self, auto&& visit) { visit(self.run, self.second, self.released_before, self.block); }
+};
+
 // What an instance asks. To carry it out twice changes nothing more.
 struct AsideChange {
   static constexpr size_t kMostItems = 512;
@@ -55,8 +66,11 @@ struct AsideChange {
   std::vector<AsideItem> added;
   bool are_parked = false;             // It may still finish those, so they count only once it is no longer the owner.
   std::vector<std::string> withdrawn;  // It has finished those.
+  Retention retention;                 // Version 2.0.0 ignores it.
 
-  static void Fields(auto& self, auto&& visit) { visit(self.added, self.are_parked, self.withdrawn); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.added, self.are_parked, self.withdrawn, Appended(self.retention));
+  }
 };
 
 // An unsent message that is fed back reaches the application as a failed send with this context.

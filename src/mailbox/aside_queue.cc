@@ -17,7 +17,6 @@ const Content* ContentOf(const Delivery* delivery) {
 }
 
 uint64_t DigestOfName(std::string_view name) { return DigestOfSend({}, {}, 0, AsBytes(name)).value; }
-uint32_t TagOf(InstanceId instance) { return instance == InstanceId{} ? 0 : instance.value >> 32 | 1; }
 
 }  // namespace
 
@@ -165,7 +164,6 @@ bool AsideQueue::Skip(Entry waiting, size_t most_bytes) {
 }
 
 uint32_t AsideQueue::OwnersTag() const {
-  constexpr uint32_t kNobody = 2;  // Every tag is odd.
   const InstanceId owner = service_.store.PositionOf(application_).owner;
   return owner == InstanceId{} ? kNobody : TagOf(owner);
 }

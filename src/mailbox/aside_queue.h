@@ -29,8 +29,10 @@ class AsideQueue {
 
   static constexpr std::string_view kSuffix = "/aside";
   static constexpr size_t kMostItems = 65536;
+  static constexpr uint32_t kNobody = 2;  // as the tag of an owner. Every other is odd.
 
   static bool IsMailboxOfOne(std::string_view name) { return name.ends_with(kSuffix); }
+  static uint32_t TagOf(InstanceId instance) { return instance == InstanceId{} ? 0 : instance.value >> 32 | 1; }
   static std::optional<AsideItem> ItemIn(const sctp::Send& send);
 
   AsideQueue(const Service& service, std::string application);

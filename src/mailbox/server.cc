@@ -443,6 +443,7 @@ void Server::ChangeTerm(Instant now) {
   ages_.clear();
   orders_.clear();
   aside_queues_.clear();
+  retained_reads_.clear();
   redeliveries_.clear();
   saw_later_state_ = is_relaying_barred_ = false;
   later_lineage_began_ = {};
@@ -492,6 +493,7 @@ Instant Server::Flush(Instant now) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));
     if (service_) WatchConsumption(now);
+    if (service_) SweepRetained(now);
   }
   if (now >= asked_at_ + frame::kRoleInterval) {
     AskAll(now);
@@ -601,6 +603,7 @@ std::vector<ApplicationStatus> Server::Describe() const {
   }
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+      if (RetainedReads::IsMailboxOfOne(name)) continue;
       if (AsideQueue::IsMailboxOfOne(name)) {
         const std::string application = name.substr(0, name.size() - AsideQueue::kSuffix.size());
         by_name[application].set_aside = AsideOf(application)->size();

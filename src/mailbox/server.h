@@ -13,6 +13,7 @@
 #include "mailbox/frame_reader.h"
 #include "mailbox/protocol.h"
 #include "mailbox/redeliveries.h"
+#include "mailbox/retained_reads.h"
 #include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "mailbox/status.h"
@@ -45,6 +46,7 @@ class Server {
   AsideQueue* AsideOf(const std::string& application) const;
   size_t most_aside_bytes() const { return config_.receive_memory / 8; }
   bool SetAside(const std::string& application, std::span<const AsideItem> items, InstanceId parked_by = {});
+  RetainedReads* RetainedOf(const std::string& application);  // null unless this node serves
   // Sets a waiting message aside, or returns why not.
   std::optional<std::string> Skip(const std::string& application, DeliveryNumber number, const std::string& name,
                                   int64_t time);
@@ -119,6 +121,9 @@ class Server {
   frame::RelayedQueue DescribeQueue(const std::string& application, AssociationId id) const;
   void NoteFailure(const Connection& connection);
   void CountCrashes(const std::string& application);
+  void Retain(const Connection& connection, const Retention& change);
+  void ShrinkRetained(Instant now, const std::string& application);
+  void SweepRetained(Instant now);
   bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
@@ -178,6 +183,9 @@ class Server {
   std::map<std::string, MessageAge> ages_;
   std::map<std::string, FairOrder> orders_;
   mutable std::map<std::string, AsideQueue> aside_queues_;  // each is made when it is first needed
+  std::map<std::string, RetainedReads> retained_reads_;     // likewise
+  size_t retaining_applications_ = 0;
+  Instant warned_of_retained_at_ = kLongAgo;
   std::map<std::string, Redeliveries> redeliveries_;
   // The applications that have done so in this term, and how far the walk that ends their associations has got.
   std::map<std::string, std::optional<AssociationId>> disputers_;

@@ -17,15 +17,16 @@ bool Server::SetAside(const std::string& application, std::span<const AsideItem>
 
 // Any instance may ask, since one that has the last copy of a message may have lost its place with the state.
 std::optional<frame::Refusal> Server::OnSetAside(const Connection& connection, const frame::SetAside& request) {
-  const auto& [added, are_parked, withdrawn] = request.change;
+  const auto& [added, are_parked, withdrawn, retention] = request.change;
   if (std::max(added.size(), withdrawn.size()) > AsideChange::kMostItems ||
-      !std::ranges::all_of(added, &AsideItem::IsSound)) {
+      retention.block.size() > 2 * sctp::kMaxMessageSize || !std::ranges::all_of(added, &AsideItem::IsSound)) {
     return frame::Refusal{frame::Fault::kMalformed, "too much is to be set aside at once"};
   }
   if (outbox_.Backlog(connection.id) > 4 * frame::kMaxCredit) {
     return frame::Refusal{frame::Fault::kOverrun, "it reads no answers"};
   }
   if (!service_) return std::nullopt;
+  Retain(connection, retention);
   AsideOf(connection.application)->Remove(withdrawn);
   const bool has_all = SetAside(connection.application, added, are_parked ? connection.instance : InstanceId{});
   Bytes answer;

@@ -33,6 +33,10 @@ class Aside:
     def payloads(self, reason=None):
         return [bytes.fromhex(each["payload"]) for each in self.items() if reason in (None, each["reason"])]
 
+    def retained(self):
+        lines = self.command("export", "--retained").splitlines()
+        return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
+
     def await_payloads(self, count, reason=None):
         eventually(lambda: len(self.payloads(reason)) >= count)
         return self.payloads(reason)

@@ -34,7 +34,7 @@ def spools(lab):
     return json.loads(lab.command("t", "spool", "list", "--json") or "null")
 
 
-def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside):
+def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside, name):
     first, association = run(READER, "--one-way"), peer.connect(port)
     peer.send(association, b"finished")
     first.await_saying("read")
@@ -48,13 +48,13 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
 
     second = run(READER)
     assert aside.await_payloads(len(messages), "state_lost") == messages
-    eventually(lambda: spools(lab) == [])
+    eventually(lambda: [each["application"] for each in spools(lab)] == [f"{name}/retained/aside"])
     peer.connect(port)
     aside.feed_on_successor(port, "--all")
     assert [each.encode() for each in second.await_saying("read", len(messages))] == messages
 
 
-def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, peer, port, aside):
+def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, peer, port, aside, name):
     first = run(READER)
     peer.send(peer.connect(port), b"request")
     first.await_saying("read")
@@ -64,7 +64,8 @@ def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, pe
     items = aside.items()
     second.stop()
     restart(lab)
-    eventually(lambda: spools(lab) and lab.status("t").get("role") == "primary")
+    eventually(lambda: lab.status("t").get("role") == "primary")
+    eventually(lambda: any(each["application"] == f"{name}/aside" for each in spools(lab)))
     aside.command(
         "import",
         input=lab.command(
@@ -72,7 +73,9 @@ def test_what_is_set_aside_outlasts_the_state_in_a_spool_of_its_own(lab, run, pe
             "spool",
             "export",
             "--id",
-            next(each["id"] for each in spools(lab) if each["application"].endswith("/aside")),
+            next(each["id"] for each in spools(lab) if each["application"] == f"{name}/aside"),
         ),
     )
     assert aside.items() == items
+    (retained,) = eventually(lambda: [each for each in spools(lab) if each["application"] == f"{name}/retained/aside"])
+    assert b"request".hex() in lab.command("t", "spool", "export", "--id", retained["id"])

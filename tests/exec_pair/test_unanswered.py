@@ -174,7 +174,7 @@ def test_a_one_way_program_has_nothing_set_aside_once_it_rests(run, peer, port, 
     assert aside.payloads() == []
 
 
-def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_is_said(run, peer, port):
+def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_is_said(run, peer, port, aside):
     program = run(ECHO.replace("2000", "20000") % "message[0] and say('read all'); continue")
     association = peer.connect(port)
     for _ in range(1100):
@@ -184,4 +184,5 @@ def test_a_program_that_only_listens_is_served_beyond_what_can_be_kept_and_that_
     eventually(lambda: "more messages unanswered than can be kept" in program.log())
     program.crash()
     successor = run(ECHO % "")
-    eventually(lambda: "Any that it held are lost" in successor.log())
+    eventually(lambda: "Any that it held are only retained" in successor.log())
+    assert len(aside.retained()) == 1101

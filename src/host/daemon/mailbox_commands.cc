@@ -53,6 +53,37 @@ class MailboxCommands {
     return {.body = reply.dump()};
   }
 
+  // {"after": NUMBER, "through": NUMBER}, for this and the next. The reply has both as the next request needs them.
+  AdminReply ListRetained(const Body& body) {
+    const auto page =
+        daemon_.OnLoop([&daemon = daemon_, application = body.at("application").get<std::string>(),
+                        asked = BlocksIn(body)]() -> std::optional<std::pair<Blocks, std::vector<Bytes>>> {
+          const mailbox::RetainedReads* const reads = daemon.gateway().node().server().RetainedOf(application);
+          if (!reads) return std::nullopt;
+          Blocks rest{asked.after, std::min(asked.through, reads->last())};
+          std::vector<Bytes> blocks = reads->List(rest.after, rest.through);
+          return std::pair(rest, std::move(blocks));
+        });
+    if (!page) return AdminReply::Error(409, "the gateway's loop does not respond");
+    if (!*page) return NotServed();
+    const auto& [rest, blocks] = **page;
+    Body reply = BodyOf(rest);
+    for (const Bytes& block : blocks)
+      reply["blocks"].push_back(absl::Base64Escape(std::string(block.begin(), block.end())));
+    return {.body = reply.dump()};
+  }
+
+  AdminReply DropRetained(const Body& body) {
+    const auto application = body.at("application").get<std::string>();
+    return ChangeSafely(daemon_, [application, asked = BlocksIn(body)](node::Node& node) {
+      mailbox::RetainedReads* const reads = node.server().RetainedOf(application);
+      if (!reads) return NotServed();
+      Blocks rest{asked.after, std::min(asked.through, reads->last())};
+      reads->Drop(rest.after, rest.through);
+      return AdminReply{.body = BodyOf(rest).dump()};
+    });
+  }
+
   // {"names": [NAME, ...]}
   AdminReply Drop(const Body& body) {
     return Change(body, [names = body.at("names").get<std::vector<std::string>>()](Target target) {
@@ -118,6 +149,17 @@ class MailboxCommands {
     const std::string& application;
   };
 
+  struct Blocks {
+    mailbox::DeliveryNumber after;
+    mailbox::DeliveryNumber through;
+  };
+
+  static Blocks BlocksIn(const Body& body) {
+    return {{body.at("after").get<uint64_t>()}, {body.at("through").get<uint64_t>()}};
+  }
+  static Body BodyOf(Blocks rest) {
+    return {{"after", rest.after.value}, {"through", rest.through.value}, {"blocks", Body::array()}};
+  }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }
   static AdminReply ReplyWith(const Objections& objections) {
     return {.body = Body{{"objections", objections}}.dump(-1, ' ', false, Body::error_handler_t::replace)};
@@ -155,6 +197,8 @@ void AddMailboxCommands(AdminServer& server, Daemon& daemon) {
   add("/mailbox/feed", &MailboxCommands::Feed);
   add("/mailbox/skip", &MailboxCommands::Skip);
   add("/mailbox/import", &MailboxCommands::Import);
+  add("/mailbox/list-retained", &MailboxCommands::ListRetained);
+  add("/mailbox/drop-retained", &MailboxCommands::DropRetained);
 }
 
 }  // namespace hitless::host

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "mailbox/aside_item.h"
+#include "sidecar/pipe.h"
+
+namespace hitless::exec {
+
+struct Context;
+
+// Has the pair keep a copy of each message that the program reads (see mailbox::RetainedReads).
+//
+// All that the sidecar infers about a finished message may be wrong. It decides what a successor reads and what is set
+// aside, but it frees no last copy. A copy is released only when the program has outlived it by `retain_for`, and has
+// since been seen without a sign of holding any message.
+class Retainer {
+ public:
+  explicit Retainer(Context& context);
+
+  void OnRead(const Record& record);
+  void Save();  // It must come before the commit that has those reads.
+  void Undo() { change_.block.clear(); }
+  void KeepAll();  // The program has lost a process or its place, so no copy so far is ever released.
+  void Tick();
+
+ private:
+  struct Second {
+    uint32_t number = 0;
+    size_t bytes = 0;
+  };
+
+  void BeginRun();
+  void Send();
+
+  Context& context_;
+  mailbox::Retention change_;    // the next
+  std::deque<Second> retained_;  // of this run
+  size_t retained_bytes_ = 0;
+  Instant last_tick_;
+  Duration awake_{};
+  uint32_t holds_none_before_ = 0;  // a second
+};
+
+}  // namespace hitless::exec

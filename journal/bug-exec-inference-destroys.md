@@ -1,0 +1,41 @@
+# `hitless exec`: a wrong guess destroyed a message
+
+**Decision.** The pair keeps a copy of every read. Inference still decides what a successor reads and what is set aside, but it frees no last copy.
+Only the living sidecar releases copies, so every kind of end keeps them with no code for that end.
+
+**Found by** each round of outside tests, with another program: a first late answer, heartbeats in place of answers, a queue in memory.
+**Cause.** The sidecar inferred from rests and counts that a message was finished, and then consumed it. A program that holds a message can make the very calls of one that has finished it.
+
+## The design
+
+Before each commit the sidecar sends that commit's reads as one block, in the frame that sets messages aside, which the library keeps ahead of the commits.
+The primary puts each block into a mailbox `NAME/retained/aside`, by facts that every version reads. So blocks are replicated, logged, restated and spooled by the code that there was, and a mate of 2.0.0 keeps them too.
+Each second the sidecar says which of its seconds may go. It counts only time in which it has run itself.
+
+| other way | why not |
+| --- | --- |
+| Leave reads unconsumed for 60 s. | They fill the receive windows. |
+| Park each read as a set-aside item. | Three facts and an index entry for each message, and room for 65,536. |
+| The gateway keeps consumed deliveries, with no second copy on the link. | New facts and a new snapshot, which a mate of 2.0.0 cannot read. It is the cheaper way, once that version need not be paired with. |
+| A file on the program's machine. | It dies with that machine. |
+| Stop feeding at the bound. | An STP that has dropped one message owes an answer for ever, and two restarts at the rated load fill the bound with copies of finished work. Either would stop the service. |
+
+So at the bound the oldest copies go, with a warning. That is a miss against "kept for 72 hours", and is among the known issues.
+We deleted no heuristic: each still decides whether the operator is told of a message.
+
+## What it costs
+
+Each inbound message crosses the application's connection and the link, and is written to both WALs, once more. The state grows by 550 MB at the rated load, and a whole snapshot takes that much longer.
+A lineage that ends leaves one more spool, which no application releases.
+
+On four shared cores, osmo-stp carried 37,195 messages/s before and 36,933 after, and the sidecar took 10.6 µs for each in both (`bench.py build/bin m3ua --seconds 6 window:8000`, one run each).
+It bore 70 s of the rated load and then three power cuts, with nothing lost and a longest gap of 0.32 s. Latency on an idle machine was not measured.
+
+## A wrong guess
+
+We first put a block's run and second into its send's context. A real primary of 2.0.0 then reported 2^64 - 10 messages as set aside, since it indexes by that field. The unit test had had only one block.
+
+## Tests
+
+`tests/exec_pair/test_shapes.py` and `test_shapes_of_diameter.py` cross nine shapes of program with seven ends. Their power cut stops both processes, so that no connection closes.
+`test_retained.py` and `tests/mailbox/retained_test.cc` have the rules of expiry.

@@ -1,0 +1,100 @@
+// The copies of a program's reads that `hitless exec` has the pair keep.
+
+#include "mailbox/retained_block.h"
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+class Retaining : public Site {
+ protected:
+  static void Retain(Application& application, Retention change, std::string_view text = {}) {
+    if (!text.empty()) AddToBlock(change.block, 0, {.payload = AsBytes(text)});
+    Bytes encoded;
+    Encoder{encoded}(AsideChange{.retention = std::move(change)});
+    ASSERT_NE(application.core.SetAside(encoded), 0U);
+  }
+  static Lines Retained(Gateway& gateway) {
+    const RetainedReads& reads = *gateway.server.RetainedOf("app");
+    Lines texts;
+    DeliveryNumber after;
+    for (const Bytes& block : reads.List(after, reads.last())) {
+      for (const AsideItem& item : ItemsInBlock(block)) texts.emplace_back(item.payload.begin(), item.payload.end());
+    }
+    return texts;
+  }
+
+  Application& owner = StartOwner();
+};
+
+TEST_F(Retaining, ARunReleasesOnlyItsOwnEarlierSeconds) {
+  Retain(owner, {.run = 1, .second = 1}, "of a predecessor");
+  Retain(owner, {.run = 3, .second = 1}, "old");
+  Retain(owner, {.run = 3, .second = 2, .released_before = 2}, "young");
+  Run(500ms);
+  EXPECT_THAT(Retained(a()), ElementsAre("of a predecessor", "young"));
+  for (const ApplicationStatus& each : a().server.Describe()) {
+    EXPECT_EQ(each.name.find('/'), std::string::npos);
+    EXPECT_EQ(each.set_aside, 0U);
+  }
+}
+
+TEST_F(Retaining, ABlockThatIsMadeDuringATakeoverReachesTheSurvivor) {
+  Retain(owner, {.run = 1}, "before");
+  Run();
+  a().server.Withdraw(now);
+  Run();
+  Retain(owner, {.run = 1}, "during");
+  TakeOver();
+  Run(500ms);
+  EXPECT_THAT(Retained(b()), ElementsAre("before", "during"));
+}
+
+TEST_F(Retaining, AnInstanceThatIsNotTheOwnerReleasesNothing) {
+  Application& twin = Start({});
+  Run();
+  Retain(twin, {.run = 1, .released_before = 1}, "kept");
+  Run(500ms);
+  EXPECT_THAT(Retained(a()), ElementsAre("kept"));
+}
+
+TEST_F(Retaining, WhatNobodyReleasesGoesAfterThreeDays) {
+  Retain(owner, {.run = 1}, "early");
+  Run(500ms);
+  Retain(owner, {.run = 1}, "late");
+  Run(500ms);
+  RetainedReads& reads = *a().server.RetainedOf("app");
+  reads.Sweep(now + 71h);
+  EXPECT_THAT(Retained(a()), ElementsAre("early", "late"));
+  reads.Sweep(now + 72h);
+  EXPECT_THAT(Retained(a()), ElementsAre("late"));
+}
+
+TEST_F(Retaining, TheOldestMakeRoom) {
+  const std::string first(kMiB / 10, '1'), second(kMiB / 10, '2');
+  a().config.receive_memory = kMiB;
+  Retain(owner, {.run = 1}, first);
+  Retain(owner, {.run = 1}, second);
+  Run();
+  EXPECT_TRUE(Retained(a()) == Lines{second});
+}
+
+// Fails with: the copy that an ended program has left
+TEST_F(Retaining, KnownBugTheReadsOfAnEndedProgramMakeRoom) {
+  a().config.receive_memory = kMiB;
+  Retain(owner, {.run = 1}, "held");
+  for (int count = 0; count < 2; ++count) Retain(owner, {.run = 3}, std::string(kMiB / 10, '.'));
+  Run();
+  EXPECT_EQ(std::ranges::count(Retained(a()), "held"), 1) << "the copy that an ended program has left";
+}
+
+// Version 2.0.0 knows no other kind of mailbox with that suffix.
+TEST_F(Retaining, TheBlocksCountForNothingInAnAsideQueue) {
+  Retain(owner, {.run = 1}, "read");
+  Retain(owner, {.run = 1}, "in the same second");
+  Run();
+  EXPECT_EQ(a().server.AsideOf("app/retained")->size(), 0U);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -111,6 +111,7 @@ class Ledger : public Witness {
 
   bool IsOwed(uint32_t letter) const;  // to the application
   bool IsOwedFromForgottenMoment(uint32_t letter) const;
+  bool IsUnseenMessage(uint32_t letter) const { return entries_[letter].conversation != 0 && !entries_[letter].seen; }
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
   void OnToldOfWal() { told_of_wal_at_ = run_.now(); }
   void OnGivenUp(uint32_t letter);

@@ -20,6 +20,7 @@ class Copies {
   void Look(Machine& machine);
   void OnSpooling(Machine& machine);
   void OnDiscard(Machine& machine, mailbox::SpoolId spool);
+  void OnSpoolRemoval(Machine& machine, const std::string& name);
   void OnSpareRelieved(Machine& machine);
   void OnRemoval(Machine& machine);  // of segments of its WAL
   // Carries out a fault that may destroy something on the machine.

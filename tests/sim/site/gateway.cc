@@ -36,6 +36,9 @@ Gateway::Gateway(Machine& machine)
   node_->RecallBoot(machine.booted_at);
   node_->RecallRevealed(machine.revealed);
   if (machine.processor.is_modelled()) socket_buffer_ = 20'000;
+  machine.disk.spools.before_removal = [&machine](const std::string& name) {
+    machine.around.copies.OnSpoolRemoval(machine, name);
+  };
   Recover();
   WakeSoon();
 }
@@ -352,6 +355,9 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
+  // A disk can be slow by the plan, with no fault announced.
+  if (event == "wal_given_up" && machine_.config.pair.wal_optional)
+    machine_.around.circumstances.may_do_without_wal = true;
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "spool/folder.h"
@@ -32,6 +33,7 @@ class SpoolFolder final : public spool::Folder {
   }
   Error Remove(const std::string& name) override {
     if (unremovable) return "Read-only file system";
+    if (before_removal && files.contains(name)) before_removal(name);
     files.erase(name);
     return {};
   }
@@ -44,6 +46,7 @@ class SpoolFolder final : public spool::Folder {
 
   std::map<std::string, Bytes> files;
   std::optional<uint64_t> capacity;  // It is only reported.
+  std::function<void(const std::string&)> before_removal;
   bool full = false;
   bool unreadable = false;
   bool unlistable = false;

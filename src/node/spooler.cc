@@ -135,6 +135,7 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
   }
   if (role == pair::Role::kPrimary && context_.verdict.is_protected())
     view.whole_copies = {circumstances.replica.epoch, store.first_since_wal().value};
+  view.lacks_mate = role == pair::Role::kPrimary && !context_.config.pair.single && !context_.mate.alive();
   // A node without a mate may have been displaced, and some other machine be primary.
   const bool may_have_primary = context_.mate.alive() ? context_.MateIsCurrent() : context_.config.pair.has_spares();
   const bool has_business =

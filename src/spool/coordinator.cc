@@ -33,6 +33,7 @@ void Coordinator::TellView() {
 
 void Coordinator::OnReport(const Report& report) {
   offers_ = report.offers;
+  awaiting_mate_ = report.awaiting_mate;
   if (!report.proposals.empty() || report.releases_seen != releases_seen_) proposals_ = report.proposals;
   releases_seen_ = report.releases_seen;
   if (std::exchange(lineages_, report.lineages) != lineages_) nothing_to_forget_.reset();
@@ -207,11 +208,14 @@ void Coordinator::TellShelf(Instant now, const Situation& situation) {
 void Coordinator::DecideOffers(Instant now, const Situation& situation) {
   const bool is_held_up = !offers_.empty() && (situation.more_to_come || is_fetching_);
   held_up_since_ = is_held_up ? std::min(held_up_since_, now) : kNever;
+  awaits_mate_since_ = awaiting_mate_.empty() ? kNever : std::min(awaits_mate_since_, now);
+  has_given_up_on_mate_ = !awaiting_mate_.empty() && now >= awaits_mate_since_ + kWaitForAbsentMate;
   may_settle_ = situation.log != nullptr;
   may_offer_ = may_settle_ && !offers_.empty() && (!is_held_up || now >= held_up_since_ + kWaitForOtherCopies);
 }
 
 std::optional<Lineage> Coordinator::Offer(const std::string& application) const {
+  if (!has_given_up_on_mate_ && awaiting_mate_.contains(application)) return std::nullopt;
   const auto offer = offers_.find(application);
   return may_offer_ && offer != offers_.end() ? std::optional(offer->second) : std::nullopt;
 }

@@ -22,6 +22,9 @@ class Coordinator {
  public:
   // A machine that cannot reach the arbiter never spools its copy. One that comes after this long is flagged as late.
   static constexpr Duration kWaitForOtherCopies = 30s;
+  // A copy that lacks its streams' oldest messages waits so long for the other machine to boot. Then it is offered as
+  // damaged.
+  static constexpr Duration kWaitForAbsentMate = 10min;
 
   struct Outlets {
     std::function<void(Order)> shelf;
@@ -102,6 +105,7 @@ class Coordinator {
 
   // What it has last reported.
   std::map<std::string, Lineage> offers_;
+  std::set<std::string> awaiting_mate_;
   std::vector<Report::Proposal> proposals_;
   LineagesOfApplications lineages_;
   uint64_t releases_seen_ = 0;
@@ -109,6 +113,8 @@ class Coordinator {
   uint64_t pieces_fetched_ = 0;
 
   Instant held_up_since_ = kNever;
+  Instant awaits_mate_since_ = kNever;
+  bool has_given_up_on_mate_ = false;
   bool may_settle_ = false;
   bool may_offer_ = false;
 };

@@ -122,7 +122,7 @@ void Extract::Sort(Remnant& remnant) {
     turn = stream.front();
     stream.pop_front();
   }
-  std::ranges::sort(remnant.sends, {}, &sctp::Send::number);
+  std::ranges::sort(remnant.sends, {}, [](const sctp::Send* send) { return std::pair(send->request(), send->number); });
 }
 
 void Extract::CutTable() {

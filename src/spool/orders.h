@@ -38,9 +38,10 @@ struct View {
   Standing standing = Standing::kOutsider;
   std::optional<Lineage> living;            // Its spools stay where they are, unread, until it ends.
   std::optional<WholeCopies> whole_copies;  // only on its primary
-  bool calls = false;     // The primary may lack some of this machine's spools, or the other way round.
-  uint64_t wal_room = 0;  // that spools must leave free on the disk
-  uint64_t memory = 0;    // No copy is fetched while this much of those that were fetched is not on the disk.
+  bool calls = false;       // The primary may lack some of this machine's spools, or the other way round.
+  uint64_t wal_room = 0;    // that spools must leave free on the disk
+  uint64_t memory = 0;      // No copy is fetched while this much of those that were fetched is not on the disk.
+  bool lacks_mate = false;  // The pair's other machine is away, with whatever copies it has.
 
   friend bool operator==(const View&, const View&) = default;
 };
@@ -110,7 +111,8 @@ struct Report {
   // These two only from a primary's shelf. It proposes releases for as long as the log seems to lack them.
   std::map<std::string, Lineage> offers;  // by application
   std::vector<Proposal> proposals;
-  uint64_t releases_seen = 0;  // how many that log had settled
+  std::set<std::string> awaiting_mate;  // The absent mate may have older messages than those applications are offered.
+  uint64_t releases_seen = 0;           // how many that log had settled
 
   std::vector<Answer> answers;  // one for each Request
   // The host carries these two. An empty reply asks it to hang up. A Reply must follow the call.

@@ -75,6 +75,11 @@ Reading::Reading(Collection& collection, const mailbox::Releases& releases, std:
   RankTables();
 }
 
+bool Reading::LacksOldest(std::span<const Spool* const> spools) {
+  const Head& latest = HeadOf(**std::ranges::max_element(spools, {}, Recency));
+  return latest.is_partial && !latest.is_salvaged;
+}
+
 void Reading::RankTables() {
   for (size_t rank = 0; rank < sources_.size(); ++rank) {
     sources_[rank].table_rank = rank;
@@ -112,7 +117,7 @@ std::optional<frame::SpoolBlocks> Reading::Next() {
       return std::nullopt;
     }
   }
-  out.damaged = IsDamaged();
+  out.damaged = opened_.damaged || IsDamaged();
   // The copies that were skipped may have what the exact one turns out to lack.
   return out.damaged && !skipped_.empty() ? std::nullopt : std::optional(std::move(out));
 }
@@ -155,7 +160,7 @@ Reading::Key Reading::Source::key() const {
   if (!block->checkpoint.empty()) return {tags, Kind::kCheckpoint, 0};
   if (!block->fragments.empty()) return {tags, Kind::kMessage, block->fragments.front().tsn.value};
   if (item < block->messages.size()) return {tags, Kind::kMessage, block->messages[item].tsns.first.value};
-  return {tags, Kind::kSend, block->sends[item - block->messages.size()].number.value};
+  return {tags, Kind::kSend, block->sends[item - block->messages.size()].request().value};
 }
 
 Reading::Source* Reading::FirstInOrder() {

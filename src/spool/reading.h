@@ -21,6 +21,11 @@ class Reading {
   Reading(Collection& collection, const mailbox::Releases& releases, std::vector<const Spool*> spools,
           RequestNumber accepted);
 
+  // Whether the latest of them stems from a snapshot that had not ended, and so has only each stream's newest messages.
+  static bool LacksOldest(std::span<const Spool* const> spools);
+  // The reader is told that something is missing, though all that is here can be read.
+  void ReportDamage() { opened_.damaged = true; }
+
   // The caller fills in the `reading` of both.
   const mailbox::frame::SpoolOpened& opened() const { return opened_; }
   // Nothing, if the spools have changed or cannot be read just now. Another reading must then begin.

@@ -79,6 +79,7 @@ void Shelf::Serve(const Request& request, const frame::OpenSpool& open, Bytes& a
   if (offer == report_.offers.end() || offer->second != open.lineage)
     return AppendRecord(answer, frame::SpoolGone{open.reading});
   Reading reading(collection_, disposal_.releases(), SpoolsOf(request.application, open.lineage), open.accepted);
+  if (report_.awaiting_mate.contains(request.application)) reading.ReportDamage();
   frame::SpoolOpened opened = reading.opened();
   opened.reading = open.reading;
   AppendRecord(answer, opened);
@@ -124,6 +125,7 @@ void Shelf::Review() {
   if (!std::exchange(needs_review_, false)) return;
   disposal_.Step();
   report_.offers.clear();
+  report_.awaiting_mate.clear();
   report_.proposals.clear();
   report_.releases_seen = disposal_.releases().settled();
   if (view_.standing != Standing::kPrimary) return;
@@ -140,7 +142,10 @@ void Shelf::Review() {
   for (const auto& [key, lineage] : candidates) {
     const std::string& application = key.first;
     if (held_up.contains(application) || report_.offers.contains(application)) continue;
-    if (HasSomethingToGive(SpoolsOf(application, lineage))) report_.offers[application] = lineage;
+    const std::vector<const Spool*> spools = SpoolsOf(application, lineage);
+    if (!HasSomethingToGive(spools)) continue;
+    report_.offers[application] = lineage;
+    if (view_.lacks_mate && Reading::LacksOldest(spools)) report_.awaiting_mate.insert(application);
   }
 }
 
@@ -286,6 +291,7 @@ Report Shelf::TakeReport() {
   Report report = std::exchange(report_, {.seen = report_.seen,
                                           .gathered = report_.gathered,
                                           .offers = report_.offers,
+                                          .awaiting_mate = report_.awaiting_mate,
                                           .releases_seen = report_.releases_seen});
   ReportSpools(report);
   report.incomplete = !collection_.is_loaded();

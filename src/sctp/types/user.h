@@ -29,8 +29,9 @@ constexpr size_t Charge(size_t size) { return size + 64; }
 // A worker's send on another's association is *relayed*. Its number is marked so, and with that worker's seat. It is
 // left out of the association's last queued and last confirmed, which therefore still ascend for the owner.
 inline constexpr RequestNumber kFirstRelayed{uint64_t{1} << 63};
+inline constexpr int kBitsOfRelayedRequest = 54;
 constexpr RequestNumber RelayedNumber(uint32_t seat, RequestNumber number) {
-  return {kFirstRelayed.value | uint64_t{seat} << 54 | number.value};
+  return {kFirstRelayed.value | uint64_t{seat} << kBitsOfRelayedRequest | number.value};
 }
 
 struct Send {
@@ -39,6 +40,10 @@ struct Send {
   Message message;
 
   bool is_relayed() const { return number >= kFirstRelayed; }
+  // As its writer numbered it.
+  RequestNumber request() const {
+    return {is_relayed() ? number.value % (uint64_t{1} << kBitsOfRelayedRequest) : number.value};
+  }
   friend bool operator==(const Send&, const Send&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.context, self.message); }
 };

@@ -55,6 +55,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::optional<Lineage> former;  // likewise
   sim::SpoolFolder folder;
   bool more_to_come = false;  // it claims to have a copy that is not spooled yet
+  bool lacks_mate = false;
   bool has_old_mate = false;
   uint64_t wal_room = 0;
   spool::Custody custody;

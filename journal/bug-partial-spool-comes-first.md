@@ -1,0 +1,16 @@
+# A stream's newest messages were spooled out before its older ones
+
+Found by the outside check of the clients' records. Status: mended.
+
+**How it showed.** The primary lost power while a standby was catching up. The application got the standby's spool at once, and about 8,700 older messages of the same streams when the primary had booted.
+
+**Cause.** A snapshot restates the newest messages first. So a partial copy lacks the oldest, and it was offered like any other.
+
+**Fix.** While the mate is away, a lineage whose latest copy is partial is held back for ten minutes, which covers a server's boot. After that it is offered, and says `damaged`.
+To hold it for ever would keep the messages from an application whose other machine is gone for good. A flag alone would leave the order to each application.
+
+A spool also sorted an association's sends by their numbers, whose top bit marks a relayed one. So a worker's relayed sends came after its later ones. They are now sorted as their writer numbered them.
+
+**Tests.** `PartialSpool.*` and `SpooledSends.*`.
+
+**Cost.** Those messages, and the application's later spools, wait up to ten minutes.

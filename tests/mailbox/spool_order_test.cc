@@ -1,0 +1,64 @@
+// In which order spools are offered, and when one is held back.
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+class PartialSpool : public Spools {
+ protected:
+  PartialSpool() {
+    whole = Strand({"one"});
+    Lose();
+    b().lacks_mate = true;
+    b().Spool(now, kFirst, {1}, whole, /*exact=*/false, /*is_partial=*/true);
+    Run(2s);
+  }
+  std::optional<client::Spooled> Offered() {
+    std::vector<client::Event> events;
+    application->core.Receive(events, SIZE_MAX);
+    for (const client::Event& event : events) {
+      if (const auto* const spooled = event.As<client::Spooled>()) return *spooled;
+    }
+    return std::nullopt;
+  }
+
+  Bytes whole;
+};
+
+TEST_F(PartialSpool, WaitsForTheMachineThatHasTheOlderMessages) {
+  EXPECT_FALSE(Offered());
+  ComeBack(whole, /*exact=*/false);
+  b().lacks_mate = false;
+  Run(1s);
+  EXPECT_FALSE(Offered().value().damaged);
+}
+
+TEST_F(PartialSpool, IsOfferedAsDamagedIfThatMachineStaysAway) {
+  now += spool::Coordinator::kWaitForAbsentMate;
+  Run(2s);
+  EXPECT_TRUE(Offered().value().damaged);
+  EXPECT_THAT(Read(), Contains("one"));
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+}
+
+TEST_F(Spools, OfSeveralClustersComeInTheOrderOfTheirEpochs) {
+  const Bytes older = Strand({"one"});
+  const Bytes newer = Strand({"two"});
+  Lose();
+  b().Spool(now, {.cluster_id = 900, .first_epoch = {1}}, {1}, older, /*exact=*/false);
+  b().Spool(now, {.cluster_id = 800, .first_epoch = {2}}, {2}, newer, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ::testing::AllOf(Contains("one"), ::testing::Not(Contains("two"))));
+}
+
+TEST(SpooledSends, OfOneWorkerKeepTheirOrderWhetherOrNotTheyWereRelayed) {
+  Replica copy;
+  for (const RequestNumber number : {sctp::RelayedNumber(3, {1}), RequestNumber{2}})
+    copy.mailboxes.OnSendFailed("app", {1}, {.number = number}, sctp::SendOutcome::kUnknown);
+  const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, "app");
+  EXPECT_TRUE(extract.Block(1).sends.at(0).is_relayed());
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

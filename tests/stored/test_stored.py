@@ -12,6 +12,13 @@ import pytest
 from site_of_three import PAYLOADS, TIMEOUT_S, Site, receive, until
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+# Only their WALs are resumed without the note that a gateway keeps in memory.
+of_version_one = pytest.mark.parametrize(
+    "stored",
+    [path for path in ARCHIVES if path.name.startswith(("c223497", "d15bcc54"))],
+    ids=lambda path: path.name.split(".")[0],
+    indirect=True,
+)
 TICK_S = 0.02  # The clock that dates files has ticked by then.
 
 
@@ -85,6 +92,7 @@ def copy_back_after_this_version_has_spooled_it(folder):
     write_wal(folder)
 
 
+@of_version_one
 @pytest.mark.parametrize(
     "put_back",
     [
@@ -105,6 +113,7 @@ def test_backup_is_spooled_though_the_record_names_it(stored, put_back):
             assert read_spool(application) == (b"state", PAYLOADS)
 
 
+@of_version_one
 def test_wal_that_the_record_names_is_resumed(stored):
     upgrade(stored / "wal")
     with Site(stored / "wal") as site:
@@ -115,6 +124,16 @@ def test_wal_that_the_record_names_is_resumed(stored):
             resumed, *messages = receive(application, (hitless.Resumed, hitless.Message), 1 + len(PAYLOADS))
         assert resumed.checkpoint == b"state"
         assert [(each.stream, each.payload) for each in messages] == [(1, payload) for payload in PAYLOADS]
+
+
+def test_record_is_continued_after_a_boot(stored):
+    with Site(stored / "wal") as site:
+        site.start("arbiter", "a", "b")
+        until(lambda: site.ask("a", "status").get("protected"))
+        assert "first-start" in str(site.ask("a", "history"))
+        assert site.ask("a", "status")["reason"] != "first-start"
+        with site.attach("a", "b") as application:
+            assert read_spool(application) == (b"state", PAYLOADS)
 
 
 def test_wal_that_no_record_names_is_spooled(stored):

@@ -87,6 +87,7 @@ void Recovery::EndSalvage(bool is_corrupt) {
     OnDamage();
     latest_->remains.epoch = std::max(latest_->remains.epoch, behind_flaw_.epoch);
     if (has_header_) salvage_->DropConsumedFrom(*latest_->replica);
+    salvage_->UpdateTablesOf(*latest_->replica);
   } else {
     salvage_->KeepOnlyMessages();
   }

@@ -168,6 +168,10 @@ void Salvage::DropConsumedFrom(Replica& before) const {
   }
 }
 
+void Salvage::UpdateTablesOf(Replica& before) const {
+  for (const mailbox::Fact& fact : table_facts_) std::ignore = before.mailboxes.Apply(fact);
+}
+
 // A message without its association's tags has no name, by which a repeat could be told. It stays in the file.
 void Salvage::Deposit(AssociationId id, Association& association, DeliveryNumber consumed, mailbox::Store& store) {
   const std::string& name = association.application;

@@ -1,7 +1,7 @@
 // A single gateway starts on a WAL with one bad block. What does it hand to the spool?
 #include <gtest/gtest.h>
 
-#include "replication/wal_format.h"
+#include "node/salvage.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -91,6 +91,19 @@ TEST(BadBlockInTheWal, AnywhereCostsOnlyTheBatchesThatItTouchesAndIsTold) {
   }
 }
 
+// journal/bug-damaged-wal-is-deleted.md
+// Fails with: intact messages are missing
+TEST(BadBlockInTheWal, KnownBugSparesTheOtherMessagesOfItsBatch) {
+  DamagedWal site;
+  site.Receive(1);
+  const size_t begin = site.segment().size();
+  while (site.tsn < 20)
+    site.pair.FromPeer(Side::kA, site.tag, fuzz::DataChunk(++site.tsn, sim::kUnordered | fuzz::kWholeMessage, 300));
+  site.Receive(5);
+  site.RestartWithZeros(site.pair.wal(Side::kA), begin + 3000, DamagedWal::kSector);
+  EXPECT_GE(site.spooled.size(), 22U) << "intact messages are missing";
+}
+
 TEST(BadBlockInTheWal, IsToldThoughNothingAtAllCanBeRead) {
   DamagedWal site;
   site.Receive(5);
@@ -123,6 +136,24 @@ TEST(BadBlockInTheWal, BringsBackLittleOfWhatWasConsumedBehindIt) {
   site.RestartWithZeros(site.pair.wal(Side::kA), site.places[30].first, DamagedWal::kSector);
   for (uint32_t tsn = 251; tsn <= 260; ++tsn) EXPECT_TRUE(site.spooled.contains(tsn)) << tsn;
   EXPECT_LE(site.spooled.size(), 15U);
+}
+
+TEST(BadBlockInTheWal, RevivesNoTableEntryThatWasDeletedBehindIt) {
+  const auto change = [](uint64_t after, std::optional<ByteView> value) {
+    mailbox::TableChanged fact{.application = "echo", .after = after};
+    mailbox::TableEntry{.key = AsBytes("key"), .value = value}.AppendTo(fact.changes);
+    return fact;
+  };
+  Replica before;
+  ASSERT_TRUE(before.mailboxes.Apply(mailbox::PositionRestated{"echo"}) &&
+              before.mailboxes.Apply(change(0, AsBytes("value"))));
+  Bytes facts;
+  AppendRecord(facts, change(1, std::nullopt));
+  Salvage salvage(before);
+  salvage.Take({.position = {9}, .facts = facts});
+  salvage.UpdateTablesOf(before);
+  EXPECT_EQ(before.mailboxes.FindTable("echo")->entries() + salvage.ToCopy({})->mailboxes.FindTable("echo")->entries(),
+            0U);
 }
 
 TEST(BadBlockInTheWal, SparesTheSendsTheCheckpointAndAMessageWhoseFragmentsLieOnBothSides) {

@@ -3,6 +3,7 @@
 #include <sys/fsuid.h>
 
 #include "cli/bird.h"
+#include "cli/disk_room.h"
 #include "cli/settings.h"
 #include "host/admin/peers_side.h"
 #include "host/admin/readers.h"
@@ -64,6 +65,7 @@ Outcome Check(const host::Config& config) {
   fmt::print("Good: node {} of {} {}. Applications: {}. Listeners: {}. Dials: {}.\n", config.self().name,
              config.node.pair.single ? "the single gateway" : "the pair", config.pair, config.applications.size(),
              config.node.sctp.listeners.size(), config.node.sctp.dials.size());
+  if (const auto lowered = LimitsLoweredByDisk(config)) fmt::print("{}.\n", *lowered);
   return Exit::kDone;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "cli/bird.h"
+#include "cli/disk_room.h"
 #include "cli/settings.h"
 #include "host/arbiter/arbiter.h"
 #include "host/config/objections.h"
@@ -147,10 +148,12 @@ class Examination {
     // The WAL grows to twice what is held, and its successor is written before it is removed.
     const uint64_t held = status.value("inbound_bytes", uint64_t{0}) + status.value("outbound_bytes", uint64_t{0});
     const uint64_t needed = 3 * held + config_.node.wal_slack;
+    const std::optional<std::string> lowered = LimitsLoweredByDisk(config_);
     const bool is_unfit =
         self().Is("primary") && std::ranges::count(status.value("all_flaws", Json::array()), Json("primary-disk")) > 0;
     if (is_unfit && room >= needed) return Note("disk", Verdict::kFailed, "it is failing, or too slow for the WAL");
-    Expect("disk", room >= needed, SizeText(room) + " free for the WAL", Verdict::kFailed,
+    Expect("disk", room >= needed, SizeText(room) + " free for the WAL" + (lowered ? ". " + *lowered : ""),
+           Verdict::kFailed,
            fmt::format("{} has {} free, and the WAL may need {}", config_.state_dir.string(), SizeText(room),
                        SizeText(needed)));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/replica.h"
 #include "sctp/types/config.h"
 
 namespace hitless::node {
@@ -8,8 +9,8 @@ namespace hitless::node {
 // all that is held, so that must stay under half of the WAL's room. A WAL that has outgrown its room takes no more
 // facts, not even the commits that would shrink it.
 //
-// So the room lowers the three limits of memory. With its reserve, the receive memory takes 31% of the room at most.
-// The send memory takes 10%, and all tables 3%.
+// So the room lowers the three limits of memory. Received messages and tables share a quarter of it, and their reserves
+// take another tenth. Sends have a tenth too.
 class DiskBudget {
  public:
   explicit DiskBudget(const sctp::Config& configured) { Configure(configured); }
@@ -18,20 +19,27 @@ class DiskBudget {
   static size_t RoomFor(const sctp::Config& config);
 
   void Configure(const sctp::Config& configured);
-  // Returns whether the limits have changed. They do not follow every small change of the room.
-  bool Follow(size_t room);
+  // Returns whether the limits may have changed. They do not follow every small change of the room, or of the copy.
+  bool Follow(size_t room, const Replica& copy);
 
   size_t receive_memory() const;
-  // An application is told these as it attaches, and they are never taken back. So they go by the most room that there
-  // has been, or a disk that was full for a moment would throttle it for good.
+  // Sets the limits that applications are told. No grant of send memory is taken back. So they go by the most room that
+  // there has been, or a disk that was full for a moment would throttle an application for good.
   void LimitGrants(sctp::Config& config) const;
-  bool lowers_receive_memory() const { return receive_memory() < configured_.receive_memory; }
 
  private:
+  bool FollowRoom(size_t room);
+  bool FollowCopy(const Replica& copy);
+
   sctp::Config configured_;
+  std::set<std::string> applications_;
   size_t enough_ = 0;
   size_t room_ = SIZE_MAX;  // The greatest value stands for a room that is not known, or does not matter.
   std::optional<size_t> most_room_;
+  // As of the last change that was followed.
+  size_t inbound_bytes_ = 0;
+  std::map<std::string, size_t> table_bytes_;
+  size_t all_table_bytes_ = 0;
 };
 
 }  // namespace hitless::node

@@ -184,7 +184,7 @@ void Node::ShareReceiveMemory() {
 
 void Node::FollowDiskRoom() {
   const size_t before = disk_budget_.receive_memory();
-  if (!disk_budget_.Follow(local_->room())) return;
+  if (!disk_budget_.Follow(local_->room(), *replica_)) return;
   disk_budget_.LimitGrants(context_.config.sctp);
   ShareReceiveMemory();
   if (primary() && disk_budget_.receive_memory() != before) primary()->engine().Reconfigure(context_.watch.now());

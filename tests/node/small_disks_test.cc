@@ -70,6 +70,34 @@ TEST_F(SmallDisks, CloseNoWindowWhileTheOtherHasRoom) {
   EXPECT_GT(pair.node(Side::kA).store().inbound_bytes(), kDisk);
 }
 
+TEST_F(TwoDisks, CompactionRestsThoughTheStateIsMostlyACheckpoint) {
+  pair.Bid(Side::kA, {1}, kMiB);
+  pair.RunFor(100ms);
+  pair.FromApplication(Side::kA, mailbox::frame::Commit{.first = {1}, .through = {1}, .checkpoint = Bytes(60 * kKiB)});
+  pair.RunFor(100ms);
+  const uint64_t before = pair.node(Side::kA).counters().wal_segments;
+  for (int round = 0; round < 30; ++round) ASSERT_TRUE(IsSackedWithin(100ms));
+  EXPECT_LE(pair.node(Side::kA).counters().wal_segments, before + 1);
+}
+
+TEST(SmallDisk, LetsOneTableGrowIntoTheRoomThatIsFreeAndThenTakesFewerMessages) {
+  constexpr size_t kRoom = 40 * kMiB;
+  sctp::Config config;
+  for (const char* name : {"a", "b", "c", "d"}) config.listeners.push_back({.application = name});
+  DiskBudget budget(config);
+  Replica copy;
+  ASSERT_TRUE(copy.mailboxes.Apply(mailbox::PositionRestated{"a"}));
+  const Bytes value(1000);
+  for (uint64_t number = 0; copy.mailboxes.table_bytes() < config.TableMemoryOf("a"); ++number) {
+    mailbox::TableChanged fact{.application = "a", .after = number};
+    mailbox::TableEntry{.key = AsBytes(std::to_string(number)), .value = value}.AppendTo(fact.changes);
+    ASSERT_TRUE(copy.mailboxes.Apply(fact));
+    if (budget.Follow(kRoom, copy)) budget.LimitGrants(config);
+  }
+  EXPECT_GT(copy.mailboxes.table_bytes(), kRoom / 5);
+  EXPECT_LT(copy.mailboxes.table_bytes() + budget.receive_memory(), kRoom / 3);
+}
+
 TEST_F(TwoDisks, StandbyKeepsItsWalIfNoSnapshotWouldFitInItsPlace) {
   Receive(200);
   pair.RunFor(1s);

@@ -1,0 +1,21 @@
+# A backlog filled both disks, and could then not be read
+
+Found by the outside test of the disks. Status: mended, but for a disk that other files fill.
+
+**How it showed.** While the application was away, the pair SACKed 68,300 messages onto two disks of 88 MB. Both WALs failed. The application returned, and got no event, even after a restart of both gateways.
+
+**Cause.** Only memory limited what was taken. A WAL that has failed needs room for a whole snapshot, and an attachment is a fact like any other.
+
+**Fix.** `node::DiskBudget` lowers the limits of memory to fixed shares of the WAL's room, so that a snapshot always fits beside its segment. The larger of the two disks counts, so one full disk closes no window.
+The host measures the room each second, and after every 4 MiB of log. A WAL whose room is running out compacts early, even while a backlog drains.
+
+One budget for messages, sends and tables together would use the disk better. But a library is told its limits as it attaches, and they cannot be taken back. So each has a share.
+
+The estimate of a snapshot also left out checkpoints and releases, so a WAL whose state was mostly those compacted without rest. It is now corrected by the size of the last snapshot.
+
+**Tests.** `SmallDisks.*` and `TwoDisks.CompactionRestsThoughTheStateIsMostlyACheckpoint`. `tests/disks/backlog_fills_both_disks.py` is the original case. Its peers now stop at a closed window, and all 8,142 SACKed messages arrive.
+
+**Cost.** On a disk of less than 32 GiB the windows close sooner, and one peer has half of what all may hold. A usrsctp peer aborts once the reserve behind them is spent. Under 80 GiB, `send_memory` is lowered too.
+
+**What is left.** Other files can fill a lone primary's disk when its backlog is already large. The windows then close, but the answers to that backlog can use up the WAL's own files.
+To prevent that, the WAL would have to allocate three times the backlog in advance. That was not built.

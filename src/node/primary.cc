@@ -17,6 +17,9 @@ constexpr Duration kBeforeFirstDial = 1500ms;
 // A peer fast-retransmits what it lost at an adopted address only while it goes on sending there. Set-Primary still
 // comes well before its first timeout, in case the network has not heeded the adoption.
 constexpr Duration kBeforeSteeringIfAdopted = 500ms;
+// One that has lost a whole flight there needs a timeout, which doubles the next. Only new DATA to the same address
+// undoes that. This still comes before the mate's first trial.
+constexpr Duration kBeforeSteeringIfGivenWay = 3s;
 
 // A former primary that is only cut off goes on opening associations, which an application may find in its
 // spool.
@@ -30,6 +33,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = (reason == kTakeover || reason == kGaveWay) && config.adoption ? kBeforeSteeringIfAdopted : 0s,
+          .steer_from_adopted_after = reason == kGaveWay ? kBeforeSteeringIfGivenWay : 0s,
           .expects_leftovers = reason == kColdStart,
           .has_predecessor = !inherits_nothing,
           .from_wal = context.membership.has_resumed_unproved(),

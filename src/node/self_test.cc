@@ -197,7 +197,8 @@ pair::Steering::Probed SelfTest::probed() const {
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate = ReachOf(Other(self())),
           .wants_loan = way_in_.wants_loan(),
-          .host_is_late = host_.steers_late};
+          .host_is_late = host_.steers_late,
+          .awaits_hook = host_.awaits_hook};
 }
 
 pair::Fitness SelfTest::mate_fitness() const {

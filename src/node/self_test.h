@@ -27,6 +27,8 @@ struct HostFaults {
   bool diverts = false;  // the packets for that address, while it tries the route
   // It has yet to move an address or to probe the segment, as it was asked to. Any program can hold the kernel's locks.
   bool steers_late = false;
+  bool hook = false;         // Its last run has failed.
+  bool awaits_hook = false;  // to bring this machine's own address here
   Instant route_proven_at = kLongAgo;
   Duration between_route_trials{};  // zero if it needs no such route
 };

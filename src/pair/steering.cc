@@ -36,6 +36,7 @@ void Steering::Step(bool linked, const Probed& probed) {
   if (probed.host_is_late)
     segment_unasked_for_ = std::min(segment_unasked_for_ + watch_.AwakeSince(stepped_at_), kLongestExcuse);
   stepped_at_ = watch_.awake();
+  awaits_hook_ = probed.awaits_hook;
   StepLoan(linked, probed.wants_loan);
   if (!serving) {
     Hold(config_.side, false);
@@ -124,7 +125,7 @@ bool Steering::PollSegmentProbe() {
 void Steering::FillIn(NodeStatus& node_status) const {
   loan_.FillIn(node_status);
   node_status.lends_address = lends_ || !adopting();
-  node_status.holds_own_address = Holds(config_.side);
+  node_status.holds_own_address = Holds(config_.side) && !awaits_hook_;
   node_status.holds_mate_address = Holds(Other(config_.side));
   node_status.hears_segment =
       following() && watch_.AwakeSince(segment_heard_at_) < kSegmentTimeout + segment_unasked_for_;

@@ -32,6 +32,7 @@ class Steering {
     // These hold for a standby too.
     bool wants_loan = false;
     bool host_is_late = false;  // No probe of the segment is leaving.
+    bool awaits_hook = false;   // The packets for its own address may still be going to the mate.
   };
   // `linked`: relayed packets would reach the primary.
   void Step(bool linked, const Probed& probed);
@@ -76,6 +77,7 @@ class Steering {
   bool was_linked_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;
+  bool awaits_hook_ = false;
   bool on_trial_ = false;  // the address is lent only to find out who has lost the segment
   AwakeTime segment_heard_at_ = kLongAgoAwake;
   Duration segment_unasked_for_{};  // since then, while the host was late

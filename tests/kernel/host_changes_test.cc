@@ -130,5 +130,34 @@ TEST_P(HostChanges, HookTakesAnAddressAgainThatTheMateMayHaveTaken) {
   unlink(calls.c_str());
 }
 
+TEST_P(HostChanges, HookThatFailsIsReportedAndHasTakenNothing) {
+  const std::string mended = testing::TempDir() + "mended-" + std::to_string(getpid());
+  Config config = ConfigOf(Side::kA);
+  config.hook = {"sh", "-c", "test -e $0", mended};
+  auto a = Start(config);
+  a->HoldAddresses(Side::kA, true);
+  EXPECT_TRUE(Eventually([&] { return a->hook_fails(); }));
+  EXPECT_TRUE(a->awaits_hook());
+  a_.Run("touch " + mended);
+  EXPECT_TRUE(Eventually([&] { return !a->hook_fails() && !a->awaits_hook(); }));
+  a.reset();
+  unlink(mended.c_str());
+}
+
+TEST_P(HostChanges, HookTakesTheMatesAddressBeforeItTakesItsOwnAgain) {
+  const std::string calls = testing::TempDir() + "calls-" + std::to_string(getpid());
+  Config config = ConfigOf(Side::kA);
+  config.hook = {"sh", "-c", "[ $1 = take ] || exit 0; echo $2 >> $0; until [ -e $0.go ]; do sleep 0.01; done", calls};
+  const auto takes = [&] { return a_.Run("cat " + calls + " 2> /dev/null || true"); };
+  auto a = Start(config);
+  a->HoldAddresses(Side::kA, true);
+  ASSERT_TRUE(Eventually([&] { return !takes().empty(); }));
+  for (const Side side : kSides) a->HoldAddresses(side, true);
+  a_.Run("touch " + calls + ".go");
+  EXPECT_TRUE(Eventually([&] { return takes().starts_with(Address(kA) + "\n" + Address(kB) + "\n"); })) << takes();
+  a.reset();
+  a_.Run("rm " + calls + " " + calls + ".go");
+}
+
 }  // namespace
 }  // namespace hitless::host::kernel

@@ -114,6 +114,26 @@ TEST_P(SteeringTest, ProbeIsAnsweredOnlyOverTheSegmentAndClaimsNothing) {
   EXPECT_FALSE(ProbeIsAnswered(*b));
 }
 
+TEST_P(SteeringTest, ProbeIsAnsweredThoughTheMateHasYetToGetItsFirstAddress) {
+  const auto a = StartServing(ConfigOf(Side::kA));
+  Config renumbered = ConfigOf(Side::kB);
+  renumbered.service[0].insert(renumbered.service[0].begin(), *IpNetwork::Parse(Network(11)));
+  const auto b = Start(renumbered);
+  EXPECT_TRUE(Eventually([&] { return ProbeIsAnswered(*b); }));
+}
+
+// A veth has no filter for multicast, so we look at what a card would be told to let in.
+TEST_P(SteeringTest, MachinesThatShadowUnderDifferentMacsListenToBoth) {
+  NEEDS_FENCE();
+  const auto a = StartShadowing(Side::kA);
+  Config renumbered = ConfigOf(Side::kB);
+  renumbered.shadowing = true;
+  renumbered.service[0].insert(renumbered.service[0].begin(), *IpNetwork::Parse(Network(11)));
+  const auto b = StartServing(renumbered);
+  for (const Side side : kSides)
+    EXPECT_TRUE(Eventually([&] { return MachineOf(side).Run("ip maddress | grep -c ' 03:48:' || true") == "2\n"; }));
+}
+
 TEST_P(SteeringTest, WithoutASharedSubnetTheCarrierAnswers) {
   Config config = ConfigOf(Side::kA);
   config.service[1] = {*IpNetwork::Parse(ipv4() ? "198.51.100.2/24" : "2001:db8:1::2/64")};

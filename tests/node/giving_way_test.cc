@@ -20,8 +20,51 @@ TEST(PrimaryThatMissesAPeer, GivesWayAgainIfTheFaultReturnsAfterItsRepair) {
   }
 }
 
-// usrsctp makes no fast retransmission across a change of its primary path.
-TEST(SuccessorOfAPrimaryThatGaveWay, LetsThePeerResendToTheAdoptedAddressBeforeItSteersIt) {
+// journal/bug-port-fails-again.md
+// Fails with: is not followed
+TEST(PrimaryThatMissesAPeer, KnownBugFaultThatStaysAfterFlappingIsFollowed) {
+  ProbedPair site(2, /*adoption=*/true);
+  for (int fault = 0; fault < 8; ++fault) {
+    const Side broken = site.primary();
+    site.is_answered = [=](const Probe& probe) { return probe.peer != 0 || probe.from != broken; };
+    ASSERT_TRUE(site.Ever([&] { return site.primary() != broken; }, 3s)) << "fault " << fault << " is not followed";
+    site.is_answered = [](const Probe&) { return true; };
+    ASSERT_TRUE(site.Ever([&] { return site.verdict().is_protected(); }, 10s));
+    site.Run(1500ms);
+  }
+}
+
+// Each peer has one way, from one of two addresses of the primary's. Those on the first are silent to it.
+bool MissesNetworkOf(uint8_t peers_on_first, uint8_t answering_on_first) {
+  pair::Watch watch(Instant{1000s}, 1s);
+  PeerTable table(Side::kA, watch);
+  for (uint8_t number = 1; number <= peers_on_first + 1; ++number) {
+    const IpAddress remote = *IpAddress::Parse(fmt::format("10.9.0.{}", number));
+    const IpAddress local = *IpAddress::Parse(number <= peers_on_first ? "10.1.0.1" : "10.2.0.1");
+    PeerTable::Peer& peer = table.peers[number];
+    peer.voter = number;
+    peer.is_required = true;
+    peer.ways.push_back({.remote = remote, .routes = {{local, remote}}});
+  }
+  for (int round = 0; round < 20; ++round, watch.Advance(watch.now() + 50ms)) {
+    for (uint8_t number = 1; number <= peers_on_first + 1; ++number) {
+      const bool answers = number <= answering_on_first || number > peers_on_first;
+      table.Note(Side::kA, {.peer = number, .outcome = answers ? pair::Outcome::kAnswered : pair::Outcome::kSilent});
+      table.Note(Side::kB, {.peer = number, .outcome = pair::Outcome::kAnswered});
+    }
+    table.Step(/*knows_all_peers=*/true);
+  }
+  return table.MissesNetwork();
+}
+
+TEST(PortOfOneNetwork, IsTakenForDeadOnlyIfSeveralPeersAreMissedThereAndNoneAnswers) {
+  EXPECT_TRUE(MissesNetworkOf(2, 0));
+  EXPECT_FALSE(MissesNetworkOf(1, 0));
+  EXPECT_FALSE(MissesNetworkOf(3, 1));
+}
+
+// From when the primary, which has lost the peers, has given way.
+Duration TimeToSetPrimary(bool is_adoption_heeded) {
   using enum wire::ParameterType;
   ProbedPair site(0, /*adoption=*/true);
   wire::Writer offer(site.pair.more_init_parameters);
@@ -31,11 +74,18 @@ TEST(SuccessorOfAPrimaryThatGaveWay, LetsThePeerResendToTheAdoptedAddressBeforeI
   offer.PutParameter(kRandom, Bytes(32, 7));
   site.AddPeerThatProbesBoth();
   site.Run(3s);
-  site.is_answered = [](const Probe& probe) { return probe.from == Side::kB; };
-  ASSERT_TRUE(site.Ever([&] { return site.primary() == Side::kB; }, 2s));
+  site.is_answered = [=](const Probe& probe) {
+    return probe.from == Side::kB && (is_adoption_heeded || probe.address == Side::kB);
+  };
+  EXPECT_TRUE(site.Ever([&] { return site.primary() == Side::kB; }, 2s));
   const auto has_steered = [&] { return site.pair.node(Side::kB).counters().sctp.set_primary_requests > 0; };
-  EXPECT_FALSE(site.Ever(has_steered, 400ms));
-  EXPECT_TRUE(site.Ever(has_steered, 200ms));
+  return site.RunUntil(has_steered, 10s);
+}
+
+// journal/bug-steering-keeps-a-back-off.md
+TEST(SuccessorOfAPrimaryThatGaveWay, LeavesThePeerAtTheAdoptedAddressUntilItsTimeoutHasRecovered) {
+  EXPECT_NEAR(Milliseconds(TimeToSetPrimary(/*is_adoption_heeded=*/true)), 3000, 50);
+  EXPECT_NEAR(Milliseconds(TimeToSetPrimary(/*is_adoption_heeded=*/false)), 500, 50);
 }
 
 }  // namespace

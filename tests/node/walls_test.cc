@@ -153,6 +153,25 @@ TEST_P(BehindAWall, AddressLeavesAMachineThatDropsOnlyThatPeersPackets) {
   }
 }
 
+// A peer with a carrier's timers gives up after 0.7 s.
+// Fails with: has not moved
+TEST(Wall, KnownBugAddressLeavesAMachineThatDropsOnePeersPacketsBeforeACarrierGivesUp) {
+  ProbedPair site(0, /*adoption=*/true);
+  site.pair.reaches_mate = [](Side, size_t) { return true; };
+  site.follows_announcements = true;
+  const auto has_moved = [&] { return site.pair.announced_by[Index(Side::kA)] == Side::kB; };
+  bool drops = false;
+  site.is_answered = [&](const ProbedPair::Probe& probe) {
+    return probe.peer != 0 || (probe.address == Side::kA && (!drops || has_moved()));
+  };
+  for (int peer = 0; peer < 2; ++peer) site.AddPeer(Side::kA);
+  site.Run(5s);
+  drops = true;
+  const Duration took = site.RunUntil([&] { return has_moved() && site.primary() == Side::kB; }, 5s);
+  ASSERT_LT(took / 1ms, 3000);
+  EXPECT_LT(took / 1ms, 700) << "it has not moved by then";
+}
+
 TEST_P(BehindAWall, PeerThatIsAwayForAWhileIsBlamedOnNeither) {
   Form(2);
   site_->Run(3s);
@@ -248,6 +267,19 @@ TEST(Wall, IsNoReasonForAMutePrimaryToTakeTheAddressAtWhichAPeerHasJustReturned)
   site.RestartPeer(Side::kB);
   site.on_tick = [&] { ASSERT_EQ(site.pair.announced_by[Index(Side::kB)], Side::kB); };
   EXPECT_TRUE(site.Ever([&] { return site.primary() == Side::kB; }, 2500ms));
+}
+
+// journal/bug-peers-that-come-and-go-mislead-the-checks.md
+// Fails with: has taken the only address that works
+TEST(Wall, KnownBugMutePrimaryLeavesTheAddressAtWhichAPeerHasReturnedAndFallenSilent) {
+  ProbedPair site(1, /*adoption=*/true);
+  site.follows_announcements = true;
+  site.pair.segment_is_silent = true;
+  site.is_answered = [](const ProbedPair::Probe&) { return false; };
+  site.Run(350ms);
+  site.RestartPeer(Side::kB);
+  EXPECT_FALSE(site.Ever([&] { return site.pair.announced_by[Index(Side::kB)] == Side::kA; }, 1s))
+      << "the primary has taken the only address that works";
 }
 
 class PairWithoutAssociations : public testing::Test {

@@ -90,6 +90,14 @@ def test_pair_is_not_protected_while_the_router_answers_no_ping(make_site):
     await_protection(site.a, site.b)
 
 
+def test_successors_own_address_outranks_any_route_of_a_frozen_primary(make_site):
+    notes = 'import filter { if bgp_med < 50 then print "outranks an adoption of ", net; accept; }'
+    site = start_with_router(make_site, 'log "router.log" all;' + ROUTER.replace("import all", notes))
+    await_protection(site.a, site.b)
+    site.a.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: "outranks an adoption of 10.9.0.2/32" in (site.folder / "router.log").read_text())
+
+
 def repeat_trials_each_second(*gateways):
     for gateway in gateways:
         gateway.config.write_text(gateway.config.read_text().replace("[bgp]", "[bgp]\ntrial_interval_ms = 1000"))

@@ -110,6 +110,15 @@ TEST_F(Scopes, PeerThatMayKnowUsByANatsAddressIsInvitedButNeverSteered) {
   EXPECT_EQ(Obey(), Addresses{});
 }
 
+// usrsctp spends a timeout on each, and the handshake does not show the NAT: journal/bug-private-addresses.md
+// Fails with: is told of addresses that lead nowhere
+TEST_F(Scopes, KnownBugPeerBehindANatIsToldOfNoInnerAddress) {
+  gateway.config.addresses = {{{private_a_}, {private_b_}}};
+  peer.route.local = private_a_;
+  peer.SendWithTag({}, peer.Init());
+  EXPECT_TRUE(NamedIn(kInitAck).empty()) << "the peer is told of addresses that lead nowhere";
+}
+
 TEST_F(Scopes, PrivateAddressOfThePeersOwnRulesOutNoNat) {
   peer.route.remote = private_peer_;
   ConnectToPrivateAddress();

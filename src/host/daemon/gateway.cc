@@ -148,6 +148,7 @@ Instant Gateway::RunNode(Instant now) {
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
+  kernel_->SetLone(node_.is_lone_primary());
   peers_.OnTurnEnded();
   peers_.SetPace(node_.pace(), node_.is_calm());
   connections_.SetPace(node_.pace());
@@ -173,6 +174,8 @@ void Gateway::FollowHost(Instant now) {
        .route = kernel_->lacks_route(),
        .diverts = kernel_->diverts(),
        .steers_late = kernel_->IsLate(now),
+       .hook = kernel_->hook_fails(),
+       .awaits_hook = kernel_->awaits_hook(),
        .route_proven_at = kernel_->route_proven_at(),
        .between_route_trials = kernel_->route_proven_at() == kLongAgo ? 0s : config_.bgp->trial_interval});
 }

@@ -33,7 +33,8 @@ Announcer::Routes Announcer::Wanted(Instant now) const {
     if (!claimed && !IsBackupFor(config_, fence_, side)) continue;
     const Rank own = fence_.IsClaimed(Other(side)) ? Rank::kOwnOfBoth : Rank::kOwn;
     const Rank rank = !claimed ? Rank::kBackup : side == config_.side ? own : Rank::kAdopted;
-    for (const IpNetwork& network : config_.service[Index(side)]) routes[network.address] = rank;
+    for (const IpNetwork& network : config_.service[Index(side)])
+      routes[network.address] = claimed && is_lone_ && config_.bgp_backup ? Rank::kLone : rank;
   }
   for (const RouteTrial& trial : trials_) {
     const auto route = routes.find(trial.address());

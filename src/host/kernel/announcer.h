@@ -12,6 +12,7 @@ namespace hitless::host::kernel {
 
 // How strongly a machine draws an address, as BGP's MULTI_EXIT_DISC.
 enum class Rank : uint32_t {
+  kLone = 40,       // both, of a lone primary: its mate may have frozen while it had adopted ours
   kAdopted = 50,    // beats the owner's route, so a takeover waits for no withdrawal and no BFD timer
   kOwnOfBoth = 70,  // of a machine that has adopted the other: its mate may have died in a trial
   kOnTrial = 75,    // see RouteTrial
@@ -30,6 +31,7 @@ class Announcer {
   Announcer(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
 
   Instant Step(Instant now);  // returns when the next is due
+  void SetLone(bool is_lone) { is_lone_ = is_lone; }
   void RepeatTrials(Instant now);
   // The daemon says so with a route for each such router: see `hitless bird`.
   bool lacks_bfd() const;
@@ -63,6 +65,7 @@ class Announcer {
   Instant heard_at_ = kLongAgo;
   Instant keepalive_at_ = kLongAgo;
   std::optional<Instant> failing_since_;
+  bool is_lone_ = false;
   bool reported_ = false;
 };
 

@@ -8,18 +8,21 @@ absl::StatusOr<std::unique_ptr<Attachment>> Attachment::Open(const Config& confi
                                                              EventLog& log) {
   auto interface = Interface::Open(layout.interface);
   if (!interface.ok()) return interface.status();
-  auto segment = Segment::Open(interface->index(), layout.mate_on_segment);
+  auto segment = Segment::Open(interface->index(), std::nullopt);
   if (!segment.ok()) return segment.status();
+  auto search = MateSearch::Open(interface->index(), layout.mate_on_segment, config.shadowing);
+  if (!search.ok()) return search.status();
   return std::make_unique<Attachment>(config, std::move(layout), fence, *std::move(interface), *std::move(segment),
-                                      log);
+                                      *std::move(search), log);
 }
 
 Attachment::Attachment(const Config& config, Layout layout, const Fence& fence, Interface interface, Segment segment,
-                       EventLog& log)
+                       MateSearch search, EventLog& log)
     : config_(config),
       layout_(std::move(layout)),
       interface_(std::move(interface)),
       segment_(std::move(segment)),
+      search_(std::move(search)),
       keepers_{{{config, Side::kA, layout_.service[0], fence, interface_, segment_, log},
                 {config, Side::kB, layout_.service[1], fence, interface_, segment_, log}}} {}
 
@@ -39,6 +42,7 @@ bool Attachment::FollowInterface(EventLog& log) {
   if (!interface_.FollowName()) return false;
   log.Write(Severity::kWarning, "interface_renewed", interface_.name() + " has been made anew. Setting it up again.");
   absl::Status status = segment_.MoveTo(interface_.index());
+  status.Update(search_.MoveTo(interface_.index()));
   status.Update(Prepare());
   if (!status.ok()) log.Write(Severity::kAlarm, "address_failed", std::string(status.message()));
   for (AddressKeeper& keeper : keepers_) keeper.AnnounceAgain();
@@ -52,32 +56,13 @@ absl::Status Attachment::RemoveAddresses() {
 }
 
 Instant Attachment::KeepAddresses(Instant now, bool announce_again) {
+  search_.Step(now, interface_);
   Instant next = kNever;
   for (AddressKeeper& keeper : keepers_) {
     if (announce_again) keeper.AnnounceAgain();
     next = std::min(next, keeper.Step(now));
   }
   return next;
-}
-
-void Attachment::ProbeSegment() {
-  const std::optional<Mac> own = interface_.EthernetAddress();
-  if (own && segment_.watched()) {
-    if (probing_ == Probing::kIdle) probing_ = Probing::kAsked;
-    segment_.Send(Probe(*segment_.watched(), *own));
-  } else if (interface_.HasCarrier()) {
-    probing_ = Probing::kAnswered;
-  }
-}
-
-// A switch may reflect our own announcements of the mate's address, and those prove nothing.
-bool Attachment::PollSegmentAnswered() {
-  while (const std::optional<Mac> claimant = segment_.NextClaimant()) {
-    if (probing_ == Probing::kAsked && claimant != interface_.EthernetAddress()) probing_ = Probing::kAnswered;
-  }
-  if (probing_ != Probing::kAnswered) return false;
-  probing_ = Probing::kIdle;
-  return true;
 }
 
 }  // namespace hitless::host::kernel

@@ -2,6 +2,7 @@
 
 #include "host/kernel/address_keeper.h"
 #include "host/kernel/layout.h"
+#include "host/kernel/mate_search.h"
 
 namespace hitless::host::kernel {
 
@@ -12,7 +13,7 @@ class Attachment {
   static absl::StatusOr<std::unique_ptr<Attachment>> Open(const Config& config, Layout layout, const Fence& fence,
                                                           EventLog& log);
   Attachment(const Config& config, Layout layout, const Fence& fence, Interface interface, Segment segment,
-             EventLog& log);
+             MateSearch search, EventLog& log);
 
   // Sets the interface up for a takeover, and removes the addresses that an earlier process left.
   absl::Status Prepare();
@@ -24,23 +25,20 @@ class Attachment {
   // Makes the addresses follow the fence's claims. Returns when to be called again.
   Instant KeepAddresses(Instant now, bool announce_again);
 
-  // Asks who has the mate's address. Where nobody can be asked, a carrier counts as the answer.
-  void ProbeSegment();
-  bool PollSegmentAnswered();
+  void ProbeSegment() { search_.Ask(interface_); }
+  bool PollSegmentAnswered() { return search_.PollAnswered(interface_); }
 
   const Interface& interface() const { return interface_; }
   int interface_index() const { return interface_.index(); }
-  int descriptor() const { return segment_.descriptor(); }
+  std::vector<int> descriptors() const { return search_.descriptors(); }
 
  private:
-  enum class Probing { kIdle, kAsked, kAnswered };
-
   const Config& config_;
   const Layout layout_;
   Interface interface_;
   Segment segment_;
+  MateSearch search_;
   std::array<AddressKeeper, 2> keepers_;  // by Side
-  Probing probing_ = Probing::kIdle;
 };
 
 }  // namespace hitless::host::kernel

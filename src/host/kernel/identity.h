@@ -23,4 +23,6 @@ inline Mac ShadowMac(const Config& config) {
   return {0x03, 0x48, uint8_t(hash >> 24), uint8_t(hash >> 16), uint8_t(hash >> 8), uint8_t(hash)};
 }
 
+inline bool IsShadowMac(const Mac& mac) { return mac[0] == 0x03 && mac[1] == 0x48; }
+
 }  // namespace hitless::host::kernel

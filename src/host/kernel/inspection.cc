@@ -32,7 +32,7 @@ Inspection Inspection::Of(const Config& config) {
     found.interfaces.push_back({.name = layout.interface,
                                 .exists = interface.ok(),
                                 .carrier = interface.ok() && interface->HasCarrier(),
-                                .mate_on_segment = layout.mate_on_segment.has_value(),
+                                .mate_on_segment = !layout.mate_on_segment.empty(),
                                 .fence = interface.ok() && Fence::IsAttached(config, interface->index())});
   }
   if (!found.interfaces.empty()) found.rules = Rules::AreInstalled(config);

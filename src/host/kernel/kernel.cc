@@ -62,7 +62,7 @@ class Managed : public Kernel {
     std::vector<int> descriptors;
     for (const auto& attachment : attachments_) {
       if (status.ok()) status = attachment->Prepare();
-      descriptors.push_back(attachment->descriptor());
+      std::ranges::copy(attachment->descriptors(), std::back_inserter(descriptors));
     }
     if (!status.ok()) return status;
     if (!config_.hook.empty()) hook_.emplace(config_, fence_, log_);
@@ -84,6 +84,9 @@ class Managed : public Kernel {
 
   void ProbeSegment() override { Request(probe_); }
   void RepeatRouteTrials() override { Request(repeat_trials_); }
+  void SetLone(bool is_lone) override {
+    if (announcer_ && is_lone_.exchange(is_lone) != is_lone) poller_->Wake();
+  }
   uint32_t mark() const override { return fence_.mark(); }
   bool fenced() const override { return fence_.attached() && !lacks_fence_; }
   bool damaged() const override { return lacks_fence_ || lacks_rules_; }
@@ -92,6 +95,8 @@ class Managed : public Kernel {
   Instant route_proven_at() const override { return route_proven_at_; }
   bool diverts() const override { return diverts_; }
   bool IsLate(Instant now) const override { return busy_since_.load() < now - kLateAfter; }
+  bool hook_fails() const override { return hook_ && hook_->has_failed(); }
+  bool awaits_hook() const override { return hook_ && !hook_->HasTaken(config_.side); }
   uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
  private:
@@ -180,6 +185,7 @@ class Managed : public Kernel {
       attachment->ProbeSegment();
       if (attachment->PollSegmentAnswered()) on_answered_();
     }
+    if (announcer_) announcer_->SetLone(is_lone_);
     if (announcer_ && repeat_trials_.exchange(false)) announcer_->RepeatTrials(now);
     if (announcer_) next = std::min(next, announcer_->Step(now));  // only now, when the addresses can receive
     route_proven_at_ = announcer_ ? announcer_->route_proven_at() : kLongAgo;
@@ -199,6 +205,7 @@ class Managed : public Kernel {
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
   std::atomic<bool> repeat_trials_ = false;
+  std::atomic<bool> is_lone_ = false;
   std::atomic<Instant> busy_since_ = kNever;  // the poller
   std::atomic<bool> lacks_fence_ = false;
   std::atomic<bool> lacks_rules_ = false;

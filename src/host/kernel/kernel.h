@@ -49,6 +49,12 @@ class Kernel {
   virtual bool diverts() const { return false; }
   // Addresses and probes of the segment are waiting for a lock of the kernel's, or for a core.
   virtual bool IsLate(Instant /*now*/) const { return false; }
+  // Whether this node is a primary without a standby.
+  virtual void SetLone(bool /*is_lone*/) {}
+  // The steering hook's last run for some side has failed.
+  virtual bool hook_fails() const { return false; }
+  // It has yet to bring this machine's own addresses here.
+  virtual bool awaits_hook() const { return false; }
   // How often an interface has been made anew, and set up again.
   virtual uint64_t interfaces_renewed() const { return 0; }
 };

@@ -39,9 +39,7 @@ std::vector<Layout> LayOut(const Config& config) {
     const size_t counterpart = CounterpartOf(config, index);
     Layout& layout = layout_with(counterpart);
     layout.service[Index(Other(config.side))].push_back(mate[index]);
-    if (!layout.mate_on_segment && own[counterpart].Contains(mate[index].address)) {
-      layout.mate_on_segment = mate[index].address;
-    }
+    if (own[counterpart].Contains(mate[index].address)) layout.mate_on_segment.push_back(mate[index].address);
   }
   return layouts;
 }

@@ -8,7 +8,7 @@ namespace hitless::host::kernel {
 struct Layout {
   std::string interface;
   std::array<std::vector<IpNetwork>, 2> service;  // by Side
-  std::optional<IpAddress> mate_on_segment;       // one of the mate's that lies in a subnet of ours there
+  std::vector<IpAddress> mate_on_segment;         // those of the mate's that lie in a subnet of ours there
 };
 
 // One for each interface. An address of the mate's belongs where we have its subnet. If we have not, the site is

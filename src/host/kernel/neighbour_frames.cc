@@ -74,4 +74,13 @@ bool Claims(ByteView payload, const IpAddress& address) {
          (payload[6] == IPPROTO_ICMPV6 && payload[wire::kIpv6HeaderSize] == ND_NEIGHBOR_ADVERT);
 }
 
+Mac MacNamedIn(ByteView payload, Family family) {
+  constexpr size_t kTargetAndOptionHeader = 18;
+  Mac mac{};
+  const size_t offset =
+      family == Family::kIpv4 ? OffsetOfClaim(family) - mac.size() : OffsetOfClaim(family) + kTargetAndOptionHeader;
+  if (payload.size() >= offset + mac.size()) std::ranges::copy(payload.subspan(offset, mac.size()), mac.begin());
+  return mac;
+}
+
 }  // namespace hitless::host::kernel

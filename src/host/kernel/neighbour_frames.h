@@ -20,5 +20,7 @@ uint16_t EthertypeOfDiscovery(Family family);
 // Where an answer to a probe names the address that it claims.
 size_t OffsetOfClaim(Family family);
 bool Claims(ByteView payload, const IpAddress& address);
+// Where such a claim says that the address is; zeros if it does not.
+Mac MacNamedIn(ByteView payload, Family family);
 
 }  // namespace hitless::host::kernel

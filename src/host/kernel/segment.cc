@@ -67,7 +67,7 @@ void Segment::Send(const Frame& frame) {
   sendto(descriptor(), frame.payload.data(), frame.payload.size(), 0, reinterpret_cast<sockaddr*>(&to), sizeof to);
 }
 
-std::optional<Mac> Segment::NextClaimant() {
+std::optional<Segment::Claim> Segment::NextClaim() {
   std::array<uint8_t, kSnapLength> buffer;
   sockaddr_ll from{};
   socklen_t from_size = sizeof from;
@@ -76,7 +76,7 @@ std::optional<Mac> Segment::NextClaimant() {
   if (size < 0 || !watched_ || !Claims(ByteView(buffer.data(), size), *watched_)) return std::nullopt;
   Mac sender;
   std::memcpy(sender.data(), from.sll_addr, sender.size());
-  return sender;
+  return Claim{sender, MacNamedIn(ByteView(buffer.data(), size), watched_->family())};
 }
 
 }  // namespace hitless::host::kernel

@@ -12,13 +12,18 @@ namespace hitless::host::kernel {
 // A packet socket on the peers' Ethernet.
 class Segment {
  public:
+  struct Claim {
+    Mac sender{};
+    Mac named{};
+  };
+
   // It listens for claims of `watched`, if there is one, and for nothing else.
   static absl::StatusOr<Segment> Open(int interface_index, std::optional<IpAddress> watched);
 
   absl::Status MoveTo(int interface_index);  // with the same descriptor
   absl::Status Join(const Mac& multicast);   // for as long as the socket is open
   void Send(const Frame& frame);
-  std::optional<Mac> NextClaimant();  // the sender of the next claim that has arrived
+  std::optional<Claim> NextClaim();  // that has arrived
 
   int descriptor() const { return socket_.get(); }
   const std::optional<IpAddress>& watched() const { return watched_; }

@@ -60,6 +60,15 @@ bool Steerer::MaySteerTo(uint8_t local) const {
   return !context_.MatesAddressIsUsable() && HasPrivateAddress(tcb_.addresses);
 }
 
+bool Steerer::HasFoundUsAtAdoptedAddress() const {
+  const Common& common = context_.common;
+  const auto has_answered = [&](const Path& path) {
+    return path.local == target_ && !paths_.IsOwn(path) && path.answered_at >= common.mates_address_moved_at;
+  };
+  return common.holds_mates_address && common.mate_serves_since == kNever &&
+         std::ranges::any_of(paths_.all(), has_answered);
+}
+
 Instant Steerer::NextInvitationAt() const {
   const Side mate = Other(context_.config.side);
   return Invitations::AreNeeded(tcb_, mate) && paths_.BestFrom(mate)
@@ -72,7 +81,10 @@ Instant Steerer::NextRequestAt() const {
   if (!wanted) return kNever;
   const bool is_there = tcb_.steering.peer_primary == wanted->side && target_ == wanted->local;
   if (is_there) return NextInvitationAt();
-  return MaySteerTo(wanted->local) ? context_.started + context_.startup.steer_after : kNever;
+  if (!MaySteerTo(wanted->local)) return kNever;
+  const Startup& startup = context_.startup;
+  return context_.started +
+         std::max(startup.steer_after, HasFoundUsAtAdoptedAddress() ? startup.steer_from_adopted_after : 0s);
 }
 
 void Steerer::Flush(Bundler& bundler) {

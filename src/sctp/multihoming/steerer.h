@@ -37,6 +37,7 @@ class Steerer {
   void WriteRequest(Bundler& bundler);
   void Conclude(bool obeyed);
   const Path* Wanted() const;
+  bool HasFoundUsAtAdoptedAddress() const;
   bool MaySteerTo(uint8_t local) const;
 
   Context& context_;

@@ -14,8 +14,9 @@ using Ways = std::set<std::pair<IpAddress, IpAddress>>;  // each from an address
 
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
 struct Startup {
-  Duration dial_after{};   // no configured dial is made sooner
-  Duration steer_after{};  // no peer is asked to change its primary path sooner
+  Duration dial_after{};                // no configured dial is made sooner
+  Duration steer_after{};               // no peer is asked to change its primary path sooner
+  Duration steer_from_adopted_after{};  // nor one that has answered at an address which we have adopted
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool has_predecessor = false;  // in this lineage, whose cookies are good

@@ -157,6 +157,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Partly mended
 
+- [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
+- [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
@@ -202,6 +204,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Mended
 
+- [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
+- [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
+- [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
+- [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
 - [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.

@@ -53,25 +53,19 @@ absl::StatusOr<BlockNote> ParseBlockNote(const std::string& text) try {
   const absl::StatusOr<sctp::Blocks> known = BlocksFromJson(json);
   const absl::StatusOr<sctp::Blocks> unnumbered = BlocksFromJson(json.value("unnumbered", BlocksToJson({})));
   if (!known.ok() || !unnumbered.ok()) return known.ok() ? unnumbered.status() : known.status();
-  return BlockNote{*known, json.value("agreed_in", uint64_t{0}), *unnumbered, json.value("lineage", uint64_t{0})};
+  return BlockNote{*known, *unnumbered, json.value("lineage", uint64_t{0}), json.value("outdated", false)};
 } catch (const nlohmann::json::exception& error) {
   return absl::InvalidArgumentError(error.what());
 }
 
-// Only that version writes plain segments, though its standby may leave none. It also leaves its socket dated until
-// the next boot: see wal/predecessor.h.
-bool HasVersionOneRunSince(const std::filesystem::path& note, const std::filesystem::path& socket) {
-  std::vector traces{socket};
-  for (const uint64_t segment : ListPlainSegments(note.parent_path()).value_or(std::set<uint64_t>{}))
-    traces.push_back(PlainSegmentPath(note.parent_path(), segment));
-  return std::ranges::any_of(traces, [&](const std::filesystem::path& trace) {
-    std::error_code absent;  // It then has the earliest time.
-    return last_write_time(trace, absent) > last_write_time(note, absent);
-  });
-}
-
-bool HasBlockWithId(const sctp::Blocks& blocks, uint64_t id) {
-  return std::ranges::count(blocks.in_force, id, &sctp::Block::id) > 0;
+// That version leaves a segment in either role, and no later one writes such files.
+bool HasVersionOneRunSince(const std::filesystem::path& note) {
+  const std::filesystem::path folder = note.parent_path();
+  const auto is_later = [&](uint64_t segment) {
+    std::error_code gone;
+    return last_write_time(PlainSegmentPath(folder, segment), gone) > last_write_time(note, gone);
+  };
+  return std::ranges::any_of(ListPlainSegments(folder).value_or(std::set<uint64_t>{}), is_later);
 }
 
 std::string SignatureOfBlocks(const nlohmann::json& blocks, const Key& pair_key, uint64_t nonce) {
@@ -81,10 +75,7 @@ std::string SignatureOfBlocks(const nlohmann::json& blocks, const Key& pair_key,
 
 }  // namespace
 
-void BlockNote::Learn(const Sight& sight, const sctp::Blocks& of_mate) {
-  const auto is_missing = [&](const sctp::Block& block) { return !HasBlockWithId(sight.blocks, block.id); };
-  if (sight.is_current && sight.lineage == agreed_in && !sight.may_have_forgotten)
-    std::erase_if(known.in_force, is_missing);
+void BlockNote::Learn(const Sight& sight) {
   if (sight.is_current && sight.lineage != lineage) known.Merge(unnumbered);
   if (sight.is_current || unnumbered.size() == 0) {
     unnumbered = {};
@@ -97,15 +88,12 @@ void BlockNote::Learn(const Sight& sight, const sctp::Blocks& of_mate) {
     }
     lineage = unnumbered.size() == 0 ? 0 : sight.lineage;
   }
-  known.Merge(sight.blocks);
-  known.Merge(of_mate);
+  is_outdated = is_outdated && !sight.is_current;
+  if (!is_outdated) known.Merge(sight.blocks);
   if (sight.follows_version_1) known.LiftAllBut(sight.blocks);
-  if (sight.is_current)
-    agreed_in = known.size() == 0 || std::ranges::any_of(known.in_force, is_missing) ? 0 : sight.lineage;
 }
 
-absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir,
-                                          const std::filesystem::path& application_socket) {
+absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir) {
   const std::string path = state_dir / kBlocksFile;
   std::ifstream file(path);
   if (!file && errno == ENOENT) return BlockNote{};
@@ -114,15 +102,15 @@ absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir
   text << file.rdbuf();
   absl::StatusOr<BlockNote> note = ParseBlockNote(text.str());
   if (!note.ok()) return absl::DataLossError(path + " is damaged: " + std::string(note.status().message()));
-  if (!HasVersionOneRunSince(path, application_socket)) return note;
-  const BlockNote emptied{.known = {.lifted = note->known.lifted}};
+  if (!HasVersionOneRunSince(path)) return note;
+  const BlockNote emptied{.known = {.lifted = note->known.lifted}, .is_outdated = true};
   const absl::Status written = WriteBlockNote(state_dir, emptied);
   return written.ok() ? absl::StatusOr<BlockNote>(emptied) : written;
 }
 
 absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note) {
   nlohmann::json json = BlocksToJson(note.known);
-  json["agreed_in"] = note.agreed_in;
+  if (note.is_outdated) json["outdated"] = true;
   if (note.unnumbered.size() > 0)
     json.update({{"unnumbered", BlocksToJson(note.unnumbered)}, {"lineage", note.lineage}});
   return ReplaceFile(state_dir / kBlocksFile, json.dump() + '\n');

@@ -19,28 +19,26 @@ struct BlockNote {
     uint64_t lineage = 0;
     bool is_current = false;  // The node is the primary or the standby.
     bool follows_version_1 = false;
-    bool may_have_forgotten = false;  // The lineage has been resumed from a WAL.
 
     friend bool operator==(const Sight&, const Sight&) = default;
   };
 
-  void Learn(const Sight& sight, const sctp::Blocks& of_mate = {});
+  void Learn(const Sight& sight);
   friend bool operator==(const BlockNote&, const BlockNote&) = default;
 
   sctp::Blocks known;
-  // The lineage whose state has had all of those. If it lacks one later, version 1.0.0 has led it meanwhile, which
-  // keeps neither ids nor a record of what it lifts.
-  uint64_t agreed_in = 0;
   // Version 1.0.0 gives its blocks no id, so nothing could say that one of these has been lifted. They therefore join
   // `known` only once their lineage has ended. Until then its state speaks for them.
   sctp::Blocks unnumbered;
   uint64_t lineage = 0;  // of those
+  // Version 1.0.0 has run here, and the node has not been current since. A later version's WAL from before that may
+  // have blocks that were lifted long ago.
+  bool is_outdated = false;
 };
 
 // It is no error if there is none. Call it before anything changes the WAL. If version 1.0.0 has used the folder since
 // the note was written, it may have lifted any block, so this empties the note.
-absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir,
-                                          const std::filesystem::path& application_socket = {});
+absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir);
 absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note);
 
 // The mate's blocks take effect like commands, so its answer is signed, together with the asker's random `nonce`.

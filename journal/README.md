@@ -139,6 +139,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 ### Open
 
 - [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
+- [block-hits-a-bystander](bug-block-hits-a-bystander.md): A block aborted a peer that had merely listed the address.
+- [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
@@ -153,6 +155,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
+- [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 
 ### Partly mended
@@ -179,6 +182,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
+- [machines-differ-yet-protected](bug-machines-differ-yet-protected.md): Machines that differed stayed "protected".
+- [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
 - [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
 - [one-packet-crashes-both](bug-one-packet-crashes-both.md): A bug that a packet reaches cost both machines.
@@ -189,6 +194,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [private-addresses](bug-private-addresses.md): We named private addresses to peers that could not use them.
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
+- [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
@@ -198,6 +204,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [trial-omits-the-history](bug-trial-omits-the-history.md): The arbiter's trial did not try what a takeover writes.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
+- [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
+- [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.

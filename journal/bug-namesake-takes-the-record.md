@@ -1,0 +1,17 @@
+# A second pair of the same name took a live pair's record
+
+Found by the outside test of the guards. Status: mended.
+
+**How it showed.** The live pair lost etcd for 25 s. The second made a cold start in its record, and the live pair ended its lineage.
+
+**Cause.** The guard compared the nodes' names, and `hitless init` always calls them a and b.
+
+**Fix.** The record names the pair's key by a digest. A record is ours if it has one of our keys or one of our admin addresses. One of an earlier version has no key, and must have one of our hosts.
+
+**Rejected.** Addresses alone: a pair could then change neither `ports.admin` nor both management addresses.
+
+A lead of the same test held too. With the longest names a swap did not fit the 2 KiB that the embedded arbiter read of a datagram. Both ends now read all that UDP can carry.
+
+**Tests.** `ARecordIsAnotherPairsIfNeitherItsKeyNorAnAddressIsOurs` and `TheLargestRecordFits`.
+
+**Cost.** The record has the key `key`, which earlier versions ignore. A pair cannot change its key and both addresses in one step.

@@ -257,6 +257,7 @@ void ReadSpool(size_t limit) {
         spooled_conns[e.association] = ConnOf(e.associations[0]);
         continue;
       }
+      if (e.type != HITLESS_MESSAGE && e.type != HITLESS_SEND_FAILED) continue;  // the table
       Record r = Described(e, spooled_conns[e.association]);
       if (r.conn >> 16 == kHostile) continue;
       r.flags |= spool_flags;

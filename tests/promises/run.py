@@ -22,6 +22,7 @@ from scenarios import SCENARIOS, SETS
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 STALL_LIMIT_MS = 3000
+LONGEST_RTO_S = 62  # RFC 9260's RTO.Max, and some slack
 # No promise forbids these.
 HARMLESS = {
     "ended_by_block",
@@ -119,8 +120,10 @@ def play(site, scenario, rng):
         if entry.get("whole_after", 0) is None:
             break
     site.knob("load", 0)
-    seen, since, limit = None, now(), now() + 120
-    while now() - since < scenario.quiet and now() < limit:
+    # After an outage a SACKed message can wait behind a hole until the peer's timer fills it. That is late, not lost.
+    quiet = LONGEST_RTO_S if any(each["double"] for each in played) else scenario.quiet
+    seen, since, limit = None, now(), now() + 120 + quiet
+    while now() - since < quiet and now() < limit:
         time.sleep(0.2)
         if (count := site.records()) != seen:
             seen, since = count, now()
@@ -287,7 +290,8 @@ def judge(name, scenario, folder):
         in_wake = i and faults[i - 1]["double"] and not scenario.patient
         excused = {"stall"} if f.get("may_stall") else set()
         if f["double"] or in_wake:
-            excused |= AFTER_DESTRUCTION if f.get("destroys") or not scenario.patient else AFTER_DOUBLE
+            overlapping = [f] if scenario.patient else faults[i - 1 : i + 2]
+            excused |= AFTER_DESTRUCTION if any(each.get("destroys") for each in overlapping) else AFTER_DOUBLE
         one_abort = f.get("peer_aborts") and f["found"]["association_failed"] <= 1
         f["broken"] = sorted(set(+f["found"]) - HARMLESS - excused - (AFTER_ABORT if one_abort else set()))
         held &= not f["broken"]

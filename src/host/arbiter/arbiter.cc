@@ -7,6 +7,7 @@
 
 #include "host/arbiter/record_json.h"
 #include "host/arbiter/store.h"
+#include "host/system/errors.h"
 
 namespace hitless::host::arbiter {
 namespace {
@@ -124,10 +125,12 @@ absl::StatusOr<pair::Reading> Arbiter::Swap(const pair::Reading& expected, const
       [&](Done done) { Ask({.expected = expected, .replacement = replacement}, std::move(done)); });
 }
 
-absl::StatusOr<std::unique_ptr<Arbiter>> Connect(const Config& config) {
+absl::StatusOr<std::unique_ptr<Arbiter>> Connect(const Config& config) try {
   auto store = config.kind == Kind::kEtcd ? ConnectToEtcd(config) : ConnectToEmbedded(config);
   if (!store.ok()) return store.status();
   return std::make_unique<JsonArbiter>(config, *std::move(store));
+} catch (const std::system_error& error) {
+  return SystemError("start the arbiter's client", error.code().value());
 }
 
 }  // namespace hitless::host::arbiter

@@ -12,7 +12,10 @@ EventLoop::EventLoop() : control_set_(epoll_create1(EPOLL_CLOEXEC)), whole_set_(
 EventLoop::~EventLoop() = default;
 
 bool EventLoop::Wait(Instant deadline, Urgency heed) {
+  constexpr Duration kOfferAgainAfter = 10ms;
   const Instant now = Now();
+  std::erase_if(refused_, [this](Watch* watch) { return Add(*watch); });
+  if (!refused_.empty()) deadline = std::min(deadline, now + kOfferAgainAfter);
   const Duration left = std::max(deadline, now) - now;
   const timespec timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
   const int count = epoll_pwait2((heed == Urgency::kControl ? control_set_ : whole_set_).get(), ready_.data(),
@@ -52,16 +55,24 @@ void EventLoop::Call(const Watch& watch) {
   watch.handler_();
 }
 
-void EventLoop::Control(int operation, Watch& watch, uint32_t events) {
-  epoll_event event = {.events = events, .data = {.ptr = &watch}};
-  HITLESS_ASSERT(epoll_ctl(whole_set_.get(), operation, watch.descriptor_, &event) == 0);
-  if (watch.urgency_ == Urgency::kControl) {
-    HITLESS_ASSERT(epoll_ctl(control_set_.get(), operation, watch.descriptor_, &event) == 0);
-  }
+bool EventLoop::Control(int operation, Watch& watch) {
+  epoll_event event = {.events = watch.wants_writable_ ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.ptr = &watch}};
+  const auto control = [&](const FileDescriptor& set) {
+    if (epoll_ctl(set.get(), operation, watch.descriptor_, &event) == 0) return true;
+    HITLESS_ASSERT(operation == EPOLL_CTL_ADD ? errno == ENOMEM || errno == ENOSPC : errno == ENOENT);
+    return false;
+  };
+  return control(whole_set_) && (watch.urgency_ != Urgency::kControl || control(control_set_));
+}
+
+bool EventLoop::Add(Watch& watch) {
+  if (Control(EPOLL_CTL_ADD, watch)) return true;
+  Control(EPOLL_CTL_DEL, watch);  // One of the two sets may have taken it.
+  return false;
 }
 
 void EventLoop::Forget(Watch& watch) {
-  Control(EPOLL_CTL_DEL, watch, 0);
+  if (std::erase(refused_, &watch) == 0) HITLESS_ASSERT(Control(EPOLL_CTL_DEL, watch));
   for (epoll_event& event : std::span(ready_).first(ready_count_)) {
     if (event.data.ptr == &watch) event.data.ptr = nullptr;
   }
@@ -75,12 +86,12 @@ void EventLoop::RunTasks() {
 
 Watch::Watch(EventLoop& loop, int descriptor, Urgency urgency, std::function<void()> handler)
     : loop_(loop), descriptor_(descriptor), urgency_(urgency), handler_(std::move(handler)) {
-  loop_.Control(EPOLL_CTL_ADD, *this, EPOLLIN);
+  if (!loop_.Add(*this)) loop_.refused_.push_back(this);
 }
 
 void Watch::WantWritable(bool wanted) {
   if (std::exchange(wants_writable_, wanted) == wanted) return;
-  loop_.Control(EPOLL_CTL_MOD, *this, wanted ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  loop_.Control(EPOLL_CTL_MOD, *this);
 }
 
 }  // namespace hitless::host

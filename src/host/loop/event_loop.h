@@ -39,7 +39,8 @@ class EventLoop {
  private:
   friend class Watch;
 
-  void Control(int operation, Watch& watch, uint32_t events);
+  bool Control(int operation, Watch& watch);
+  [[nodiscard]] bool Add(Watch& watch);
   void Forget(Watch& watch);
   void Call(const Watch& watch);
   void RunTasks();
@@ -49,6 +50,7 @@ class EventLoop {
   FileDescriptor whole_set_;
   std::array<epoll_event, 64> ready_;
   size_t ready_count_ = 0;
+  std::vector<Watch*> refused_;  // The kernel had no room for these. Each Wait offers them again.
   size_t rotation_ = 0;
   Duration budget_{};
   Instant handler_began_;

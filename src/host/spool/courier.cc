@@ -53,7 +53,7 @@ void Courier::SetPair(const Config& config, bool is_spare) {
   pair_ = std::move(pair);
 }
 
-void Courier::Call(Bytes message) {
+void Courier::Call(Bytes message) try {
   const std::lock_guard lock(mutex_);
   if (stopped_) return;
   if (!worker_) {
@@ -62,6 +62,10 @@ void Courier::Call(Bytes message) {
     });
   }
   worker_->Push(std::move(message));
+} catch (const std::system_error& error) {
+  log_.Write(Severity::kWarning, "spool_not_exchanged",
+             fmt::format("Cannot start a call about spools: {}.", error.what()));
+  on_reply_({});
 }
 
 void Courier::Stop() {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "host/system/file_descriptor.h"
+#include "host/system/bell.h"
 #include "host/system/mutex.h"
 
 namespace hitless::host {
@@ -15,8 +15,6 @@ namespace hitless::host {
 template <typename T>
 class Channel {
  public:
-  Channel() : bell_(eventfd(0, EFD_CLOEXEC)) { HITLESS_ASSERT(bell_.valid()); }
-
   void Push(T item) {
     std::unique_lock lock(mutex_);
     items_.push_back(std::move(item));
@@ -40,7 +38,7 @@ class Channel {
   int descriptor() const { return bell_.get(); }
 
  private:
-  FileDescriptor bell_;
+  FileDescriptor bell_ = NewBell();
   Mutex mutex_;
   std::vector<T> items_;
 };

@@ -5,13 +5,11 @@
 
 #include <algorithm>
 
-#include "base/assert.h"
+#include "host/system/bell.h"
 
 namespace hitless::host {
 
-Poller::Poller(const char* name, std::vector<int> descriptors, Step step)
-    : wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  HITLESS_ASSERT(wake_.valid());
+Poller::Poller(const char* name, std::vector<int> descriptors, Step step) : wake_(NewBell(EFD_NONBLOCK)) {
   thread_ = std::thread(&Poller::Run, this, std::move(descriptors), std::move(step));
   pthread_setname_np(thread_.native_handle(), name);
 }

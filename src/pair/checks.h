@@ -34,6 +34,7 @@ enum class Check : uint8_t {
   kWayIn,
   kOwnRoute,
   kNetwork,
+  kHook,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -92,6 +93,7 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
     {"network", false, Lack::kSafeguard,
      "a signaling network is down, so after a crash the peers would try its addresses before they found the survivor",
      nullptr},
+    {"hook", true, Lack::kSafeguard, "the {0}'s steering hook fails", nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

@@ -22,6 +22,14 @@ class PairWithAHook : public testing::Test {
   fuzz::SmallPair pair_;
 };
 
+TEST_F(PairWithAHook, StandbyWhoseHookFailsCouldNotReplaceThePrimary) {
+  ASSERT_TRUE(status().is_protected);
+  pair_.OnHostFaults(Side::kB, {.hook = true});
+  pair_.RunFor(100ms);
+  EXPECT_EQ(status().verdict.FlawNames(), std::vector<std::string>{"standby-hook"});
+  EXPECT_FALSE(status().verdict.AllowsStopping(Side::kA));
+}
+
 TEST_F(PairWithAHook, PrimaryReceivesAtItsMatesAddressUntilTheMatesHookHasTakenIt) {
   pair_.Kill(Side::kB);
   pair_.RunFor(1s);

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
+#include <filesystem>
+
+#include "host/kernel/hook.h"
 #include "host/kernel/inspection.h"
 #include "site.h"
 
@@ -142,6 +145,24 @@ TEST_P(HostChanges, HookThatFailsIsReportedAndHasTakenNothing) {
   EXPECT_TRUE(Eventually([&] { return !a->hook_fails() && !a->awaits_hook(); }));
   a.reset();
   unlink(mended.c_str());
+}
+
+// journal/bug-steering-hook-is-trusted.md
+// Fails with: goes unseen
+TEST(SteeringHook, KnownBugThatHasBrokenSinceItsLastRunIsReported) {
+  const std::string broken = testing::TempDir() + "broken-" + std::to_string(getpid());
+  Config config;
+  config.service[0] = {*IpNetwork::Parse("192.0.2.1/24")};
+  config.hook = {"sh", "-c", "test ! -e $0", broken};
+  Fence fence(config);
+  fence.Claim(Side::kA, true);
+  RecordedLog log;
+  const Hook hook(config, fence, log);
+  while (!hook.HasTaken(Side::kA)) std::this_thread::sleep_for(10ms);
+  std::filesystem::create_directory(broken);
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(hook.has_failed()) << "it goes unseen";
+  std::filesystem::remove(broken);
 }
 
 TEST_P(HostChanges, HookTakesTheMatesAddressBeforeItTakesItsOwnAgain) {

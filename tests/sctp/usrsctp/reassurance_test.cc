@@ -297,6 +297,34 @@ TEST_F(RealUsrsctp, PeerThatHasNotReachedTheSurvivorIsGivenTimeTo) {
   EXPECT_EQ(received(), 2u);
 }
 
+// journal/bug-unconfirmed-survivor.md
+// Fails with: has given up its close
+TEST_F(RealUsrsctp, KnownBugCloseOutlastsTheWaitForTheSurvivorsAddress) {
+  RealPeer& peer = AddPeer();
+  Run(200ms);
+  gateway.HandOver({.has_predecessor = true});
+  bool has_aborted = false;
+  loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), true; };
+  peer.Shutdown();
+  Run(2s);
+  EXPECT_FALSE(has_aborted) << "the peer has given up its close";
+}
+
+// journal/bug-closes-that-meet-a-dead-path.md
+// Fails with: has given up its close
+TEST_F(RealUsrsctp, KnownBugCloseOutlastsAShutWindow) {
+  gateway.config.listeners[0].group.receive_window = 4 * kKiB;
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  gateway.StopReading();
+  bool has_aborted = false;
+  loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), false; };
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(peer.Send(500));
+  peer.Shutdown();
+  Run(2s);
+  EXPECT_FALSE(has_aborted) << "the peer has given up its close";
+}
+
 // As Initiator::RepeatAborts sends it: with the T bit, and a tag of ours.
 TEST_F(RealUsrsctp, UnaskedAbortEndsOnlyTheAssociationInWhichThatTagWasOurs) {
   std::vector<wire::VerificationTag> ours(2), theirs(2);

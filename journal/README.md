@@ -142,6 +142,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [block-hits-a-bystander](bug-block-hits-a-bystander.md): A block aborted a peer that had merely listed the address.
 - [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
+- [choked-link-stays-open](bug-choked-link-stays-open.md): A choked link still stalls the peers.
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
@@ -174,6 +175,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
 - [feed-on-another-link](bug-feed-on-another-link.md): `mailbox feed` delivered on another link.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
+- [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
@@ -195,12 +197,15 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [probation-leaves-a-hole](bug-probation-leaves-a-hole.md): After a resumption, SACKed messages wait behind a hole.
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
+- [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.
+- [steering-hook-is-trusted](bug-steering-hook-is-trusted.md): The pair took a steering hook's work for done.
+- [steering-keeps-a-back-off](bug-steering-keeps-a-back-off.md): Steering kept a peer's timeout doubled, up to 16 s.
 - [trial-omits-the-history](bug-trial-omits-the-history.md): The arbiter's trial did not try what a takeover writes.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.

@@ -178,7 +178,7 @@ void Salvage::Deposit(AssociationId id, Association& association, DeliveryNumber
   const Application& application = applications_.at(name);
   for (auto& [tsn, message] : std::exchange(association.messages, {})) {
     if (association.info && !(message.entry && IsWithin(application, *message.entry, consumed)))
-      store.OnMessage(name, id, std::move(message.received.message), message.received.tsns);
+      std::ignore = store.Apply(mailbox::FedBack{name, std::move(message.received)});
   }
   for (FailedSend& failed : association.failed_sends) {
     if (!IsWithin(application, failed.entry, consumed)) association.sends.push_back(std::move(failed.send));

@@ -68,6 +68,7 @@ class DamagedWal {
       spooled_sends += block.sends.size();
       for (const mailbox::SpooledMessage& message : block.messages) {
         EXPECT_EQ(block.association.local_tag.value, tag);
+        EXPECT_GT(copy.bytes(), 0U);
         spooled.insert(sctp::Wrap(message.tsns.first).value);
       }
     }

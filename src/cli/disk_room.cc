@@ -15,7 +15,7 @@ std::optional<std::string> LimitsLoweredByDisk(const host::Config& config) {
   if (room >= needed || pair.wal_optional || (pair.single && !pair.wal_always)) return std::nullopt;
   sctp::Config lowered = config.node.sctp;
   node::DiskBudget budget(lowered);
-  budget.Follow(room, node::Replica());
+  budget.Follow({room}, node::Replica());
   budget.LimitGrants(lowered);
   return fmt::format(
       "The limits need {} of disk, and the WAL has {}. So this machine holds at most {} of received messages, and {} "

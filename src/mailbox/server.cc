@@ -23,14 +23,6 @@ Bytes Encode(const auto& frame) {
   return bytes;
 }
 
-std::set<std::string> ApplicationsOf(const sctp::Config& config) {
-  std::set<std::string> names;
-  for (const sctp::Listener& listener : config.listeners) names.insert(listener.application);
-  for (const sctp::Dial& dial : config.dials) names.insert(dial.application);
-  for (const sctp::Permit& permit : config.permits) names.insert(permit.application);
-  return names;
-}
-
 // No name owns a mailbox twice, and generations only grow.
 bool HasForgotten(const Position& position, const frame::Attach& attach) {
   return position.generation < attach.generation ||
@@ -192,7 +184,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   const bool has_mailbox =
       (service_ && service_->store.Find(hello.application)) || spools_.List(hello.application).waits;
-  const bool is_known = authenticated || has_mailbox || ApplicationsOf(config_).contains(hello.application);
+  const bool is_known = authenticated || has_mailbox || config_.Applications().contains(hello.application);
   if (!is_known || AsideQueue::IsMailboxOfOne(hello.application)) {
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
@@ -316,7 +308,7 @@ bool Server::DoAllDispute() const {
     return disputes(named_mailbox.first) || AsideQueue::IsMailboxOfOne(named_mailbox.first);
   };
   return !disputing.empty() && std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
-         std::ranges::all_of(ApplicationsOf(config_), disputes);
+         std::ranges::all_of(config_.Applications(), disputes);
 }
 
 // It may be right, so its next instance must hear that messages may be missing. Returns whether more are left.
@@ -401,7 +393,7 @@ void Server::Begin(Connection& connection, const frame::Attach& attach, Share sh
                    std::optional<InstanceId> predecessor) {
   ++counters_.attachments;
   send_memory_.Divide(config_.send_memory, service_->associations.outbound_bytes(),
-                      std::max<size_t>(ApplicationsOf(config_).size(), 1));
+                      std::max<size_t>(config_.Applications().size(), 1));
   connection.candidacy.reset();
   if (const auto counted = redeliveries_.find(connection.application); counted != redeliveries_.end())
     counted->second.OnReturned(connection.instance);
@@ -593,7 +585,7 @@ std::set<std::string> Server::NamesHeardSince(Instant since) const {
 
 std::vector<ApplicationStatus> Server::Describe() const {
   std::map<std::string, ApplicationStatus> by_name;
-  for (const std::string& name : ApplicationsOf(config_)) by_name[name] = {};
+  for (const std::string& name : config_.Applications()) by_name[name] = {};
   for (const auto& [id, connection] : connections_) {
     if (!connection->greeted) continue;
     ApplicationStatus& status = by_name[connection->application];

@@ -23,6 +23,7 @@ struct Context {
   bool ReadsWhatWaited() const { return watch.has_just_woken() && peers.proven_at < watch.pause_ended_at(); }
   // Whether the mate that we last heard can read the facts and link messages that version 1 lacks.
   bool MateIsCurrent() const { return mate.node_status().protocol >= pair::kProtocol; }
+  size_t disk_size() const { return std::max(config.disk_size, wal_room); }  // It may have been enlarged.
 
   Config config;
   Environment& environment;

@@ -34,14 +34,15 @@ void DiskBudget::Configure(const sctp::Config& configured) {
   enough_ = RoomFor(configured);
 }
 
-bool DiskBudget::Follow(size_t room, const Replica& copy) {
+bool DiskBudget::Follow(DiskRoom room, const Replica& copy) {
   const bool has_other_room = FollowRoom(room);
   return (room_ < enough_ && FollowCopy(copy)) || has_other_room;
 }
 
-bool DiskBudget::FollowRoom(size_t room) {
+bool DiskBudget::FollowRoom(DiskRoom disk) {
+  const size_t room = std::min(disk.now, disk.at_most);
   if (Difference(room, room_) <= std::min(room, room_) / kIgnoredPartOfRoom) return false;
-  if (room != SIZE_MAX) most_room_ = std::max(most_room_.value_or(0), room);
+  if (room != SIZE_MAX) most_room_ = std::clamp(most_room_.value_or(0), room, disk.at_most);
   return std::min(std::exchange(room_, room), room) < enough_;
 }
 

@@ -36,7 +36,9 @@ void Durability::StartWal() {
 void Durability::OnMatesDisk(const link::OnDisk& report) {
   if (report.epoch != term_.epoch) return;
   MatesDisk& mates = local_.mates_disk();
-  mates = {std::max(mates.holds, std::min(report.holds, log().latest())), report.is_sound, report.wal_room};
+  mates = {std::max(mates.holds, std::min(report.holds, log().latest())),
+           report.is_sound,
+           {report.wal_room, report.disk_size}};
   if (mates.holds > inherited_) context_.mate_reached = {term_.epoch, mates.holds.value};
 }
 

@@ -9,7 +9,8 @@ void FollowerDisk::OnReport(const link::OnDisk& report) {
   if (report.epoch != context_.membership.term().epoch) return;
   has_report_ = true;
   primary_always_ = report.always;
-  local_.mates_disk() = {std::max(local_.mates_disk().holds, report.holds), report.is_sound, report.wal_room};
+  local_.mates_disk() = {
+      std::max(local_.mates_disk().holds, report.holds), report.is_sound, {report.wal_room, report.disk_size}};
   local_.log().OnReleased(report.released);
   if (report.synced.epoch == report.epoch) context_.mate_reached = report.synced;
   local_.OnWitnessed();

@@ -121,10 +121,11 @@ struct OnDisk {
   replication::LogIndex needs_witness;  // likewise: see LocalLog::DemandWitness
   pair::LogStamp synced;                // likewise: the last batch of its own epoch that a whole WAL has
   uint64_t wal_room = UINT64_MAX;       // see DiskBudget; version 2.0.0 does not tell
+  uint64_t disk_size = UINT64_MAX;      // likewise
   friend bool operator==(const OnDisk&, const OnDisk&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.epoch, self.holds, self.is_sound, self.always, self.released, self.needs_witness, Appended(self.synced),
-          Appended(self.wal_room));
+          Appended(self.wal_room), Appended(self.disk_size));
   }
 };
 

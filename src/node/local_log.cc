@@ -57,12 +57,20 @@ link::OnDisk LocalLog::Report() const {
           .always = context_.config.pair.wal_always,
           .released = log_.released(),
           .needs_witness = needs_witness_,
-          .wal_room = context_.wal_room};
+          .wal_room = context_.wal_room,
+          .disk_size = context_.disk_size()};
 }
 
-size_t LocalLog::room() const {
-  if (context_.config.pair.wal_optional || (!wal_ && !context_.config.pair.wal_always)) return SIZE_MAX;
-  return std::max(context_.wal_room, mates_disk_.is_sound && context_.mate.alive() ? mates_disk_.wal_room : 0);
+// Either machine may have to go on alone, so the smaller disk counts. But other files that fill one disk are a single
+// fault, which must close no window while the other disk carries the log.
+DiskRoom LocalLog::room() const {
+  const pair::Config& pair = context_.config.pair;
+  if (pair.wal_optional || (pair.single && !pair.wal_always)) return {};
+  DiskRoom room{wal_ || pair.wal_always ? context_.wal_room : SIZE_MAX, context_.disk_size()};
+  if (!context_.mate.alive()) return room;
+  if (mates_disk_.is_sound) room.now = std::max(room.now, mates_disk_.room.now);
+  room.at_most = std::min(room.at_most, mates_disk_.room.at_most);
+  return room;
 }
 
 std::optional<pair::LogStamp> LocalLog::stamp() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/disk_budget.h"
 #include "node/wal.h"
 
 namespace hitless::node {
@@ -8,7 +9,7 @@ namespace hitless::node {
 struct MatesDisk {
   replication::LogIndex holds;  // Output may rely on it for the log up to there.
   bool is_sound = false;        // Its WAL is whole, and keeps up.
-  size_t wal_room = SIZE_MAX;
+  DiskRoom room;
 };
 
 // One copy's log, and the WAL that takes it to this machine's disk. Both run on through every change of role, so a
@@ -45,8 +46,7 @@ class LocalLog {
   MatesDisk& mates_disk() { return mates_disk_; }
   const MatesDisk& mates_disk() const { return mates_disk_; }
   bool is_as_recovered() const { return recovered_.has_value(); }
-  // Of the larger disk that could carry the log. It is SIZE_MAX if output can do without any.
-  size_t room() const;
+  DiskRoom room() const;  // of the pair
   // For the mate.
   link::OnDisk Report() const;
   // Of the copy in memory, which has at least what the disk has.

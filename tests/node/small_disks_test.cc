@@ -29,15 +29,14 @@ class SmallDisks : public WalOnDisk {
     }
     pair.RunFor(2s);
   }
-  void ExpectThatItCanBeRead() {
-    const Node& node = pair.node(Side::kA);
+  void ExpectThatItCanBeRead(Side side = Side::kA) {
+    const Node& node = pair.node(side);
     EXPECT_GT(node.store().inbound_bytes(), kDisk / 10);
-    pair.Bid(Side::kA, {1}, 64 * kMiB);
+    pair.Bid(side, {1}, 64 * kMiB);
     pair.RunFor(1s);
     ASSERT_EQ(pair.attachments, 1U);
     for (int round = 0; round < 100; ++round, pair.RunFor(50ms))
-      pair.FromApplication(Side::kA,
-                           mailbox::frame::Consumed{node.copies().front()->mailboxes.PositionOf("echo").offered});
+      pair.FromApplication(side, mailbox::frame::Consumed{node.copies().front()->mailboxes.PositionOf("echo").offered});
     EXPECT_EQ(node.store().inbound_bytes(), 0U);
     EXPECT_EQ(node.counters().wal_failures, 0U);
   }
@@ -60,6 +59,21 @@ TEST_F(SmallDisks, ThatOtherFilesFillLeaveALonePrimaryRoomForAReader) {
   pair.RunFor(2s);
   OfferABacklog();
   ExpectThatItCanBeRead();
+}
+
+class SmallerDiskOfTheStandby : public SmallDisks, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WalAlways, SmallerDiskOfTheStandby, testing::Bool());
+
+TEST_P(SmallerDiskOfTheStandby, HoldsTheBacklogThatItInherits) {
+  pair.wal_always = GetParam();
+  pair.file_system_sizes[Index(Side::kB)] = pair.disk_size = kDisk;
+  pair.sound_disk = Side::kA;
+  OpenAssociations();
+  OfferABacklog();
+  pair.Kill(Side::kA);
+  pair.RunFor(3s);
+  ExpectThatItCanBeRead(Side::kB);
 }
 
 TEST_F(SmallDisks, CloseNoWindowWhileTheOtherHasRoom) {
@@ -92,7 +106,7 @@ TEST(SmallDisk, LetsOneTableGrowIntoTheRoomThatIsFreeAndThenTakesFewerMessages) 
     mailbox::TableChanged fact{.application = "a", .after = number};
     mailbox::TableEntry{.key = AsBytes(std::to_string(number)), .value = value}.AppendTo(fact.changes);
     ASSERT_TRUE(copy.mailboxes.Apply(fact));
-    if (budget.Follow(kRoom, copy)) budget.LimitGrants(config);
+    if (budget.Follow({kRoom}, copy)) budget.LimitGrants(config);
   }
   EXPECT_GT(copy.mailboxes.table_bytes(), kRoom / 5);
   EXPECT_LT(copy.mailboxes.table_bytes() + budget.receive_memory(), kRoom / 3);

@@ -28,9 +28,16 @@ size_t FreeRoom(const std::filesystem::path& folder, size_t reserve) {
 }
 
 // Stamps take 4% of it. A segment also leaves its last file part empty, and so does its successor.
-size_t WalRoom(const std::filesystem::path& folder) {
-  const size_t room = FreeRoom(folder, WalBytesIn(folder));
+static size_t RoomForSegments(size_t room) {
   return room == SIZE_MAX ? room : room - room / 25 - std::min(room / 4, 2 * WalFile::kSize);
+}
+
+size_t WalRoom(const std::filesystem::path& folder) { return RoomForSegments(FreeRoom(folder, WalBytesIn(folder))); }
+
+size_t MostWalRoom(const std::filesystem::path& folder) {
+  std::error_code error;
+  const uintmax_t capacity = std::filesystem::space(folder, error).capacity;
+  return RoomForSegments(error ? SIZE_MAX : capacity);
 }
 
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {

@@ -14,5 +14,7 @@ absl::Status TryDisk(const std::filesystem::path& folder, size_t room);
 size_t FreeRoom(const std::filesystem::path& folder, size_t reserve = 0);
 // How many bytes of segments the disk can hold, with those that it has.
 size_t WalRoom(const std::filesystem::path& folder);
+// The same, if it had no other file.
+size_t MostWalRoom(const std::filesystem::path& folder);
 
 }  // namespace hitless::host

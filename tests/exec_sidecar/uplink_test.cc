@@ -53,6 +53,20 @@ struct RecordingClient final : client::Client {
   Status ReleaseSpool(Duration) override { return {}; }
   uint64_t SetAside(ByteView) override { return 0; }
   Status SetAsideOutcome(uint64_t) override { return {}; }
+  client::OwnershipNumber ownership() override { return 1; }
+  client::Result SendWithin(client::OwnershipNumber, const client::Outgoing&, std::chrono::nanoseconds) override {
+    return {};
+  }
+  client::Result CommitWithin(client::OwnershipNumber, std::span<const client::Outgoing>,
+                              std::optional<std::span<const uint8_t>>, std::chrono::nanoseconds,
+                              const client::Entries&) override {
+    return {};
+  }
+  client::Result CommitProgressWithin(client::OwnershipNumber, std::span<const client::Progress>,
+                                      std::span<const client::Outgoing>, std::optional<std::span<const uint8_t>>,
+                                      std::chrono::nanoseconds, const client::Entries&) override {
+    return {};
+  }
 
   Requests requests;
   client::Ticket accepted = 0;

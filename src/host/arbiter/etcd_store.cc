@@ -87,7 +87,7 @@ class EtcdStore : public Store {
         history_prefix_(EtcdPrefixes(config.pair)[1]),
         spares_prefix_(EtcdPrefixes(config.pair)[2]),
         cluster_(config) {
-    cluster_.KeepWarm(read_);
+    if (config.keeps_warm) cluster_.KeepWarm(read_);
   }
 
   void Read(Done done) override {

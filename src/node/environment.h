@@ -41,6 +41,9 @@ class Environment : public EventLog, public Random {
 
   // One authenticated datagram to the mate. It may be lost, repeated or late.
   virtual void SendHeartbeat(pair::Network network, ByteView heartbeat) = 0;
+  // One authenticated frame to the pair's gateways on each of this machine's segments, whatever the fence and the
+  // tenure say. See pair::Search and Node::OnBroadcast.
+  virtual void Broadcast(ByteView /*message*/) {}
   // Node::DeathNotice has changed. Once this returns, the former one must never be sent.
   virtual void RenewDeathNotice() {}
 

@@ -89,6 +89,11 @@ void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   }
 }
 
+void Node::OnBroadcast(Instant now, ByteView message) {
+  context_.watch.Advance(now);
+  context_.membership.OnBroadcast(message);
+}
+
 void Node::OnSegmentAnswered(Instant now) {
   context_.watch.Advance(now);
   context_.steering.OnSegmentAnswered();
@@ -337,6 +342,7 @@ void Node::SpeakToMateAndArbiter() {
   if (primary()) primary()->HandOverIfStarved();
   if (context_.membership.arbiter_move().PollSwitch()) context_.environment.SwitchArbiter();
   while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
+  while (const auto message = context_.membership.PollBroadcast()) context_.environment.Broadcast(*message);
 
   pair::NodeStatus node_status = context_.membership.node_status();
   context_.steering.FillIn(node_status);

@@ -18,7 +18,8 @@ namespace hitless::pair {
 // WAL alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
 class PrimaryRules {
  public:
-  PrimaryRules(const Context& context, Witnesses& witnesses) : context_(context), witnesses_(witnesses) {}
+  PrimaryRules(const Context& context, Witnesses& witnesses, const Search& search)
+      : context_(context), witnesses_(witnesses), vacancy_(context, search) {}
 
   void Step(const Progress& progress);
   // Returns why not, if it would not be hitless.
@@ -66,7 +67,7 @@ class PrimaryRules {
 
   const Context context_;
   Witnesses& witnesses_;
-  Vacancy vacancy_{context_};
+  Vacancy vacancy_;
   Gating gating_{context_, vacancy_};
   WalDuty wal_{context_};
   Detour detour_{context_};

@@ -12,7 +12,8 @@ constexpr int kPollsUntilUnclaimed = 4;  // A spare needs one to see the offer, 
 
 }  // namespace
 
-Vacancy::Vacancy(const Context& context) : context_(context), known_(holders()), known_since_(context.watch.awake()) {}
+Vacancy::Vacancy(const Context& context, const Search& search)
+    : context_(context), search_(search), known_(holders()), known_since_(context.watch.awake()) {}
 
 void Vacancy::Step() {
   if (known_ != holders()) {
@@ -46,7 +47,10 @@ void Vacancy::Amend(Record& desired) const {
   const Duration limit = context_.config.vacant_after;
   // Each holder has that long to make itself heard.
   const bool had_its_time = known_.vacant || context_.watch.AwakeSince(known_since_) >= limit;
-  desired.holders.vacant = context_.config.has_spares() && !desired.standby && had_its_time && !context_.mate.alive() &&
+  // We vouch for a standby for as long as we see it in the record.
+  const bool has_no_tenure =
+      !desired.standby && !context_.arbiter.record()->standby && context_.watch.now() >= search_.vouched_at() + limit;
+  desired.holders.vacant = context_.config.has_spares() && has_no_tenure && had_its_time && !context_.mate.alive() &&
                            context_.mate.silence() >= limit;
   if (drops_holder() && !desired.standby) {
     desired.holders.names[Index(side())].clear();

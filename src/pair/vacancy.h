@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "pair/context.h"
+#include "pair/search.h"
 
 namespace hitless::pair {
 
@@ -10,7 +10,7 @@ namespace hitless::pair {
 // and gives a side back to its own machine when the operator asks.
 class Vacancy {
  public:
-  explicit Vacancy(const Context& context);
+  Vacancy(const Context& context, const Search& search);
 
   void Step();
   // `desired` is the record as it would be otherwise.
@@ -30,6 +30,7 @@ class Vacancy {
   void Announce(const Holders& former);
 
   const Context context_;
+  const Search& search_;
   Holders known_;
   AwakeTime known_since_;
   bool unclaimed_reported_ = false;

@@ -102,6 +102,10 @@ absl::Status Gateway::MeetMateAndArbiter() {
     heartbeats_.push_back(*std::move(socket));
   }
   RenewDeathNotice();
+  auto broadcasts =
+      BroadcastSocket::Open(config_, loop_, [this](ByteView message) { node_.OnBroadcast(Now(), message); });
+  if (!broadcasts.ok()) return broadcasts.status();
+  broadcasts_ = *std::move(broadcasts);
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
   if (arbiter.ok()) arbiter_ = std::move(*arbiter);
   return arbiter.status();
@@ -116,6 +120,7 @@ void Gateway::RenewDeathNotice() {
 
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
+  if (broadcasts_) broadcasts_->SetKeys(config_);
   RenewDeathNotice();
   node_.SetVoucherKeys(VoucherKeys(config_));
   spools_.SetPair(config_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/arbiter/arbiter.h"
+#include "host/broadcast_socket.h"
 #include "host/daemon/arbiter_complaints.h"
 #include "host/daemon/side_addresses.h"
 #include "host/death_watch.h"
@@ -69,6 +70,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void HoldAddresses(Side side, bool hold) override { kernel_->HoldAddresses(side, hold); }
   void ProbeSegment() override { kernel_->ProbeSegment(); }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
+  void Broadcast(ByteView message) override {
+    if (broadcasts_) broadcasts_->Send(message);
+  }
   void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
@@ -128,6 +132,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
+  std::unique_ptr<BroadcastSocket> broadcasts_;
   ShardThreads shard_threads_{config_.node.shards - 1};
   CoreWatch cores_;
   HugePages huge_pages_;

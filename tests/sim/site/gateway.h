@@ -86,6 +86,7 @@ class Gateway final : public Program, private node::Environment {
   void SetFence(Instant deadline) override;
   void HoldAddresses(Side side, bool hold) override;
   void ProbeSegment() override;
+  void Broadcast(ByteView message) override;
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
   void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override;

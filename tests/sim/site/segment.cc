@@ -26,6 +26,14 @@ bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* 
   return IsOn(signaling_, machine.side(), network) && std::ranges::none_of(cuts_, stops);
 }
 
+bool Segment::CarriesBroadcast(const Machine& from, const Machine& to) const {
+  for (size_t network = 0; network < kMostNetworks; ++network) {
+    if (Passes(from, network, nullptr, /*inbound=*/false) && Passes(to, network, nullptr, /*inbound=*/true))
+      return fabric_.Connects({Wire::kPeers, from.place, to.place});
+  }
+  return false;
+}
+
 void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   if (first_loss_ > 0 && LosesFirst(packet)) return;
   peer.barred != SideOf(to) && walls_[peer.port].LetsOut(peer.wall, to, packet)

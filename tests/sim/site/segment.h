@@ -21,6 +21,8 @@ class Segment {
   void Announce(Machine& machine, Side addresses);
   // Whether the machine's kernel would answer ARP for these addresses, on any network.
   bool Answers(const Machine& machine, Side addresses) const;
+  const std::vector<Machine*>& machines() const { return machines_; }
+  bool CarriesBroadcast(const Machine& from, const Machine& to) const;
 
   // The chance that DATA is lost the first time that it is sent. That makes gaps, but no long run of timeouts.
   void SetFirstLoss(unsigned percent) { first_loss_ = percent; }

@@ -1,0 +1,49 @@
+#include "pair/search.h"
+
+#include "base/codec.h"
+
+namespace hitless::pair {
+
+void Search::OnBroadcast(ByteView bytes) {
+  const auto raw = TakeRecord(bytes);
+  if (!raw) return;
+  if (const auto query = DecodeRecordAs<Query>(*raw)) {
+    std::erase_if(unanswered_, [&](const Query& each) { return each.asker == query->asker; });
+    if (query->asker != self_ && unanswered_.size() < kMostMachines) unanswered_.push_back(*query);
+  }
+  const auto answer = DecodeRecordAs<Answer>(*raw);
+  if (!answer || !IsFresh(*answer)) return;
+  std::erase_if(answers_, [&](const Answer& each) {
+    return each.member.side == answer->member.side && each.machine == answer->machine;
+  });
+  if (answers_.size() < kMostMachines) answers_.push_back(*answer);
+}
+
+bool Search::IsFresh(const Answer& answer) const {
+  return answer.query.asker == self_ && answer.query.sent_at <= asked_at_ &&
+         answer.query.sent_at > context_.watch.now() - kAnswerLasts;
+}
+
+void Search::Step(const Member& self, bool asks) {
+  const Instant now = context_.watch.now();
+  self_ = self;
+  std::erase_if(answers_, [&](const Answer& each) { return each.query.sent_at <= now - kAnswerLasts; });
+  if (asks && now >= asked_at_ + kBetweenQueries) query_ = {self, asked_at_ = now};
+}
+
+std::optional<Bytes> Search::PollBroadcast(const Answer& ours) {
+  if (!has_broadcast()) return std::nullopt;
+  Bytes encoded;
+  if (query_) {
+    AppendRecord(encoded, *std::exchange(query_, std::nullopt));
+    return encoded;
+  }
+  Answer answer = ours;
+  answer.query = unanswered_.back();
+  unanswered_.pop_back();
+  if (ours.reading.record && ours.reading.record->standby == answer.query.asker) vouched_at_ = context_.watch.now();
+  AppendRecord(encoded, answer);
+  return encoded;
+}
+
+}  // namespace hitless::pair

@@ -208,6 +208,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [steering-keeps-a-back-off](bug-steering-keeps-a-back-off.md): Steering kept a peer's timeout doubled, up to 16 s.
 - [trial-omits-the-history](bug-trial-omits-the-history.md): The arbiter's trial did not try what a takeover writes.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
+- [two-primaries](bug-two-primaries.md): A cut-off primary went on beside its successor.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
@@ -217,9 +218,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Mended
 
+- [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
 - [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
+- [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
 - [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
@@ -355,6 +358,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
+- [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
@@ -374,7 +378,9 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.
 - [spare-claims-in-vain](bug-spare-claims-in-vain.md): A spare claimed a side that it would not serve.
+- [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
 - [spares-port-ignores-a-reload](bug-spares-port-ignores-a-reload.md): The port of a machine with spares kept its first `monitors`.
+- [spares-swamp-a-starting-arbiter](bug-spares-swamp-a-starting-arbiter.md): Spares kept etcd from starting.
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.

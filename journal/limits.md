@@ -21,6 +21,8 @@ The application is told by `Lost`, and by `inbound_may_be_missing`.
 
 ## A lone primary that is cut off together with its application
 
+This is now [a bug, partly mended](bug-two-primaries.md). The argument holds only where no network joins the machines, and a lease would avoid it.
+
 The primary, some peers and one instance of the application hear each other, and nothing else.
 
 1. The standby and the arbiter are dead. The calls are being served.

@@ -1,0 +1,20 @@
+# A node gave up its later copy, and followed a stale primary
+
+Found by the outside check of the clients' record, and by the simulator (`--class rollback --seed 770070120`). Status: mended.
+
+**How it showed.** A primary was frozen, and its standby took over. That restarted, with an arbiter that had gone back to the moment of the freeze. It spooled its WAL, and joined the woken primary.
+The spool bore the living lineage's name, so about 1,000 SACKed messages were never offered. Likewise a mate that had made a cold start helped the former primary to write its ended lineage into an empty arbiter, and 1,000 released messages came again without a flag.
+
+**Cause.** A copy that was later than the record was treated as one of an ended lineage. It is the proof that the record is wrong.
+
+**Fix.** `pair::FurthestCopies` notes every copy that the machine has had: its terms, its WAL, its note and its spools. A joining node or a primary that knows of one beyond the record ends the record's lineage, without a knock, which a stale primary would answer.
+That node begins the next lineage only a knock's time later. A primary also steps aside if its joining mate holds a later lineage, which heartbeats already told. So no format has changed, and a stale primary of 2.0.0 is stopped too, at its next poll.
+
+**Not chosen.** A new field in the heartbeat reaches no primary from a displaced machine, and none of 2.0.0. The record reaches both.
+
+**Tests.** `ForgetfulArbiter.MakesNoMachineGiveUpALaterCopyForAStalePrimary`, `LetsNoStalePrimaryHideALaterSpool`, `IsNotGivenTheRecordOfAnEndedLineage` and `IsNotGivenTheRecordOfAnEndedCluster`.
+`ArbiterThatReturns.AndGoesAgainAfterATakeoverThereLeavesOnePrimary` took any lone primary for a second one. Its stale lineage now ends and another begins, so it compares lineages, in every millisecond.
+
+**Cost.** Calls drop where they went on with a wrong history. Suppose that an arbiter has forgotten a lineage, and another began under a lower name. The forgotten one's machine then ends it needlessly on its return, because names alone cannot tell it from a stale one.
+
+**What remains.** The stale primary serves until the machine with the later copy reaches the arbiter, or an application gives it away.

@@ -16,8 +16,8 @@ typedef struct {
   uint64_t count;
 } Counter;
 
-/* A backlog or a takeover can fill a healthy peer's send buffer, but not for this long. */
-enum { kPatienceMs = 4000 };
+/* A peer that acknowledges nothing for this long has stopped reading. */
+enum { kPatienceMs = 4000, kLookEveryMs = 100 };
 
 static void* counters; /* a tree of them */
 
@@ -65,9 +65,9 @@ static void Consume(hitless_client* client, const hitless_event* event) {
     sends = 1;
   }
   /* After HITLESS_NOT_OWNER there is nothing to do: the event comes again, to this worker or another. */
-  while (hitless_commit_progress(client, &progress, 1, &answer, sends, NULL, 0, kPatienceMs, NULL) ==
+  while (hitless_commit_progress(client, &progress, 1, &answer, sends, NULL, 0, kLookEveryMs, NULL) ==
          HITLESS_QUEUE_FULL) {
-    if (hitless_full_association() == 0) continue;
+    if (hitless_last_error()->stalled_ms < kPatienceMs) continue;
     hitless_abort(client, event->association,
                   NULL); /* It has stopped reading, and must not hold up the others for ever. */
   }

@@ -16,15 +16,15 @@ import sys
 import hitless
 
 COUNT = struct.Struct("=Q")  # As count.c has it, so that the two can work side by side.
-PATIENCE_S = 4  # A backlog or a takeover can fill a healthy peer's send buffer, but not for this long.
+PATIENCE_S = 4  # A peer that acknowledges nothing for this long has stopped reading.
 
 
 def commit(client, progress, answers):
     while True:
         try:
-            return client.commit_progress(progress, answers, timeout=PATIENCE_S)
+            return client.commit_progress(progress, answers, timeout=0.1)
         except hitless.QueueFull as full:
-            if full.association:  # It has stopped reading, and must not hold up the others for ever.
+            if full.stalled >= PATIENCE_S:  # It must not hold up the others for ever.
                 with contextlib.suppress(hitless.NoAssociation, hitless.QueueFull):
                     client.abort(full.association)
 

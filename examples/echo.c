@@ -9,15 +9,15 @@
 #include <stdio.h>
 #include <sys/signalfd.h>
 
-/* A backlog or a takeover can fill a healthy peer's send buffer, but not for this long. */
-enum { kPatienceMs = 4000 };
+/* A peer that acknowledges nothing for this long has stopped reading. */
+enum { kPatienceMs = 4000, kLookEveryMs = 100 };
 
 /* While it waits for one peer, all the others wait too. So it aborts one that has stopped reading. echo.cc shows how
  * to do neither. */
 static hitless_status Echo(hitless_client* client, const hitless_message* message) {
-  hitless_status status = hitless_send(client, message, kPatienceMs, NULL);
-  while (status == HITLESS_QUEUE_FULL && hitless_full_association() == 0)
-    status = hitless_send(client, message, kPatienceMs, NULL);
+  hitless_status status = hitless_send(client, message, kLookEveryMs, NULL);
+  while (status == HITLESS_QUEUE_FULL && hitless_last_error()->stalled_ms < kPatienceMs)
+    status = hitless_send(client, message, kLookEveryMs, NULL);
   if (status == HITLESS_QUEUE_FULL) hitless_abort(client, message->association, NULL);
   return status;
 }

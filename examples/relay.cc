@@ -29,7 +29,7 @@ namespace {
 using Id = uint64_t;
 
 constexpr size_t kBatch = 1024;
-constexpr auto kPatience = 4s;  // A backlog or a takeover can fill a healthy peer's send buffer, but not for this long.
+constexpr uint32_t kPatienceMs = 4000;  // A peer that acknowledges nothing for this long has stopped reading.
 
 struct Origin {
   Association client = 0;
@@ -108,12 +108,12 @@ class Relay {
       for (const Message& answer : state_.answers) sends.push_back(answer.AsOutgoing());
       std::erase_if(sends, [&](const Outgoing& send) { return stuck.contains(send.association); });
 
-      Result result = client_.Commit(sends, std::nullopt, kPatience, changes);
+      Result result = client_.Commit(sends, std::nullopt, 100ms, changes);
       if (result.status == Status::kTableFull) {
         has_room = false;  // To wait would hold up the answers, which alone can make room.
         stuck.clear();     // No peer may miss a message unless it is aborted.
       } else if (result.status == Status::kQueueFull) {
-        if (result.full != 0 && has_room) stuck.insert(result.full);
+        if (result.stalled_ms >= kPatienceMs && has_room) stuck.insert(result.full);
       } else {
         Apply(changes);
         state_.requests.clear();
@@ -176,16 +176,21 @@ class Relay {
     for (const Association server : state_.routes) {
       if (IsOurs(server) && !state_.servers.contains(server)) state_.deletions.Delete(0, BytesOf(server));
     }
+    // A batch may fill a commit by itself, and the refusals then wait for the next.
+    size_t bytes = 0;
+    for (const auto& [origin, request] : state_.requests) bytes += request.payload.size();
+    for (const Message& answer : state_.answers) bytes += answer.payload.size();
+    const size_t most = std::min(kBatch, (kMaxBytesInCommit - bytes) / sizeof(Id));
     size_t failed = 0;
     for (auto& [server, requests] : state_.open) {
-      for (; !state_.servers.contains(server) && !requests.empty() && failed < kBatch; ++failed) {
+      for (; !state_.servers.contains(server) && !requests.empty() && failed < most; ++failed) {
         const auto request = requests.extract(requests.begin());
         state_.deletions.Delete(server, BytesOf(request.key()));
         Answer(request.mapped());
       }
     }
     std::erase_if(state_.open, [](const auto& entry) { return entry.second.empty(); });
-    state_.has_work_left = failed == kBatch;
+    state_.has_work_left = failed == most;
     for (const Association peer : state_.to_abort) {
       std::ignore = client_.Abort(peer);
       state_.deletions.Delete(peer, {});

@@ -197,7 +197,8 @@ const hitless_error* hitless_last_error(void) {
   thread_local hitless_error error;
   const Result& last = last_refusal;
   error = {last.reason.empty() ? Describe(last.status) : last.reason.c_str(),
-           static_cast<hitless_mistake>(last.mistake), last.send ? static_cast<ptrdiff_t>(*last.send) : -1};
+           static_cast<hitless_mistake>(last.mistake), last.send ? static_cast<ptrdiff_t>(*last.send) : -1,
+           last.stalled_ms};
   return &error;
 }
 

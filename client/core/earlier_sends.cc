@@ -28,11 +28,12 @@ void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
   if (std::exchange(wal_resumption_, number) != number && !vouched_for) ReturnAll();
 }
 
-void EarlierSends::Ask(Instant now, Link& primary) {
+void EarlierSends::Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues) {
   const std::pair<const Link*, uint64_t> asked(&primary, primary.generation());
-  if (sends_.empty() && relayed_.empty()) return;
   if (awaited_ == asked || now < asked_at_ + kInquiryInterval) return;
-  frame::Inquiry inquiry{.term = primary.role().term, .relayed = relayed_.Ask()};
+  frame::Inquiry inquiry{.term = primary.role().term, .relayed = own_queues()};
+  if (sends_.empty() && relayed_.empty() && inquiry.relayed.empty()) return;
+  relayed_.Ask(inquiry.relayed);
   auto next = sends_.upper_bound(EndOf(asked_through_));
   if (next == sends_.end()) next = sends_.begin();
   while (next != sends_.end() && inquiry.sends.size() < frame::kMaxInquiry) {
@@ -47,18 +48,19 @@ void EarlierSends::Ask(Instant now, Link& primary) {
 }
 
 // An owner learns of a resumption by its Attached, which also tells whether anything was forgotten.
-void EarlierSends::OnSettled(const Link& link, const frame::Settled& settled, bool is_owner) {
-  if (settled.term != link.role().term || awaited_ != std::pair(&link, link.generation())) return;
+bool EarlierSends::OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner) {
+  if (settled.term != link.role().term || awaited_ != std::pair(&link, link.generation())) return false;
   awaited_ = {};
   if (!is_owner) OnWalResumption(settled.wal_resumption, /*vouched_for=*/false);
-  if (settled.wal_resumption != wal_resumption_) return;
-  relayed_.OnAnswer(settled.relayed);
+  if (settled.wal_resumption != wal_resumption_) return false;
+  relayed_.OnAnswer(now, settled.relayed);
   for (const auto& [id, through] : settled.sends) {
     sends_.erase(sends_.lower_bound({id, RequestNumber{}}), sends_.upper_bound({id, through}));
   }
   for (const auto& [id, after, through] : settled.refused) {
     if (after < through) sends_.erase(sends_.upper_bound({id, after}), sends_.upper_bound({id, through}));
   }
+  return true;
 }
 
 void EarlierSends::ReturnAll() {

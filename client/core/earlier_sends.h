@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "core/inbox.h"
 #include "core/link.h"
@@ -31,8 +32,10 @@ class EarlierSends {
   // through it may have forgotten the sends, and given their numbers to others, so they come back.
   void OnWalResumption(uint64_t number, bool vouched_for);
 
-  void Ask(Instant now, Link& primary);
-  void OnSettled(const Link& link, const frame::Settled& settled, bool is_owner);
+  // `own_queues` names the present ownership's associations whose queues are to be described too.
+  void Ask(Instant now, Link& primary, absl::FunctionRef<std::vector<AssociationId>()> own_queues);
+  // Returns whether the answer counts.
+  bool OnSettled(Instant now, const Link& link, const frame::Settled& settled, bool is_owner);
 
   // Issues a notice for each that has had none, and forgets them all.
   void ReturnAll();

@@ -10,11 +10,12 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   if (outgoing.stream >= entry.streams) return Status::kInvalid;
   if (reserve_is_open_ && entry.queued < frame::kSendBufferSlack * entry.buffer) return Status::kOk;
   if (entry.queued >= entry.buffer) {
-    entry.refused = true;
+    if (!std::exchange(entry.refused, true)) watched_[found->first] = {};
   } else if (!budgets_.IsSpent(*entry.budget, queued_)) {
     return Status::kOk;
   } else if (!std::exchange(entry.refused_for_peer, true)) {
     entry.budget->refused.push_back(found->first);
+    watched_[found->first] = {};
   }
   return Status::kQueueFull;
 }
@@ -62,6 +63,45 @@ void Ledger::OnInherited(const frame::Inherited& inherited) {
   entry.last_inherited = inherited.unconfirmed;
   entry.inherited += inherited.queued;
   Count(entry, entry.queued + inherited.queued);
+  if (entry.inherited > 0) watched_.try_emplace(inherited.info.id);
+}
+
+std::vector<AssociationId> Ledger::Ask(RequestNumber accepted) {
+  accepted_when_asked_ = accepted;
+  std::vector<AssociationId> ids;
+  auto next = watched_.upper_bound(asked_through_);
+  while (next != watched_.end() && ids.size() < frame::kMaxRelayedInquiry / 4) {
+    const auto found = entries_.find(asked_through_ = next->first);
+    const Entry* const entry = found == entries_.end() ? nullptr : &found->second;
+    if (entry != nullptr && (entry->inherited > 0 || entry->is_refused())) {
+      ids.push_back(next++->first);
+    } else {
+      next = watched_.erase(next);
+    }
+  }
+  if (next == watched_.end()) asked_through_ = {};
+  return ids;
+}
+
+// While an inherited send is in the queue, so are all of ours that were accepted before the question.
+void Ledger::OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues) {
+  for (const frame::RelayedQueue& queue : queues) {
+    const auto watched = watched_.find(queue.association);
+    const auto found = entries_.find(queue.association);
+    if (watched == watched_.end() || found == entries_.end() || queue.buffer == 0) continue;
+    watched->second.OnAnswer(now, queue);
+    Entry& entry = found->second;
+    const size_t own = std::min<size_t>(queue.queued, entry.unconfirmed.ChargeThrough(accepted_when_asked_));
+    entry.inherited = std::min<size_t>(entry.inherited, queue.queued - own);
+    Recount(queue.association, entry);
+  }
+}
+
+Duration Ledger::StallOf(AssociationId id) const {
+  const auto watched = watched_.find(id);
+  const auto entry = entries_.find(id);
+  const bool is_full = watched != watched_.end() && entry != entries_.end() && entry->second.is_refused();
+  return is_full ? watched->second.length() : Duration{};
 }
 
 void Ledger::OnUp(const sctp::AssociationInfo& info) {

@@ -41,6 +41,12 @@ class Ledger {
   void OnSendFailed(const mailbox::SendFailed& failed);
   void OnDown(const mailbox::Down& down);
 
+  // Confirmations name whole sends, and only this instance's have a known size. So the gateway is asked how each queue
+  // stands that has inherited sends or is full. It has accepted the requests up to `accepted`.
+  std::vector<AssociationId> Ask(RequestNumber accepted);
+  void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
+  Duration StallOf(AssociationId id) const;
+
   // Issues the notices for everything on record, and forgets it.
   void ReportAllFailed(bool others_relay);
   // Passes its sends to the earlier ones, and forgets the rest.
@@ -69,6 +75,8 @@ class Ledger {
     RequestNumber last_inherited;
     RequestNumber last_failed;
     IpAddress peer;
+
+    bool is_refused() const { return refused || refused_for_peer; }
   };
 
   bool IsSaidEnded(const Entry& entry) const { return entry.ended_in == attachment_; }
@@ -81,6 +89,9 @@ class Ledger {
   Inbox& inbox_;
   EarlierSends& earlier_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
+  absl::btree_map<AssociationId, Stall> watched_;  // the queues that are asked about
+  AssociationId asked_through_;
+  RequestNumber accepted_when_asked_;
   size_t queued_ = 0;
   uint32_t attachment_ = 1;
   PeerBudgets budgets_;

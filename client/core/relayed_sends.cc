@@ -27,6 +27,7 @@ void RelayedSends::Add(RequestNumber number, const Outgoing& send) {
   if (is_new) turns_.push_back(id);
   Queue& queue = entry->second;
   queue.sends.push_back({number, share_.seat, send.context, ToMessage(id, send)});
+  queue.kept_charge += sctp::Charge(send.payload.size());
   Count(queue, queue.charge + sctp::Charge(send.payload.size()));
   NoteIfUrgent(id, queue);
 }
@@ -46,28 +47,29 @@ void RelayedSends::ForgetUnaccepted() {
     Queue& queue = entry.second;
     queue.refused = false;
     queue.sends.EraseIf([&](const Kept& send) {
-      if (send.number > accepted_) Count(queue, queue.charge - sctp::Charge(send.message.payload.size()));
-      return send.number > accepted_;
+      if (send.number <= accepted_) return false;
+      queue.kept_charge -= sctp::Charge(send.message.payload.size());
+      Count(queue, queue.charge - sctp::Charge(send.message.payload.size()));
+      return true;
     });
   }
 }
 
 void RelayedSends::RemoveThrough(Queue& queue, RequestNumber through) {
   for (; !queue.sends.empty() && queue.sends.front().number <= through; queue.sends.pop_front())
-    Count(queue, queue.charge - sctp::Charge(std::exchange(queue.sends.front().message.payload, {}).size()));
+    queue.kept_charge -= sctp::Charge(std::exchange(queue.sends.front().message.payload, {}).size());
 }
 
 // The last question may have gone unanswered, and is then part of this one.
-std::vector<AssociationId> RelayedSends::Ask() {
+void RelayedSends::Ask(std::vector<AssociationId>& ids) {
   accepted_when_asked_ = accepted_;
   for (; !turns_.empty() && asked_.size() < frame::kMaxRelayedInquiry / 2; turns_.pop_front())
     asked_.push_back(turns_.front());
-  std::vector<AssociationId> ids = asked_;
+  ids.insert(ids.end(), asked_.begin(), asked_.end());
   for (; !urgent_.empty() && ids.size() < frame::kMaxRelayedInquiry; urgent_.pop_front()) {
     const auto found = queues_.find(urgent_.front());
     if (found != queues_.end() && std::exchange(found->second.is_urgent, false)) ids.push_back(found->first);
   }
-  return ids;
 }
 
 // The queue of an association that has ended is empty. While a notice waits, any of our sends may be the one.
@@ -75,14 +77,24 @@ void RelayedSends::Update(Queue& queue, const frame::RelayedQueue& answer) {
   const bool is_empty = answer.first_unconfirmed == answer.end;
   if (!answer.has_notices && is_empty) {
     RemoveThrough(queue, accepted_when_asked_);
-    queue.mark.reset();
-  } else if (!answer.has_notices && queue.mark && queue.mark->end <= answer.first_unconfirmed) {
-    RemoveThrough(queue, std::exchange(queue.mark, std::nullopt)->through);
+    queue.marks.clear();
   }
-  if (!is_empty && (!queue.mark || queue.mark->end == answer.end)) queue.mark = {accepted_when_asked_, answer.end};
-  queue.others_charge = answer.queued - std::min<size_t>(answer.queued, queue.charge);
+  for (; !answer.has_notices && !queue.marks.empty() && queue.marks.front().end <= answer.first_unconfirmed;
+       queue.marks.pop_front()) {
+    RemoveThrough(queue, queue.marks.front().through);
+  }
+  size_t later_charge = 0;  // of the sends that the answer may not include
+  auto later = queue.sends.end();
+  for (; later != queue.sends.begin() && later[-1].number > accepted_when_asked_; --later)
+    later_charge += sctp::Charge(later[-1].message.payload.size());
+  if (!is_empty && later != queue.sends.begin() &&
+      (queue.marks.empty() || queue.marks.back().through < later[-1].number))
+    queue.marks.push_back({later[-1].number, answer.end});
 
-  const size_t charge = queue.charge;
+  // One mark may stand for a large commit. But no more of it waits than the whole queue holds.
+  const size_t charge =
+      answer.has_notices ? queue.kept_charge : std::min<size_t>(queue.kept_charge, answer.queued + later_charge);
+  queue.others_charge = answer.queued - std::min<size_t>(answer.queued, charge);
   Count(queue, 0);
   queue.budget = answer.buffer != 0 && charge != 0 ? budgets_.Open(answer.peer) : nullptr;
   Count(queue, charge);
@@ -90,12 +102,13 @@ void RelayedSends::Update(Queue& queue, const frame::RelayedQueue& answer) {
   queue.buffer = answer.buffer != 0 ? answer.buffer : SIZE_MAX;
 }
 
-void RelayedSends::OnAnswer(std::span<const frame::RelayedQueue> queues) {
+void RelayedSends::OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues) {
   for (const frame::RelayedQueue& answer : queues) {
     const auto found = queues_.find(answer.association);
     if (found == queues_.end()) continue;
     Queue& queue = found->second;
     Update(queue, answer);
+    IsFull(queue) ? queue.stall.OnAnswer(now, answer) : void(queue.stall = {});
     NoteIfUrgent(answer.association, queue);
     if (!IsFull(queue) && std::exchange(queue.refused, false)) inbox_.NoteWritable(answer.association.value);
   }

@@ -6,6 +6,7 @@
 
 #include "core/inbox.h"
 #include "core/peer_budgets.h"
+#include "core/stall.h"
 
 namespace hitless::client {
 
@@ -26,11 +27,12 @@ class RelayedSends {
   void OnAccepted(RequestNumber through) { accepted_ = std::max(accepted_, through); }
   void ForgetUnaccepted();
 
-  std::vector<AssociationId> Ask();
-  void OnAnswer(std::span<const frame::RelayedQueue> queues);
+  void Ask(std::vector<AssociationId>& ids);  // appends, to a list that is at most a quarter full
+  void OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues);
   // Issues a notice for each, and forgets them all.
   void ReturnAll();
 
+  Duration StallOf(AssociationId id) const { return queues_.at(id).stall.length(); }  // of one that is full
   bool empty() const { return queues_.empty(); }
   size_t charge() const { return charge_; }  // in units of sctp::Charge
 
@@ -48,8 +50,10 @@ class RelayedSends {
   };
   struct Queue {
     Fifo<Kept, 4> sends;
-    size_t charge = 0;
-    std::optional<Mark> mark;
+    size_t kept_charge = 0;
+    size_t charge = 0;  // of those that may still be in the gateway's queue
+    Fifo<Mark, 4> marks;
+    Stall stall;
     size_t buffer = 2 * kMiB;  // the default, until the gateway has said
     size_t others_charge = 0;
     std::shared_ptr<PeerBudgets::Budget> budget;  // likewise

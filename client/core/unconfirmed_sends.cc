@@ -40,6 +40,14 @@ bool UnconfirmedSends::Remove(RequestNumber number) {
   return true;
 }
 
+size_t UnconfirmedSends::ChargeThrough(RequestNumber through) {
+  size_t charge = charge_;
+  for (auto later = headers_.end(); later != headers_.begin() && (--later)->number > through;) {
+    if (!later->removed) charge -= sctp::Charge(later->size);
+  }
+  return charge;
+}
+
 void UnconfirmedSends::ForEach(absl::FunctionRef<void(RequestNumber, const Outgoing&)> visit) {
   ByteView rest(payloads_.begin(), payloads_.end());
   for (const Header& header : headers_) {

@@ -22,6 +22,7 @@ class UnconfirmedSends {
   void Prefetch(size_t bytes) const;
 
   size_t charge() const { return charge_; }  // in units of sctp::Charge
+  size_t ChargeThrough(RequestNumber through);
   bool empty() const { return charge_ == 0; }
 
  private:

@@ -225,6 +225,7 @@ typedef struct {
   const char* reason;      /* in words; never NULL */
   hitless_mistake mistake; /* with HITLESS_INVALID */
   ptrdiff_t send;          /* of a commit: the index of the first send that is at fault, or -1 */
+  uint32_t stalled_ms;     /* with HITLESS_QUEUE_FULL: for how long that queue's peer has taken next to nothing */
 } hitless_error;
 
 typedef struct {

@@ -122,7 +122,7 @@ class Event(ctypes.Structure):
 
 
 class Error(ctypes.Structure):
-    _fields_ = [("reason", c_char_p), ("mistake", c_int), ("send", c_ssize_t)]
+    _fields_ = [("reason", c_char_p), ("mistake", c_int), ("send", c_ssize_t), ("stalled_ms", c_uint32)]
 
 
 class PathFigures(ctypes.Structure):

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/convert.h"
+
+namespace hitless::client {
+
+// For how long the gateway's answers have shown the peer of a full queue to take next to nothing. A peer that has
+// stopped reading may still take each probe of its closed window, so a few chunks do not count. Time without answers,
+// as in a takeover, says nothing of the peer.
+class Stall {
+ public:
+  void OnAnswer(Instant now, const frame::RelayedQueue& queue) {
+    constexpr Duration kLongestStep = 250ms;
+    constexpr uint64_t kChunksOfProgress = 64;
+    if (began_with_ && queue.first_unconfirmed < *began_with_ + kChunksOfProgress) {
+      length_ += std::min(now - answered_at_, kLongestStep);
+    } else {
+      began_with_ = queue.first_unconfirmed;
+      length_ = {};
+    }
+    answered_at_ = now;
+  }
+  Duration length() const { return length_; }
+
+ private:
+  std::optional<sctp::Tsn> began_with_;
+  Instant answered_at_;
+  Duration length_{};
+};
+
+}  // namespace hitless::client

@@ -85,6 +85,7 @@ void Node::BecomePrimary(Role former) {
   context_.link.CloseAllBut(legacy.session);
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
   if (resuming) kept_.ReplaceWith(*replica_);
+  FollowMatesVersion();
   server_.Serve(context_.watch.now(), primary()->service());
 }
 

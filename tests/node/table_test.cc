@@ -64,5 +64,28 @@ TEST_F(TableOfAPair, KeepsAMateOfVersion1OutUntilThatIsUpgraded) {
   EXPECT_EQ(EntriesOn(Side::kB), 1);
 }
 
+TEST_F(TableOfAPair, IsOfferedInEveryRoleOfANewPrimary) {
+  size_t roles = 0;
+  pair.on_role = [&](const mailbox::frame::Role& role) {
+    roles += role.serving ? 1 : 0;
+    EXPECT_EQ(role.table_room.has_value(), role.serving);
+  };
+  pair.Kill(Side::kA);
+  for (int turn = 0; turn < 200; ++turn, pair.RunFor(pair.tick)) pair.Greet(Side::kB, "echo");
+  EXPECT_GT(roles, 100);
+}
+
+TEST_F(TableOfAPair, IsOfferedAsSoonAsTheMateIsUpgraded) {
+  bool is_offered = true;
+  pair.on_role = [&](const mailbox::frame::Role& role) {
+    if (role.serving) is_offered = role.table_room.has_value();
+  };
+  for (int turn = 0; turn < 8; ++turn) {
+    b_is_old = !b_is_old;
+    pair.RunFor(3 * pair.tick);
+    EXPECT_NE(is_offered, b_is_old);
+  }
+}
+
 }  // namespace
 }  // namespace hitless::node

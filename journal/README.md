@@ -178,6 +178,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [joins-count-as-crashes](bug-joins-count-as-crashes.md): Workers that merely started had good messages set aside as deadly.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
@@ -218,10 +219,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Mended
 
+- [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
+- [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
+- [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
 - [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
 - [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
+- [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
 - [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
@@ -349,9 +354,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [put-back-hides-a-checkpoint](bug-put-back-hides-a-checkpoint.md): A put-back WAL hides the later checkpoint of a standby's spool.
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
+- [python-counts-items](bug-python-counts-items.md): Python stored a table value cut off, and overwrote another entry.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
+- [relayed-send-seems-to-overtake](bug-relayed-send-seems-to-overtake.md): The simulator's ledger ordered relayed sends across lineages.
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
@@ -363,6 +370,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.
 - [restored-record-in-the-simulator](bug-restored-record-in-the-simulator.md): The simulator believed a restored record.
+- [resumed-not-fresh](bug-resumed-not-fresh.md): After `Lost`, a late worker was not told to commit its table again.
 - [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
@@ -371,9 +379,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
 - [selftest-plants-no-swap](bug-selftest-plants-no-swap.md): The rig's self-test could plant a swap that was no error.
+- [send-outlives-its-generation](bug-send-outlives-its-generation.md): A send that waited for room outlived `Deposed`, and the peer got two answers.
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
 - [single-gateway-resumes-a-former-primary](bug-single-gateway-resumes-a-former-primary.md): A former primary that was restarted as a single gateway resumed its stale WAL.
 - [single-gateway-resumes-a-stand-in](bug-single-gateway-resumes-a-stand-in.md): A standby that was restarted as a single gateway resumed its stand-in.
+- [slow-peer-aborted](bug-slow-peer-aborted.md): Our examples aborted a peer that was slow, but reading.
 - [slowed-link-chokes-peers](bug-slowed-link-chokes-peers.md): A link that fell to a tenth ended associations before it cost the standby.
 - [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [snapshot-crawls-while-output-waits](bug-snapshot-crawls-while-output-waits.md): A snapshot crawled while all output waited for it.
@@ -381,6 +391,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
 - [spares-port-ignores-a-reload](bug-spares-port-ignores-a-reload.md): The port of a machine with spares kept its first `monitors`.
 - [spares-swamp-a-starting-arbiter](bug-spares-swamp-a-starting-arbiter.md): Spares kept etcd from starting.
+- [spool-damage-untold](bug-spool-damage-untold.md): A reader that released each batch was never told of a spool's damage.
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
 - [spool-goes-before-the-stand-in](bug-spool-goes-before-the-stand-in.md): A standby discarded its spool while no disk had those messages.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
@@ -402,10 +413,13 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [successor-waits-behind-its-stand-in](bug-successor-waits-behind-its-stand-in.md): A successor's first output waits behind all that its stand-in has queued.
 - [survivor-listens-elsewhere](bug-survivor-listens-elsewhere.md): The pair counted on a survivor that would not listen where the peers send.
 - [survivor-without-a-disk](bug-survivor-without-a-disk.md): "Protected" though the survivor could not write a WAL.
+- [table-copy-diverges](bug-table-copy-diverges.md): A worker's copy of the table stayed wrong, or lost a write as the lineage ended.
+- [table-refused-as-too-old](bug-table-refused-as-too-old.md): Two gateways of version 2 refused the table as too old.
 - [test-sends-before-the-route-is-there](bug-test-sends-before-the-route-is-there.md): A test of the kernel's part could send to an IPv6 address that had no route yet.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [untaken-answer-consumed](bug-untaken-answer-consumed.md): A commit consumed an `Answered` that the program had not taken.
 - [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.

@@ -1,6 +1,6 @@
 # Workers that merely started had good messages set aside
 
-Review: new. Found by the outside tests of the libraries and of the core. Status: mended.
+Review: new. Found by the outside tests of the libraries and of the core. Status: partly mended.
 
 **How it showed.** With `max_deliveries = 3`, eight sound workers started 100 ms apart over a backlog. Two SACKed messages were set aside as deadly, and never answered. No process had ended.
 
@@ -13,8 +13,17 @@ The gateway cannot see why a connection has closed, so `Ping` says whether the a
 We first thought of taking every `Finish` for that. But a program may call it amid a batch and then die, so with events in hand it counts only if the client is closed next.
 We also thought of excusing only an exit with nothing in hand. A worker may leave a stuck peer's events unconsumed for good, so each of its restarts would have been a crash.
 
-**What is left.** An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.
+A tester then found three faults in that fix.
+
+| what happened | why | now |
+| --- | --- | --- |
+| A message that took 0.5 s to kill ended 48 supervised workers, and was never set aside. | Each restart deposed the next victim amid its batch, and a deposed instance counted as at rest. | Until it receives its `Deposed`, its end counts against its earlier messages. |
+| Python's `finish()` amid a batch hid the exception that followed. | The `with` block closed the client. | A close while an exception is on its way up is no orderly end, in C++ too. |
+| One kill had sound workers called stuck up to 11 times, and a good message set aside. | The trial waited for a message that they had rightly put by, and held back all others. | `Ping` says how far the application has come back for more. One that has is not idle, and its trial ends after a second. |
+
+**What is left.** A deadly message is never set aside while an older one of its share stays unconsumed (`KnownBugDeadlyMessageIsSetAside`). To go on with the trial past that one could convict a good message, if the older one kills slowly.
+An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.
 
 **Tests.** `Blame.*`, and `test_only_an_end_without_finish_counts*`.
 
-**Cost.** One byte at the end of `Ping`, which an older gateway ignores, and one more `Ping` at each `Resumed` and `Deposed`.
+**Cost.** Nine bytes at the end of `Ping` and one at the end of `Role`, which older ends ignore, and one more `Ping` at each `Resumed` and `Deposed`.

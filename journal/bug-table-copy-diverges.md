@@ -11,10 +11,12 @@ At the end of a lineage, an older `TableChanged` undid a worker's accepted write
 2. The filter died with its lineage, while its events still waited ahead of `Lost`.
 3. A commit for a `Deposed` or a `SendFailed` took effect in the next ownership if its `Resumed` was in the same batch. That `Resumed` then replaced the copy by one without the write. Three of forty random runs showed this once the first two were mended.
 
-**Fix.** A batch's changes come first, as one event, and never pass a `Resumed`. A `Resumed` begins its batch. The filter lasts until `Lost` is received, and hears of commits that are written off.
+**Fix.** A batch's changes come first, as one event. A `Resumed` begins its batch, and its table takes them in. The filter lasts until `Lost` is received, and hears of commits that are written off.
 Python takes events one at a time, so there a commit also removes its keys from a `TableChanged` that is not taken yet.
 
 To end the batch before each change was the first proposal. A relay's changes and messages alternate, so its batches would have shrunk to one turn of the gateway each. A change could always come ahead of older messages, so moving it forward breaks nothing.
+
+At first the changes behind a `Resumed` waited for the next batch. A tester showed that a late worker then restored its table over writes of which its library already knew.
 
 **What is left.** A change that the gateway had not yet passed on when its state was lost is only in its writer's copy, and in the spool.
 

@@ -50,7 +50,7 @@ class Core {
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
   // These let the gateway tell an orderly end from a crash, which counts against the messages in hand.
   void OnFinished();
-  void OnClosing();
+  void OnClosing(bool is_failing = false);
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
   Status ReleaseSpool() { return spools_.Release(current_.get()); }
@@ -80,6 +80,7 @@ class Core {
   void Keep(const frame::LineageVoucher& voucher);
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
+  frame::Occupation occupation() const;
   void CheckInvariants() const;
   void Bid(Lineage lineage, bool incumbent);
   Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
@@ -89,7 +90,7 @@ class Core {
                   std::optional<ByteView> checkpoint);
   bool IsAnothers(Association association) const { return !current_->share().Has(AssociationId{association}); }
   Result RefusalOf(const Outgoing& message, Status status) const;
-  Result Issue() { return {Status::kOk, ++last_ticket_}; }
+  Result Issue();
 
   Options options_;
   Random& random_;
@@ -107,7 +108,7 @@ class Core {
   SpoolReader spools_{options_, inbox_, losses_};
   AsideRequests aside_;
   Restoration restoration_;
-  Leaving leaving_ = Leaving::kNo;  // since it last received an event
+  Leaving leaving_ = Leaving::kNo;  // since its last event or request
   Ticket last_ticket_ = 0;
   bool had_table_ = false;    // in an earlier ownership
   bool seems_stuck_ = false;  // The gateway says so. Until the application receives, this instance bids for nothing.

@@ -91,7 +91,6 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
-  const OwnershipNumber ownership_before = ownership_;
   const auto return_sends = [&] {
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
@@ -108,8 +107,6 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     if (entry.event.As<Resumed>() && events.size() > start) break;
     // A commit for an earlier event of the batch would consume it.
     if (tally_ && entry.event.As<Answered>() && taken_ != taken_before) break;
-    // Changes of the table go first in their batch, and must not pass the Resumed whose table they change.
-    if (entry.event.As<TableChanged>() && ownership_ != ownership_before) break;
     NoteTaken(entry);
     events.push_back(std::move(entry.event));
     entries_.pop_front();

@@ -48,7 +48,7 @@ void Link::ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers)
   if (output_.size() == before) AppendRecord(output_, frame::LineageEnded{role_.term});
 }
 
-Instant Link::Flush(Instant now, Presence presence) {
+Instant Link::Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived) {
   // If we were not running ourselves, the silence proves nothing.
   if (now > std::exchange(last_flush_, now) + options_.silence_timeout / 2) last_heard_ = now;
   if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.silence_timeout) HangUp(now, 0s);
@@ -67,7 +67,7 @@ Instant Link::Flush(Instant now, Presence presence) {
     echoed_ = role_.stamp;
     announced_ = presence;
     pinged_at_ = now;
-    AppendRecord(output_, frame::Ping{presence.instance, now, echoed_, presence.is_at_rest});
+    AppendRecord(output_, frame::Ping{presence.instance, now, echoed_, presence.occupation, outlived});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

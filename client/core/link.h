@@ -14,7 +14,7 @@ class Link {
   // What each Ping says. The gateway hears of a change at once.
   struct Presence {
     mailbox::InstanceId instance;
-    bool is_at_rest = false;
+    frame::Occupation occupation = frame::Occupation::kAtWork;
 
     friend bool operator==(const Presence&, const Presence&) = default;
   };
@@ -49,7 +49,7 @@ class Link {
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
-  Instant Flush(Instant now, Presence presence);
+  Instant Flush(Instant now, Presence presence, mailbox::DeliveryNumber outlived);
 
  private:
   enum class State { kClosed, kDialling, kOpen };

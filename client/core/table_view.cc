@@ -38,7 +38,12 @@ void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber 
       if (is_change(event)) Append(changes, TakeWaiting(event.As<TableChanged>()->changes.packed()));
     }
     events.erase(std::remove_if(batch, events.end(), is_change), events.end());
-    events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{Entries(std::move(changes))}});
+    Entries entries(std::move(changes));
+    if (auto* const resumed = start < events.size() ? std::get_if<Resumed>(&events[start].what) : nullptr) {
+      for (const Entry& entry : entries) resumed->table.Add(entry);
+    } else {
+      events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{std::move(entries)}});
+    }
   }
   ForgetOwnThrough(waiting_.empty() ? accepted : waiting_.front().follows);
 }

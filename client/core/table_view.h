@@ -14,7 +14,8 @@ namespace hitless::client {
 //
 // The gateway's order of commits decides a key's value. So another worker's change is kept from the application if one
 // of its own commits, which the gateway had not carried out by then, changes the same key.
-// That covers only the commits so far, and any event may cause another. So a batch's changes come first, as one event.
+// That covers only the commits so far, and any event may cause another. So a batch's changes come first, as one event,
+// or in the table of the Resumed that begins it.
 class TableView {
  public:
   explicit TableView(Inbox& inbox) : inbox_(inbox) {}

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <exception>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -64,7 +65,7 @@ class ThreadedClient : public Client {
     std::unique_lock lock(mutex_);
     stopping_ = true;
     sockets_->Wake();
-    core_.OnClosing();
+    core_.OnClosing(/*is_failing=*/std::uncaught_exceptions() > 0);
     Flush(lock);
     thread_.join();
   }

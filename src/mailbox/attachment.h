@@ -39,6 +39,7 @@ class Attachment {
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
   bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
+  void ExcuseIdleness() { idleness_.Restart(); }
 
   // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.
   Instant Flush(Instant now);
@@ -46,6 +47,7 @@ class Attachment {
   bool Deliver(DeliveryNumber limit = {UINT64_MAX});
   DeliveryNumber delivered() const { return delivered_; }
   Trial& trial() { return trial_; }
+  std::optional<DeliveryNumber> in_trial_of() const { return trial_.awaited(); }
   InHand in_hand() const { return {share_, delivered_, trial_.alone() == delivered_ ? trial_.alone() : std::nullopt}; }
 
  private:

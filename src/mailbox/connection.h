@@ -19,8 +19,10 @@ struct Connection {
 
   InstanceId instance;  // or the worker
   Instant last_heard = kLongAgo;
-  Instant heard_before = kLongAgo;  // the time before that
-  bool is_at_rest = false;          // as its last Ping said
+  Instant heard_before = kLongAgo;                            // the time before that
+  frame::Occupation occupation = frame::Occupation::kAtWork;  // as its last Ping said
+  DeliveryNumber outlived;                                    // likewise
+  std::optional<InHand> earlier_work;  // what it had when it was last deposed, until it is at rest
   RequestDelay delay;
   RequestWindow window;
   int spool_requests = 0;  // not answered yet
@@ -30,6 +32,17 @@ struct Connection {
   // At most one of these.
   std::optional<frame::Attach> candidacy;
   std::optional<Attachment> attachment;
+
+  void OnPing(const frame::Ping& ping) {
+    occupation = ping.occupation;
+    outlived = ping.outlived;
+    if (occupation == frame::Occupation::kAtRest) earlier_work.reset();
+  }
+  // The messages of which its application could die now.
+  std::optional<InHand> work() const {
+    if (occupation == frame::Occupation::kAtEarlierWork) return earlier_work;
+    return occupation == frame::Occupation::kAtWork && attachment ? std::optional(attachment->in_hand()) : std::nullopt;
+  }
 };
 
 }  // namespace hitless::mailbox

@@ -76,15 +76,22 @@ struct Hello {
   }
 };
 
+// Which messages are to blame if the application ends now.
+enum class Occupation : uint8_t {
+  kAtWork,
+  kAtRest,         // None: it has yet to receive its Resumed, or is leaving in order.
+  kAtEarlierWork,  // Those of its last ownership, since it has yet to receive its Deposed.
+};
+
 struct Ping {
   static constexpr uint8_t kType = 2;
   InstanceId instance;          // or the worker
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp
-  // The application has not received its Resumed yet, or is leaving in order. If it ends now, no message is to blame.
-  bool is_at_rest = false;
+  Occupation occupation = Occupation::kAtWork;
+  DeliveryNumber outlived;  // The application has taken this delivery, and has come back for more.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.instance, self.sent_at, self.echo, Appended(self.is_at_rest));
+    visit(self.instance, self.sent_at, self.echo, Appended(self.occupation), Appended(self.outlived));
   }
 };
 
@@ -311,6 +318,7 @@ struct Role {
   std::optional<uint64_t> request_window;
   // How much the requests after `last_read` may add to the table. Nothing beside a mate of version 1.
   std::optional<uint64_t> table_room;
+  bool holds_back = false;  // deliveries, behind one that may be deadly. The application should show that it lives.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -318,7 +326,7 @@ struct Role {
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
           Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
-          Appended(self.table_room));
+          Appended(self.table_room), Appended(self.holds_back));
   }
 };
 

@@ -58,6 +58,7 @@ class Trial {
   // The instance has been given all that the limit allows, and has been heard. Returns the message that it has
   // outlived.
   std::optional<DeliveryNumber> OnHolderHeard(Instant at, Duration survival);
+  std::optional<DeliveryNumber> awaited() const { return awaited_; }
   std::optional<DeliveryNumber> alone() const { return alone_; }
 
  private:

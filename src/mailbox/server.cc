@@ -130,7 +130,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
                  [&](const frame::Ping& ping) {
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
                    connection.delay.OnStamp(connection.last_heard, ping.sent_at);
-                   connection.is_at_rest = ping.is_at_rest;
+                   connection.OnPing(ping);
                    OnEcho(connection, ping);
                    return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
                  },
@@ -403,6 +403,7 @@ void Server::Begin(Connection& connection, const frame::Attach& attach, Share sh
 
 void Server::Depose(Connection& connection, Ending ending, bool until_it_receives) {
   if (ending == Ending::kFailed) NoteFailure(connection);
+  connection.earlier_work = ending == Ending::kAsked ? connection.work() : std::nullopt;
   frame::Deposed deposed{.term = term_, .until_it_receives = until_it_receives};
   if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
   Detach(connection);
@@ -465,6 +466,7 @@ void Server::Announce(const Connection& connection) {
   if (connection.attachment) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
+    role.holds_back = connection.attachment->in_trial_of().has_value();
   }
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));
@@ -480,7 +482,8 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
-  is_relaying_barred_ = service_ && !MayRelay();
+  const bool is_barred = service_ && !MayRelay();
+  if (std::exchange(is_relaying_barred_, is_barred) != is_barred) AnnounceToAll();
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
     for (const auto& [id, each] : connections_) each->window.Look(now, each->delay.At(each->last_heard));

@@ -7,9 +7,9 @@
 namespace hitless::mailbox {
 
 void Server::NoteFailure(const Connection& connection) {
-  if (!connection.attachment || connection.is_at_rest || !config_.max_deliveries.contains(connection.application))
-    return;
-  redeliveries_[connection.application].OnVanished(connection.instance, connection.attachment->in_hand());
+  const std::optional<InHand> work = connection.work();
+  if (work && config_.max_deliveries.contains(connection.application))
+    redeliveries_[connection.application].OnVanished(connection.instance, *work);
 }
 
 void Server::CountCrashes(const std::string& application) {
@@ -19,7 +19,8 @@ void Server::CountCrashes(const std::string& application) {
   const Mailbox& mailbox = *service_->store.Find(application);
   for (const DeliveryNumber deadly : counted->second.OnOwnerChanges(mailbox, limit->second)) {
     std::optional<AsideQueue::Entry> waiting = AsideOf(application)->FindWaiting(deadly);
-    if (!waiting) continue;
+    // A worker that has been given the message since must be able to commit it.
+    if (!waiting || FindAttached(application, mailbox.Find(deadly)->association()) != nullptr) continue;
     waiting->item.reason = AsideItem::Reason::kDeadly;
     if (!AsideOf(application)->Skip(*waiting, most_aside_bytes())) continue;
     log_.Write(Severity::kAlarm, "message_set_aside",
@@ -37,9 +38,13 @@ bool Server::DeliverTo(Connection& connection) {
   const Trial::Limit limit = attachment.trial().Look(mailbox, attachment.share(), counted->second,
                                                      config_.max_deliveries.at(connection.application));
   const bool more = attachment.Deliver(limit.through);
-  if (attachment.delivered() >= limit.through && !connection.is_at_rest) {
+  if (attachment.delivered() >= limit.through && connection.occupation == frame::Occupation::kAtWork) {
     const auto stuck_after = config_.stuck_after.find(connection.application);
-    const Duration survival = 1s + (stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
+    // One that has come back for more has only put the message by. It is idle because the others are held back.
+    const bool has_come_back = attachment.in_trial_of() && connection.outlived >= attachment.in_trial_of();
+    if (has_come_back) attachment.ExcuseIdleness();
+    const Duration survival =
+        1s + (has_come_back || stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
     if (const std::optional<DeliveryNumber> outlived =
             attachment.trial().OnHolderHeard(connection.last_heard, survival))
       counted->second.Acquit(*outlived, mailbox.Find(*outlived)->association());

@@ -55,6 +55,7 @@ class Idleness {
  public:
   // `consumed` counts what it has ever consumed.
   void Look(Instant now, const Mailbox& mailbox, Share share, DeliveryNumber delivered, uint64_t consumed);
+  void Restart() { length_ = {}; }
   Duration length() const { return length_; }
 
  private:

@@ -62,8 +62,8 @@ def test_a_commit_overrides_a_change_that_is_not_taken(near, attach):
     assert list(batch) == [hitless.TableChanged({(0, b"one"): b"old"})]
 
 
-@pytest.mark.parametrize("finishes", [True, False])
-def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach, finishes):
+@pytest.mark.parametrize("end", ["finish", "close", "error after finish"])
+def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach, end):
     listener = 'listener = [{ port = 7, application = "app" }]'
     dial = 'dial = [{ addresses = ["127.0.0.1"], port = 7, application = "app", redial_after_ms = 50 }]'
     with contextlib.ExitStack() as gateways:
@@ -77,7 +77,9 @@ def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach
             instance = attach(near.socket, per_association=True)
             payloads.append((message := instance.next(Message)).payload)
             instance.client.await_acceptance(instance.client.commit_progress([Progress(message.association)]))
-            if finishes:
-                instance.client.finish(TIMEOUT_S)
-            instance.client.close()
-    assert payloads == [b"first", b"first", b"first" if finishes else b"second"]
+            with contextlib.suppress(KeyError), instance.client:
+                if end != "close":
+                    instance.client.finish(TIMEOUT_S)
+                if end == "error after finish":
+                    raise KeyError
+    assert payloads == [b"first", b"first", b"first" if end == "finish" else b"second"]

@@ -122,9 +122,11 @@ TEST_F(Blame, MessageThatSilencesOrHangsItsInstancesIsSetAside) {
   for (int count = 0; count < 2; ++count) Start({.auto_commit = false});
   Hold();
   first.silent = true;
-  Hold(400ms);
+  Run(200ms);
+  for (Application& each : applications) each.Receive();
+  Run(200ms);
   EXPECT_THAT(SetAside(), IsEmpty());
-  Hold(400ms);
+  Run(400ms);
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
@@ -175,6 +177,101 @@ TEST_F(Blame, OwnerOnWhichTheGatewayHangsUpKeepsItsMailboxForAWhile) {
   EXPECT_THAT(twin.Drain(), IsEmpty());
   hang_up_for(1300ms);
   EXPECT_THAT(twin.Drain(), IsSupersetOf({"good (seen?)"}));
+}
+
+TEST_F(Blame, WorkerThatDiesOfItsBatchAfterTheSharesHaveChangedHasCrashedWithIt) {
+  a().replica->Arrive(even, "bad");
+  StartOwner({.worker = true});
+  for (int count = 0; count < 2; ++count) {
+    Hold();
+    Start({.worker = true});
+    Run(50ms);
+    Kill(applications.front());
+    Run(50ms);
+  }
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+// An instance leaves the messages of a peer that does not read, and receives only when its descriptor says so.
+class BesideAStuckPeer : public Blame {
+ protected:
+  // Runs one worker, which dies of "bad" or after that time.
+  void Live(Duration duration) {
+    Application& worker = Start({.worker = true});
+    const client::Progress progress{odd.value, UINT64_MAX};
+    const auto is_bad = [](const std::string& line) { return line.starts_with("bad"); };
+    for (const Instant end = now + duration; now < end; Run()) {
+      if (!worker.core.readable()) continue;
+      if (std::ranges::any_of(worker.Receive(), is_bad)) break;
+      std::ignore = worker.core.CommitProgress({&progress, 1}, {}, std::nullopt);
+    }
+    Run(1ms);
+    Kill(worker);
+  }
+};
+
+TEST_F(BesideAStuckPeer, InstanceThatPutsASuspectByIsNotCalledStuck) {
+  a().config.stuck_after = {{"app", 300ms}};
+  a().replica->Arrive(even, "put by");
+  Live(500ms);
+  Application& owner = Start({.per_association = true});
+  Start({.per_association = true});
+  const client::Progress progress{odd.value, UINT64_MAX};
+  for (int round = 0; round < 300; ++round, Run(10ms)) {
+    a().replica->Arrive(odd, "passing");
+    if (owner.core.readable()) owner.Receive();
+    std::ignore = owner.core.CommitProgress({&progress, 1}, {}, std::nullopt);
+  }
+  EXPECT_THAT(a().alarms, IsEmpty());
+}
+
+// Fails with: it was never set aside
+TEST_F(BesideAStuckPeer, KnownBugDeadlyMessageIsSetAside) {
+  a().replica->Arrive(even, "put by");
+  a().replica->Arrive(odd, "bad");
+  for (int count = 0; count < 6; ++count) Live(3s);
+  EXPECT_THAT(SetAside(), ElementsAre("bad")) << "it was never set aside";
+}
+
+TEST_F(Blame, AThousandOrderlyChangesUnderLoadSetNothingAsideAndCallNobodyStuck) {
+  a().config.stuck_after = {{"app", 200ms}};
+  SeededRandom random(1);
+  int arrived = 0;
+  const auto work = [&] {
+    a().replica->Arrive(++arrived % 2 == 0 ? even : odd, "good");
+    Run(10ms);
+    for (Application& each : applications) {
+      each.Commit({}, "");
+      each.Receive();  // So it always has a batch in hand.
+    }
+  };
+  const auto leave = [&] {
+    applications.front().core.OnFinished();
+    applications.front().core.OnClosing();
+    Run(1ms);
+    Kill(applications.front());
+  };
+  for (const bool are_workers : {false, true}) {
+    while (!applications.empty()) leave();
+    for (int change = 0; change < 500; ++change) {
+      const uint64_t kind = applications.size() < 2 ? 0 : random.Next() % 4;
+      if (kind == 0 && applications.size() < 5) {
+        Start({.auto_commit = false, .worker = are_workers});
+      } else if (kind <= 1) {
+        leave();
+      } else if (kind == 2 && !are_workers) {
+        a().server.HandOver(now, "app");
+      } else {
+        for (auto& [id, pipe] : a().pipes) {
+          if (!std::exchange(pipe.closed, true)) a().server.OnHungUp(now, id);
+        }
+      }
+      for (uint64_t rounds = 1 + random.Next() % 6; rounds > 0; --rounds) work();
+    }
+  }
+  EXPECT_GT(a().counters.owner_changes, 200);
+  EXPECT_THAT(SetAside(), IsEmpty());
+  EXPECT_THAT(a().alarms, IsEmpty());
 }
 
 }  // namespace

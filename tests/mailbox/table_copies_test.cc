@@ -5,7 +5,7 @@ namespace hitless::mailbox::testing {
 namespace {
 
 using ::testing::Contains;
-using ::testing::StartsWith;
+using ::testing::MatchesRegex;
 
 class TableCopies : public Relays {
  protected:
@@ -40,17 +40,17 @@ TEST_F(TableCopies, ChangesComeTogetherAndFirstInTheirBatch) {
   EXPECT_THAT(second.Receive(), ElementsAre("table route=one route=two", "one", "two"));
 }
 
-TEST_F(TableCopies, ResumedBeginsItsBatchAndNoChangeFollowsThere) {
+TEST_F(TableCopies, ResumedBeginsItsBatchAndHasTheChangesThatWaitBehindIt) {
   Start({.worker = true});
   Run(50ms);
   first.application->Drain();
   ASSERT_TRUE(first.Commit(Put({}, "route", "old")));
   Run();
-  for (const char* line : {"deposed", "resumed", "table route=old"}) {
+  for (const char* line : {"deposed", "resumed.* route=old"}) {
     std::vector<client::Event> events;
     second.application->core.Receive(events, SIZE_MAX);
     ASSERT_EQ(events.size(), 1);
-    EXPECT_THAT(Line(events[0]), StartsWith(line));
+    EXPECT_THAT(Line(events[0]), MatchesRegex(line));
   }
 }
 

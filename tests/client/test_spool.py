@@ -52,9 +52,7 @@ def _await(condition):
     return result
 
 
-@pytest.fixture
-def received(folder, near, peer, attach, table):
-    """Messages that were received and not committed when their lineage ended. The gateway is then restarted."""
+def _receive_and_die(near, peer, attach, table):
     application = attach(near.socket, auto_commit=False)
     application.next(hitless.Up)
     application.client.await_acceptance(application.client.commit(checkpoint=b"state", changes=table))
@@ -63,7 +61,29 @@ def received(folder, near, peer, attach, table):
     messages = [application.next(hitless.Message) for _ in _PAYLOADS]
     application.client.close()
     near.kill()
-    # A later segment whose header is sound and whose snapshot is not: the WAL cannot be resumed.
+    return messages
+
+
+def _spool_and_restart(folder, near, segment):
+    near.start()
+    _await(lambda: [spool for spool in _listed(folder) if spool["state"] == "on-disk"])
+    _await(lambda: not segment.exists())
+    near.kill()
+    near.start()
+
+
+@pytest.fixture
+def received(folder, near, peer, attach, table):
+    """Messages that were received and not committed when their lineage ended. The gateway is then restarted."""
+    messages = _receive_and_die(near, peer, attach, table)
+    (folder / "near/revealed").resolve().unlink()  # as a boot does, after which the WAL cannot be resumed
+    _spool_and_restart(folder, near, _wal_files(folder)[0])
+    return messages
+
+
+def test_a_damaged_wal_gives_each_message_once_and_says_so(folder, near, peer, attach, table):
+    messages = _receive_and_die(near, peer, attach, table)
+    # A later segment whose header is not sound, beside the one that it has replaced.
     intact = {file: file.read_bytes() for file in _wal_files(folder)}
     segment = next(iter(intact))
     near.start()
@@ -75,12 +95,18 @@ def received(folder, near, peer, attach, table):
     damaged = bytearray(later.read_bytes())
     damaged[_STAMP_SIZE + 10] ^= 1
     later.write_bytes(damaged)
-    near.start()
-    _await(lambda: [spool for spool in _listed(folder) if spool["state"] == "on-disk"])
-    _await(lambda: not segment.exists())
-    near.kill()
-    near.start()
-    return messages
+    _spool_and_restart(folder, near, later)
+
+    application = attach(near.socket)
+    spooled = application.next(hitless.Spooled)
+    assert (spooled.checkpoint, spooled.damaged) == (b"state", True)
+    events = []
+    with pytest.raises(hitless.SpoolDamaged):
+        while batch := application.client.read_spool(TIMEOUT_S):
+            events += batch
+    read = [each for each in events if isinstance(each, hitless.Message)]
+    assert [(each.payload, each.name) for each in read] == [(each.payload, each.name) for each in messages]
+    assert (folder / "near-state/damaged-wal" / later.name).read_bytes() == damaged
 
 
 def test_application_reads_and_releases_it_under_the_same_names(folder, near, attach, received):

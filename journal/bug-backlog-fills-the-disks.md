@@ -6,10 +6,13 @@ Found by the outside test of the disks. Status: mended, but for a disk that othe
 
 **Cause.** Only memory limited what was taken. A WAL that has failed needs room for a whole snapshot, and an attachment is a fact like any other.
 
-**Fix.** `node::DiskBudget` lowers the limits of memory to fixed shares of the WAL's room, so that a snapshot always fits beside its segment. The larger of the two disks counts, so one full disk closes no window.
+**Fix.** `node::DiskBudget` lowers the limits of memory to shares of the WAL's room, so that a snapshot always fits beside its segment. The smaller file system counts, but one disk that other files fill closes no window.
 The host measures the room each second, and after every 4 MiB of log. A WAL whose room is running out compacts early, even while a backlog drains.
 
-One budget for messages, sends and tables together would use the disk better. But a library is told its limits as it attaches, and they cannot be taken back. So each has a share.
+Sends have a share of their own, because a library is told that limit as it attaches, and it cannot be taken back.
+
+The outside test of this fix refuted two first attempts. Each table had a 32nd of the room, divided among all applications, so an upgrade stopped one whose table of 20 MB lay on an empty disk of 1 GB. Tables now share the messages' quarter.
+And the larger disk counted, so a backlog outgrew the survivor's (`*HoldsTheBacklogThatItInherits*`).
 
 The estimate of a snapshot also left out checkpoints and releases, so a WAL whose state was mostly those compacted without rest. It is now corrected by the size of the last snapshot.
 

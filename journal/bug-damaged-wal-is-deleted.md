@@ -27,8 +27,10 @@ A WAL of 2.0.0 has none, so its salvage may repeat more, and may lack names.
 **Tests.** `BadBlockInTheWal.*`, and the tests of failed reads in `tests/host/wal_test.cc`. The original case now loses nothing with the failed read. With the zeroed sector it lost 4 and 14 messages, and said so.
 `tests/disks/sweep.py` fails each call and zeroes each sector. The simulator now counts what is intact behind damage as held, and checks each removal of a spool's file as it does a segment's.
 
+The outside test of this fix found that a salvaged spool revived table entries which were deleted behind the flaw. Those deletions are now applied to the copy from before it. A stale copy on the mate can still revive them, as it can beside any partial copy.
+
 **Cost.** Each batch has 12 bytes more. Standings add at most 3% to the log, and names about 200 bytes for each association to a snapshot. A spool can say `damaged` though the mate's copy has filled the gap.
 
 **What is left.** A checksum covers a whole batch, or a spool's block of 64 KiB. So the other messages of that batch or block are not delivered, though their bytes stay in the kept file (`*SparesTheOtherMessagesOfItsBatch`).
-After a power cut, damage to the very last batch looks like a torn write. The spool is then only inexact.
+After a power cut, damage to the very last batch looks like a torn write. The spool is then only inexact (`*AtItsVeryEndIsToldAfterAPowerCut`). To tell them apart would take a second write, elsewhere, at each sync.
 The sweep first allowed the loss of one spool block, and failed three times on a sector that lay across two.

@@ -44,6 +44,12 @@ host::FileDescriptor PrepareProcess(const host::Config& config) {
   return signals;
 }
 
+// The next process can do without the note, so a full or read-only disk does not stop this one.
+void NoteService(const host::Repertoire& repertoire, std::optional<pair::Spare::Place> place, EventLog& log) {
+  if (const absl::Status status = host::WriteServiceNote(repertoire, place); !status.ok())
+    log.Write(Severity::kWarning, "service_note_unsaved", std::string(status.message()));
+}
+
 // Serves one side after another, and is a spare in between.
 absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
   const host::Config& first = repertoire.pairs().front();
@@ -59,14 +65,17 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
   host::Lookout lookout(repertoire, log);
   if (absl::Status status = lookout.Start(); !status.ok()) return status;
 
+  std::set<std::filesystem::path> visited;
   for (std::optional<pair::Spare::Place> place = host::ReadServiceNote(repertoire);; place.reset()) {
+    if (!place) place = host::FindSideWithWal(repertoire, visited);
     if (!place) {
       host::TellReady();
       const auto found = lookout.AwaitSide(signals);
       if (!found.ok() || !*found) return found.status();
       place = *found;
-      if (absl::Status status = host::WriteServiceNote(repertoire, place); !status.ok()) return status;
+      NoteService(repertoire, place, log);
     }
+    visited.insert(repertoire.StateDirOf(place->pair));
     const absl::StatusOr<host::Config> config = repertoire.ConfigFor(*place);
     if (!config.ok()) return config.status();
     lookout.SetServing(place);
@@ -74,9 +83,8 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
     if (!ending.ok() || *ending == Ending::kStopped) return ending.status();
 
     lookout.SetServing(std::nullopt);
-    absl::Status status = host::ClearSide(*config, log);
-    if (status.ok()) status = host::WriteServiceNote(repertoire, std::nullopt);
-    if (!status.ok()) return status;
+    if (absl::Status status = host::ClearSide(*config, log); !status.ok()) return status;
+    if (!host::ReadClaimNote(repertoire)) NoteService(repertoire, std::nullopt, log);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "host/system/durable_file.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -34,6 +35,21 @@ std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire) 
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
   const std::string text = (place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing") + "\n";
   return ReplaceFile(NotePath(repertoire), text);
+}
+
+// A folder that cannot be surveyed is left to its gateway, which says what is wrong.
+std::optional<pair::Spare::Place> FindSideWithWal(const Repertoire& repertoire,
+                                                  const std::set<std::filesystem::path>& visited) {
+  for (size_t pair = 0; pair < repertoire.pairs().size(); ++pair) {
+    const std::filesystem::path folder = repertoire.StateDirOf(pair);
+    if (std::error_code unseen; visited.contains(folder) || (!std::filesystem::exists(folder, unseen) && !unseen))
+      continue;
+    const absl::StatusOr<WalFolder> found = WalFolder::Survey(folder);
+    if (found.ok() && found->segments.empty() && found->unreadable.empty()) continue;
+    const Side side = repertoire.pairs()[pair].node.pair.side;
+    return pair::Spare::Place{pair, repertoire.candidates()[pair].names[Index(side)] ? side : Other(side)};
+  }
+  return std::nullopt;
 }
 
 std::optional<pair::Spare::Claim> ReadClaimNote(const Repertoire& repertoire) {

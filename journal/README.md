@@ -227,6 +227,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
+- [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
 - [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
 - [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.

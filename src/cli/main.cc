@@ -311,13 +311,14 @@ class CommandLine {
   void AddMaintaining() {
     CLI::App* maintenance = app_.add_subcommand("maintenance", "Keep this machine from being primary, across restarts.")
                                 ->require_subcommand(1);
-    CLI::App* on =
-        WithJson(AddTo(*maintenance, "on", "From now on this machine is primary only while its mate cannot be.",
-                       [this](Config config) { return Maintenance(config, reason_, force_, format()); }));
+    CLI::App* on = WithJson(AddTo(
+        *maintenance, "on", "From now on this machine is primary only while its mate cannot be.",
+        [this](Config config) { return Maintenance(config, reason_, force_, format()); }, About::kFile));
     Option(on, "--reason", "TEXT", reason_, "Shown to whoever looks");
     on->add_flag("--force", force_, "Even if the mate cannot relieve it now");
-    WithJson(AddTo(*maintenance, "off", "End it. The roles stay as they are.",
-                   [this](Config config) { return Maintenance(config, std::nullopt, false, format()); }));
+    WithJson(AddTo(
+        *maintenance, "off", "End it. The roles stay as they are.",
+        [this](Config config) { return Maintenance(config, std::nullopt, false, format()); }, About::kFile));
     CLI::App* log = WithJson(Add("log", "Change what this machine's gateway logs, until it stops.",
                                  [this](Config config) { return LogLevel(config, level_, format()); }));
     Option(log, "--level", "LEVEL", level_, "The least that is logged")
@@ -411,7 +412,11 @@ class CommandLine {
     Option(command, "--private-key-file", "PEM", etcd.certificates.private_key_file, "Its key");
     Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/ and /hitless/spares/");
     Option(command, "--password-file", "FILE", etcd.password_file, "Their password")
-        ->check([](const std::string& file) { return std::string(host::ReadPassword(file).status().message()); });
+        ->check([&etcd](const std::string& file) {
+          const absl::StatusOr<std::string> password = host::ReadPassword(file);
+          etcd.password = password.value_or("");
+          return std::string(password.status().message());
+        });
     command->add_flag("--etcd-in-clear", etcd.password_may_be_clear, "Let it cross the network without TLS");
     Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
     return WithJson(command);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/pair.h"
+#include "host/daemon/maintenance.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
@@ -17,9 +18,34 @@ std::optional<std::string> ObjectionTo(const Pair& pair) {
   return std::nullopt;
 }
 
+Outcome ReportMaintenance(const std::string& name, const std::optional<std::string>& reason, Format format) {
+  if (format == Format::kJson) {
+    PrintJson({{"maintenance", reason ? Json(*reason) : Json()}});
+  } else if (reason) {
+    fmt::print("Node {} is in maintenance until `hitless maintenance off`. It is primary only if it must be.\n", name);
+  } else {
+    fmt::print("Node {} is not in maintenance.\n", name);
+  }
+  return Exit::kDone;
+}
+
+// An idle spare has no gateway to tell. Its next one reads the file.
+Outcome MaintainSpare(const host::Config& file, const std::optional<std::string>& reason, Format format) {
+  const absl::StatusOr<Json> spare = AskSpare(file);
+  if (!spare.ok()) return spare.status();
+  if (spare->contains("pair")) {
+    return absl::FailedPreconditionError(
+        fmt::format("This machine serves {} now. Give that pair's file.", Text(spare->at("pair"))));
+  }
+  if (absl::Status written = host::WriteMaintenance(file.state_dir, reason); !written.ok()) return written;
+  return ReportMaintenance(Text(spare->at("spare")), reason, format);
+}
+
 }  // namespace
 
-Outcome Maintenance(const host::Config& config, const std::optional<std::string>& reason, bool force, Format format) {
+Outcome Maintenance(const host::Config& file, const std::optional<std::string>& reason, bool force, Format format) {
+  const host::Config config = AsHeldNow(file);
+  if (config.away) return MaintainSpare(file, reason, format);
   Pair pair = Pair::Around(config);
   const Node& self = pair.nodes.front();
   if (!self.status.ok()) return self.status.status();
@@ -33,16 +59,7 @@ Outcome Maintenance(const host::Config& config, const std::optional<std::string>
   for (; reason && self.Is("primary") && !ObjectionTo(pair) && host::Now() < give_up; pair.Refresh()) {
     std::this_thread::sleep_for(10ms);
   }
-
-  if (format == Format::kJson) {
-    PrintJson({{"maintenance", reason ? Json(*reason) : Json()}});
-  } else if (reason) {
-    fmt::print("Node {} is in maintenance until `hitless maintenance off`. It is primary only if it must be.\n",
-               self.name);
-  } else {
-    fmt::print("Node {} is not in maintenance.\n", self.name);
-  }
-  return Exit::kDone;
+  return ReportMaintenance(self.name, reason, format);
 }
 
 }  // namespace hitless::cli

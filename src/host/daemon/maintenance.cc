@@ -14,6 +14,10 @@ constexpr char kMaintenanceFile[] = "maintenance";
 
 }  // namespace
 
+std::filesystem::path MaintenanceFolder(const Config& config) {
+  return config.seat && !config.seat->own_pair ? config.state_dir.parent_path().parent_path() : config.state_dir;
+}
+
 std::optional<std::string> ReadMaintenance(const std::filesystem::path& state_dir) {
   std::ifstream file(state_dir / kMaintenanceFile);
   if (!file) return std::nullopt;

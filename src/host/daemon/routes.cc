@@ -139,7 +139,7 @@ class Routes {
   AdminReply PostMaintenance(const AdminRequest& request) {
     const std::lock_guard lock(maintaining_);
     const std::optional<std::string> reason = TextIn(request, "reason");
-    const auto state_dir = daemon_.OnLoop([&daemon = daemon_] { return daemon.config().state_dir; });
+    const auto state_dir = daemon_.OnLoop([&daemon = daemon_] { return MaintenanceFolder(daemon.config()); });
     if (!state_dir) return Unresponsive();
     const absl::Status written = WriteMaintenance(*state_dir, reason);
     if (!written.ok()) return AdminReply::Error(409, std::string(written.message()));

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580010;
+inline constexpr uint32_t kChannelVersion = 0x48580011;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -184,11 +184,12 @@ struct SocketSlot {
   // For SO_ERROR. A program takes an error there for that of its connect, and would close the socket unread.
   int TakeError() { return awaits_first_receive ? 0 : error.exchange(0); }
 
-  std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
-  Latch ready;                   // opened when the call that has made the socket is done
-  std::atomic<int> error;        // SO_ERROR
-  std::atomic<int> early_error;  // for a send, while `error` waits behind what is still to be received
+  std::atomic<uint64_t> cookie;            // SO_COOKIE of the program's end; zero while the slot is free
+  Latch ready;                             // opened when the call that has made the socket is done
+  std::atomic<int> error;                  // SO_ERROR
+  std::atomic<int> early_error;            // for a send, while `error` waits behind what is still to be received
   std::atomic<bool> awaits_first_receive;  // Its connect was given an association that has ended, for the messages.
+  std::atomic<bool> has_refused_send;      // since its association has ended
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
   std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait

@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [choked-link-stays-open](bug-choked-link-stays-open.md): A choked link still stalls the peers.
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
+- [exec-ended-association-in-the-way](bug-exec-ended-association-in-the-way.md): An association that had ended swallowed sends, or killed each successor.
 - [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
@@ -152,6 +153,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
 - [exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): Under overload a successor aborted sound associations.
 - [exec-peek-answered-twice](bug-exec-peek-answered-twice.md): A message that was answered on a peek was answered twice.
+- [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
+- [exec-replay-kills-every-successor](bug-exec-replay-kills-every-successor.md): A replayed request killed every successor.
 - [exec-request-ends-with-its-association](bug-exec-request-ends-with-its-association.md): An open Diameter request was dropped when its association ended.
 - [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.

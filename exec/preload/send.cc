@@ -345,6 +345,7 @@ Result Send(const Handle& handle, const msghdr& message, int flags) {
   const Result result = Submit(handle, message, flags);
   if (result == -EPIPE || result == -ESHUTDOWN) NoteLateSend();
   if (result != -EPIPE) return result;
+  handle.slot().has_refused_send = true;
   if (const int error = handle.slot().early_error.exchange(0)) return -error;
   if (const int error = handle.slot().error.exchange(0)) return -error;
   if ((flags & MSG_NOSIGNAL) == 0) raise(SIGPIPE);

@@ -73,6 +73,9 @@ class Transcript {
   // Takes each message that the program has read or written, in that order. Returns whether it has changed.
   bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream);
 
+  bool ForgetOpenRequestsOfPeer() {
+    return std::erase_if(steps_, [](const Step& step) { return !step.answered && step.asker == Party::kPeer; }) != 0;
+  }
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for

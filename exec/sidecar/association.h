@@ -160,6 +160,7 @@ struct Association : std::enable_shared_from_this<Association> {
   Unanswered unanswered;  // as if each answer went back the way that its request came
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
+  bool is_last_read_replayed = false;
   bool failed_replay = false;  // so it is being aborted
   bool cut_off = false;        // a handover could not wait for the program's writes to it, so it is being shut down
 };

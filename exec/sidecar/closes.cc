@@ -32,6 +32,11 @@ bool Closes::PutOff(Socket& socket) {
   return true;
 }
 
+void Closes::CarryOut(Socket& socket) {
+  std::erase_if(pending_, [&](const Pending& close) { return close.socket == &socket; });
+  context_.calls.Close(socket);
+}
+
 void Closes::CarryOutThoseOf(pid_t process) {
   for (const Pending& close : std::exchange(pending_, {})) {
     if (close.process == process && !context_.succession.Is<Settling>()) {

@@ -22,6 +22,7 @@ class Closes {
   bool PutOff(Socket& socket);
   void CarryOutAll() { CarryOutThrough(kNever); }
   void CarryOutThoseOf(pid_t process);
+  void CarryOut(Socket& socket);  // whether or not the program has asked for that
   Instant Turn();
 
  private:

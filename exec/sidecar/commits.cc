@@ -52,14 +52,20 @@ Commits::Mark Commits::Await(Urgency urgency) {
     const bool has_answered = std::exchange(written_at_effect_, written_) != written_;
     const bool waits_for_reads_alone = has_had_effect_ && !has_answered && sees_effects_ && !has_open_sends;
     const Mark mark = Hurry();
-    if (!cadence_.is_clear() || context_.unfinished.balance().has_unrested())
-      context_.unfinished.hands().OnEffect(context_.now, waits_.size());
+    last_effect_ = mark;
+    LookForHelpers();
     if (waits_for_reads_alone && context_.succession.Is<Serving>()) context_.inflow.MarkUnread();
     return mark;
   }
   const Mark mark = context_.commons.steps;
   if (mark > committed_) output_since_ = std::min(output_since_, context_.now);
   return mark;
+}
+
+// When an effect begins to wait, and again when it is released, since a reader may be at work at either moment.
+void Commits::LookForHelpers() {
+  if (cadence_.is_clear() && !context_.unfinished.balance().has_unrested()) return;
+  context_.unfinished.hands().OnEffect(context_.now, waits_.size());
 }
 
 // It takes a step of its own, since an effect exposes open requests even if the program has done nothing else.
@@ -98,6 +104,7 @@ void Commits::Release(Sender& sender, bool is_safe) {
 
 void Commits::AssumeUnseenEffects() {
   sees_effects_ = false;
+  context_.unfinished.hands().AssumeEffects();
   context_.commons.fences_sends = true;
   context_.clearance.Begin();
 }
@@ -302,8 +309,10 @@ void Commits::Commit(Kind kind) {
 void Commits::PollSafety() {
   const Mark before = safe_;
   safe_ = std::max(safe_, context_.can_commit() ? context_.uplink->PollAccepted() : committed_);
-  if (void_.second != UINT64_MAX && !barred_until_ && exposed_ >= safe_) context_.commons.safe_steps = safe_;
+  const bool watches_effects = barred_until_ || context_.unfinished.watches_effects();
+  if (void_.second != UINT64_MAX && !watches_effects && exposed_ >= safe_) context_.commons.safe_steps = safe_;
   if (safe_ != before) awaited_since_ = awaited_ > safe_ ? context_.now : kNever;
+  if (before < last_effect_ && last_effect_ <= safe_) LookForHelpers();
   while (!waits_.empty() && waits_.front() <= safe_) waits_.pop_front();
   for (; !senders_.empty() && FateOf(senders_.front().first) != Fate::kOpen; senders_.pop_front()) {
     Release(senders_.front().second, FateOf(senders_.front().first) == Fate::kSafe);
@@ -389,6 +398,12 @@ void Commits::Conclude(Parted parted) {
   // Only a program that is about to be stopped can be watched for an effect.
   if (!has_ended && !context_.succession.Is<Draining>()) ExposeRequests(/*has_effect=*/true);
   if (!has_failed || !may_have_died_of_read_) return;
+  // Two programs have then ended over that request. The first has left it in doubt, and the peer will ask again.
+  for (const auto& [id, association] : context_.associations.all) {
+    if (!association->is_last_read_replayed || !association->dues.writes.empty()) continue;
+    association->dues.transcript_changed |= association->transcript.ForgetOpenRequestsOfPeer();
+    context_.uplink->Note(*association);
+  }
   const Reads::Culprit culprit = FindCulprit();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {
     if (!association->reads.HasRepeatable()) continue;

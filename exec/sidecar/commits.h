@@ -83,6 +83,7 @@ class Commits {
 
   static void Release(Sender& sender, bool is_safe);
   Mark Hurry();
+  void LookForHelpers();
   void Collect();
   bool MayRest() const;
   void Commit(Cadence::Commit kind);
@@ -114,6 +115,7 @@ class Commits {
   Mark safe_;
   Mark exposed_;  // The program may have any effect up to here without asking.
   Mark awaited_ = 0;
+  Mark last_effect_ = 0;
   Mark written_ = 0;  // stands for all writes that have been collected
   Mark written_at_effect_ = 0;
   // Marks after the first and up to the second are void. That is open-ended while the program holds such work.

@@ -11,6 +11,7 @@
 #include "sidecar/lifecycle.h"
 #include "sidecar/outflow.h"
 #include "sidecar/ownership.h"
+#include "sidecar/rejoins.h"
 #include "sidecar/replays.h"
 #include "sidecar/retainer.h"
 #include "sidecar/set_aside.h"
@@ -60,6 +61,7 @@ struct Context {
   Outflow outflow{*this};
   Lifecycle lifecycle{*this};
   Replays replays{*this};
+  Rejoins rejoins{*this};
   DiameterAnswers answers{*this};
   Calls calls{*this};
   Closes closes{*this};

@@ -31,6 +31,7 @@ void Inflow::OnEvent(client::Association id, client::Event event) {
     }
   }
   association->waiting.push_back(std::move(event));
+  if (down) context_.rejoins.OnDown(*association);
   if (down) context_.lifecycle.OnDown(*association);
   down ? Pump(*association) : PumpInParts(*association);
 }
@@ -61,7 +62,7 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
     const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
                      (context_.succession.Is<Waiting>() && association.lost);
     return association.state == Association::State::kOpen && !association.is_next && (due || at_once) &&
-           !AwaitsEarlierReads(association, association.waiting.front()) &&
+           !AwaitsEarlierReads(association, association.waiting.front()) && context_.rejoins.Admits(association) &&
            context_.answers.Admits(association, association.waiting.front()) &&
            context_.clearance.Admits(association, association.waiting.front());
   };
@@ -250,6 +251,7 @@ void Inflow::OnRead(Record& record) {
   if (record.is_message()) {
     OnMessageRead(record);
   } else {
+    association.is_last_read_replayed |= record.role == Record::Role::kReplayed;
     if (record.role == Record::Role::kReplayed) context_.commits.OnStir();
     if (record.role == Record::Role::kLive) context_.commits.OnRead(association, /*is_message=*/false, Errand::kOpaque);
     if (MayConsume(association, record.sequence)) association.reads.OnPassed(record.sequence);
@@ -279,6 +281,7 @@ void Inflow::OnMessageRead(Record& record) {
   const Errand errand = is_unanswerable ? Errand::kOpaque : ErrandOf(protocol, record.payload);
   ++context_.counters.messages_read;
   context_.retainer.OnRead(record);
+  association.is_last_read_replayed = false;
   context_.counters.reads_maybe_repeated += record.maybe_seen && context_.ownership.may_repeat_effects() ? 1 : 0;
   context_.commits.OnRead(association, /*is_message=*/true, errand);
   association.unanswered.OnRead(errand);

@@ -288,6 +288,15 @@ bool Lifecycle::ClaimFor(Association& connecting) {
   if (!socket) return false;
   const std::vector<AssociationRef> fitting = context_.associations.ChooseFor(connecting, context_.gateway());
   if (fitting.empty()) return false;
+  // A send to an address must not vanish into an association that has ended. The socket takes those for their messages,
+  // and the peer is dialled. But an opening exchange is first replayed, and the program then sees that end.
+  const auto is_over = [](const AssociationRef& each) { return each->down && each->transcript.steps().empty(); };
+  if (socket->style == Socket::Style::kOneToMany && std::ranges::all_of(fitting, is_over)) {
+    for (const AssociationRef& each : fitting) {
+      if (!context_.associations.IsFull()) Claim(*each, *socket);
+    }
+    return false;
+  }
   if (context_.associations.RestsOnOrder(connecting, *fitting.front())) {
     ++context_.counters.links_matched_by_order;
     context_.complaints.Add(

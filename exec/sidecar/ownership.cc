@@ -57,7 +57,7 @@ void Ownership::NoteEvent() {
 
 void Ownership::OnDeposed() {
   if (context_.succession.is_leaving()) return Leave();
-  Log("A twin has taken over. This program loses its associations, and waits.");
+  Log("A twin has taken over, or a message has been skipped. This program loses its associations, and waits.");
   StepDown(Backlog::kWithheld);
 }
 
@@ -237,7 +237,9 @@ void Ownership::OnProgramEnded(Parted parted) {
   if (context_.succession.is_over()) return;
   if (!context_.succession.is_owner()) return Leave();
   for (Socket& socket : context_.sockets.all()) {
-    if (context_.settings.close_on_exit) context_.calls.Close(socket);
+    // A client that writes first, and gives up when that fails, would never get past an association that has ended.
+    const bool is_in_the_way = socket.slot.awaits_first_receive && socket.slot.has_refused_send;
+    if (context_.settings.close_on_exit || is_in_the_way) context_.closes.CarryOut(socket);
   }
   BeginSettling(parted);
 }
@@ -277,6 +279,7 @@ void Ownership::Leave() {
   }
   GiveUpPlace(Left(context_.now), context_.succession.is_owner() ? Backlog::kWithheld : Backlog::kCutShort);
   context_.aside.Close();
+  if (is_stop_asked_) context_.uplink->client().Finish(0s);  // so that this end counts against no message
   context_.uplink.reset();
 }
 

@@ -123,6 +123,7 @@ void Stack::Tick() {
   context_.commits.Tick();
   context_.aside.Tick();
   context_.retainer.Tick();
+  context_.rejoins.Tick();
   if (is_owner()) context_.ownership.Tick();
   if (!is_owner()) return;
   context_.uplink->Retry();

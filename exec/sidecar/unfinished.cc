@@ -70,10 +70,16 @@ void Unfinished::NoteAnsweredRequests() {
   });
 }
 
+// A goroutine that waits cannot be seen, so only its effects show that it has work left.
+bool Unfinished::watches_effects() const { return context_.commons.has_goroutines && hands_.may_have_helpers(); }
+
+Finding Unfinished::LookForSleepers(Sleepers::Moment moment) {
+  if (!context_.commons.has_goroutines) return sleepers_.Look(context_.now, context_.threads.Ids(), moment);
+  return hands_.HasHelperJustActed(context_.now) ? Finding::kSleeper : Finding::kIdle;
+}
+
 bool Unfinished::ConfirmRest() {
-  const Finding finding = has_unrested() && !context_.commons.has_goroutines
-                              ? sleepers_.Look(context_.now, context_.threads.Ids(), Sleepers::Moment::kAtRest)
-                              : Finding::kIdle;
+  const Finding finding = has_unrested() ? LookForSleepers(Sleepers::Moment::kAtRest) : Finding::kIdle;
   rest_ = finding == Finding::kSleeper ? Balance::Rest::kBesideSleeper : Balance::Rest::kWhole;
   return finding != Finding::kRunner && context_.commons.steps == context_.commits.collected();
 }
@@ -117,11 +123,8 @@ void Unfinished::BeforeCommit(bool has_rested) {
 bool Unfinished::Tick(Instant last_read) {
   if (context_.commits.is_pair_stalled()) hands_.OnStillWaiting(context_.now);
   if (has_unrested()) {
-    const std::vector<pid_t> threads = context_.threads.Ids();
-    threads_ = threads.size();
-    const Finding finding = context_.commons.has_goroutines
-                                ? Finding::kIdle
-                                : sleepers_.Look(context_.now, threads, Sleepers::Moment::kAny);
+    threads_ = context_.threads.Ids().size();
+    const Finding finding = LookForSleepers(Sleepers::Moment::kAny);
     if (finding == Finding::kSleeper) {
       balance_.OnSleeper(context_.now);
       hands_.OnSleeper(context_.now);

@@ -41,6 +41,7 @@ class Unfinished {
   void FinishAll();
   const Balance& balance() const { return balance_; }
   bool may_hold_any() const { return balance_.owed() != 0 || has_unrested(); }
+  bool watches_effects() const;  // even those that need not wait
   Hands& hands() { return hands_; }
 
  private:
@@ -55,6 +56,7 @@ class Unfinished {
 
   bool has_unrested() const { return balance_.has_unrested() || hands_.may_have_helpers(); }
   bool NoteHands(Association& association);
+  Sleepers::Finding LookForSleepers(Sleepers::Moment moment);
   bool ReviewBalance();
   void NoteMaybeLost();
   bool Review(Association& association, Instant now, bool is_at_work);

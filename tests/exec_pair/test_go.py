@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import hitless
@@ -145,3 +146,20 @@ def test_a_message_at_which_it_panics_is_set_aside(run, peer, port, aside, obedi
         program = run(obedient)
     peer.send(association, b"echo")
     assert peer.await_messages(1) == [b"echo"]
+
+
+def test_the_queue_of_a_goroutine_is_set_aside_at_a_restart(run, peer, port, aside, obedient):
+    first, association = run(obedient, "--finish-within", 0.2), peer.connect(port)
+    sent = [b"store %d" % number for number in range(500)]
+    for number, each in enumerate(sent):
+        peer.send(association, each)
+        if number < 40:  # The goroutine shows itself by an effect while the reader waits.
+            eventually(lambda: each in first.output().splitlines())
+            time.sleep(0.03)
+    peer.await_messages(len(sent))
+    first.stop()
+    run(obedient)
+    peer.send(association, b"the end")
+    peer.await_last(b"the end")
+    assert set(sent) <= set(aside.payloads() + first.output().splitlines())
+    assert set(sent) <= set(aside.retained())

@@ -34,6 +34,8 @@ def test_a_restart_sets_aside_the_whole_queue_of_a_helper(run, peer, port, aside
     sent = [b"%d" % number for number in range(2000)]
     for each in sent:
         peer.send(association, each)
+        if int(each) < 40:  # The helper shows itself by an effect while the reader waits.
+            eventually(lambda: each in ledger.read_bytes().split())
     first.await_saying("read all")
     first.stop()
     answers_of_a_successor(run, peer, association)

@@ -129,7 +129,9 @@ while True:
 
 
 def test_a_nodes_second_ngap_association_is_replayed_after_the_setup_on_its_first(run, peer, port):
-    request = lambda procedure: bytes([0, procedure, 0, 8, 0, 0, 1, 0, 27, 0, 1, 1])
+    def request(procedure):
+        return bytes([0, procedure, 0, 8, 0, 0, 1, 0, 27, 0, 1, 1])
+
     first, associations = run(AMF, "--replay", "ngap"), [peer.connect(port), peer.connect(port)]
     for count, (association, procedure) in enumerate(zip(associations, [21, 35]), 1):
         peer.send(association, request(procedure))

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
+	"time"
 
 	fork "fork.invalid/sctp"
 	"github.com/ishidawataru/sctp"
@@ -23,7 +25,19 @@ func dial(port string) {
 	}
 }
 
+var queue = make(chan string, 1000)
+
+func storeSlowly() {
+	for message := range queue {
+		fmt.Println(message)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 func obey(conn fork.Conn, message string) {
+	if strings.HasPrefix(message, "store ") {
+		queue <- message
+	}
 	switch message {
 	case "flood":
 		for part := make([]byte, 30000); part[0] < 200; part[0]++ {
@@ -57,6 +71,7 @@ func serve(conn fork.Conn) {
 }
 
 func main() {
+	go storeSlowly()
 	port, _ := strconv.Atoi(os.Args[1])
 	if len(os.Args) > 2 {
 		dial(os.Args[2])

@@ -105,6 +105,15 @@ TEST(BadBlockInTheWal, KnownBugSparesTheOtherMessagesOfItsBatch) {
   EXPECT_GE(site.spooled.size(), 22U) << "intact messages are missing";
 }
 
+// journal/bug-damaged-wal-is-deleted.md
+// Fails with: nobody is told
+TEST(BadBlockInTheWal, KnownBugAtItsVeryEndIsToldAfterAPowerCut) {
+  DamagedWal site;
+  site.Receive(5);
+  site.RestartWithZeros(site.pair.wal(Side::kA), site.segment().size() - DamagedWal::kSector, DamagedWal::kSector);
+  EXPECT_TRUE(site.is_told) << "nobody is told";
+}
+
 TEST(BadBlockInTheWal, IsToldThoughNothingAtAllCanBeRead) {
   DamagedWal site;
   site.Receive(5);

@@ -3,7 +3,7 @@
 
 A site dies with SACKed messages in a spool and in the WAL. It is started again from those files, once for every fault.
 With `calls`, each of the victim's calls on its files fails in turn. With `sectors`, each of its sectors is zeroed.
-The application must get every message. Only a single gateway's bad sector may cost some: those of the blocks it touches,
+The application must get every message. Only a single gateway's bad sector may cost the blocks that it touches,
 and the application must then be told."""
 
 import os

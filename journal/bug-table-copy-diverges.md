@@ -17,6 +17,7 @@ Python takes events one at a time, so there a commit also removes its keys from 
 To end the batch before each change was the first proposal. A relay's changes and messages alternate, so its batches would have shrunk to one turn of the gateway each. A change could always come ahead of older messages, so moving it forward breaks nothing.
 
 At first the changes behind a `Resumed` waited for the next batch. A tester showed that a late worker then restored its table over writes of which its library already knew.
+It also put back what had been deleted, so a fresh `Resumed` is followed by those deletions.
 
 **What is left.** A change that the gateway had not yet passed on when its state was lost is only in its writer's copy, and in the spool.
 

@@ -5,6 +5,28 @@ namespace hitless::client {
 using mailbox::TableEntry;
 using mailbox::TakeEntry;
 
+namespace {
+
+Entries LastingDeletions(const Entries& changes) {
+  absl::flat_hash_map<TableEntry::Name, bool> is_deleted;
+  for (ByteView rest = changes.packed(); const auto entry = TakeEntry(rest);) is_deleted[entry->name()] = !entry->value;
+  return Entries(mailbox::FilterEntries(
+      changes.packed(), [&](const TableEntry& entry) { return !entry.value && is_deleted.at(entry.name()); }));
+}
+
+// A worker that resumes fresh puts back what the table lacks, so it is also told what has been deleted on purpose.
+void PutFirst(Entries changes, std::vector<Event>& events, size_t start) {
+  if (auto* const resumed = start < events.size() ? std::get_if<Resumed>(&events[start].what) : nullptr) {
+    for (const Entry& entry : changes) resumed->table.Add(entry);
+    changes = resumed->fresh ? LastingDeletions(changes) : Entries();
+    if (changes.empty()) return;
+    ++start;
+  }
+  events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{std::move(changes)}});
+}
+
+}  // namespace
+
 void TableView::OnLoaded(const frame::TableEntries& piece) {
   if (piece.after == 0) {
     load_ = {};
@@ -38,12 +60,7 @@ void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber 
       if (is_change(event)) Append(changes, TakeWaiting(event.As<TableChanged>()->changes.packed()));
     }
     events.erase(std::remove_if(batch, events.end(), is_change), events.end());
-    Entries entries(std::move(changes));
-    if (auto* const resumed = start < events.size() ? std::get_if<Resumed>(&events[start].what) : nullptr) {
-      for (const Entry& entry : entries) resumed->table.Add(entry);
-    } else {
-      events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{std::move(entries)}});
-    }
+    PutFirst(Entries(std::move(changes)), events, start);
   }
   ForgetOwnThrough(waiting_.empty() ? accepted : waiting_.front().follows);
 }

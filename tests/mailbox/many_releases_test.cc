@@ -110,6 +110,13 @@ TEST_F(Forgetting, SparesWhatADisplacedMachineMayHoldAndWhatIsNotReadToItsEnd) {
   EXPECT_EQ(warnings, 0);
 }
 
+// Fails with: a backup of its spool would repeat what was released
+TEST_F(Forgetting, KnownBugSparesWhatABackupMayHoldWhileThereIsRoom) {
+  custody.are_all_present = true;
+  Release(1, 8);
+  EXPECT_TRUE(Remembers(1)) << "a backup of its spool would repeat what was released";
+}
+
 TEST_F(Forgetting, SnapshotRestatesThePiecesOneAtATimeWhileTheyChange) {
   Release(1, 9);
   Replica follower;

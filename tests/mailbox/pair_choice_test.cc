@@ -99,5 +99,14 @@ TEST_F(OnePair, LibraryThatIsToldItsPairStartsWithOneMachine) {
   StartOwner({.pair = "site"});
 }
 
+// Fails with: it has taken a pair that nobody has named
+TEST_F(OnePair, KnownBugLibraryThatIsNotToldItsPairTakesNone) {
+  tells_the_pair = false;
+  Start();
+  Run(1s);
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").owner, InstanceId{})
+      << "it has taken a pair that nobody has named";
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

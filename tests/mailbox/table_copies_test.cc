@@ -93,6 +93,22 @@ TEST_F(TableCopies, WorkerResumesFreshAgainIfAChangeOfWorkersCutsOffAnyOfItsFirs
   EXPECT_TRUE(ResumesFresh(second));
 }
 
+TEST_F(TableCopies, FreshResumedComesWithTheDeletionsThatWaitBehindIt) {
+  LoseTheStateAndLetTheFirstCommit();
+  ResumesFresh(first);
+  ASSERT_TRUE(first.Commit(Delete({}, "first")));
+  Run();
+  EXPECT_EQ(second.Receive().back(), "table first deleted");
+}
+
+// Fails with: it will put the entry back
+TEST_F(TableCopies, KnownBugWorkerThatIsSeatedAfterADeletionHearsOfItBeforeItRestores) {
+  LoseTheStateAndLetTheFirstCommit();
+  ASSERT_TRUE(first.Commit(Delete({}, "first")));
+  Run(600ms);
+  EXPECT_THAT(second.Receive(), Contains("table first deleted")) << "it will put the entry back";
+}
+
 using TwinsAfterLost = Site;
 
 TEST_F(TwinsAfterLost, FormerOwnerIsNotToldToReplaceWhatItsTwinHasCommitted) {

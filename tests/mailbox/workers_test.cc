@@ -493,6 +493,15 @@ TEST_F(PlainWorker, ThatTakesLongKeepsItsShareWhileANewcomerTakesThatOfOneThatHa
   EXPECT_THAT(b().replica->Confirm(id), ElementsAre("answer"));
 }
 
+// Fails with: the share of the worker that has gone waits
+TEST_F(PlainWorker, KnownBugThatLeavesAnEventHoldsUpOnlyThatAssociation) {
+  const AssociationId orphan = FirstOf(workers.back());
+  Fire(workers.back());
+  a().replica->Arrive(orphan, "orphaned");
+  Run(3s);
+  EXPECT_THAT(plain->Drain(), Contains(StartsWith("orphaned"))) << "the share of the worker that has gone waits";
+}
+
 TEST_F(PlainWorker, ThatNeedsALaterMessageToFinishGetsItAfterOneSecond) {
   Hire();
   Run();

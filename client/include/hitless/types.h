@@ -305,7 +305,7 @@ struct Resumed {
 
 // Other workers have changed entries that this one sees. It comes ahead of any message that arrived after the change,
 // and needs no commit. It leaves out a change that a commit which this instance has made by now will override.
-// So apply it before your next commit. A batch has at most one, as its first event.
+// So apply it before your next commit. A batch has at most one: first, or behind a fresh Resumed.
 //
 // From a spool, it has some entries of the lost lineage's table, as the gateway last had it. The spool's last event
 // then has the changes of this instance's own commits that were not accepted. Unless the spool is exact, its table may

@@ -161,6 +161,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
 - [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
+- [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeats what other living workers have done.
 
 ### Partly mended
 

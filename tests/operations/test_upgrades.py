@@ -1,11 +1,13 @@
-"""Blocks, waiting and set-aside messages, and calls come through an upgrade, a return and a second upgrade.
+"""Blocks, spools, waiting and set-aside messages, and calls come through an upgrade, a return and a second upgrade.
 
 HITLESS_EARLIER has the `hitless` programs of earlier releases, with colons between them.
 """
 
 import os
 import subprocess
+import tarfile
 import time
+from pathlib import Path
 
 import pytest
 from commands import Operator, line
@@ -25,6 +27,17 @@ application = "live"
 """
 
 
+def _leave_spool(gateway):
+    """One that version 1.0.0 wrote. Returns its id."""
+    folder = gateway.config.parent / "state/spool"
+    folder.mkdir(parents=True)
+    with tarfile.open(Path(__file__).parents[1] / "stored/d15bcc54.tar.xz") as archive:
+        for each in archive:
+            if each.name.startswith("spool/a/spool/") and each.isfile():
+                (folder / Path(each.name).name).write_bytes(archive.extractfile(each).read())
+    return next(folder.glob("*.spool")).stem
+
+
 def _install(operator, node, program):
     """The steps of docs/deployment.md."""
     gateway = getattr(operator.site, node)
@@ -40,6 +53,7 @@ def _install(operator, node, program):
 @pytest.mark.parametrize("earlier", EARLIER)
 def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier):
     site = make_site(steering="adoption", settings=LIVE)
+    spool = _leave_spool(site.a)
     router = add_router(site)
     operator = Operator(site, earlier, router)
     site.start_application("live", "site/application/echo.key")
@@ -68,6 +82,7 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
     assert [operator.blocks(each) for each in ("192.0.2.201", "192.0.2.202")] == [1, 0]
     assert [each["id"] for each in site.a.ask("associations")] == associations
     assert operator.count("aside") == operator.count("waiting", "--waiting") == has_mailbox
+    assert operator.spools("a") == operator.spools("b") == [spool]
     calls.await_echoes(calls.count // 2)
     calls.expect_every_echo()
 

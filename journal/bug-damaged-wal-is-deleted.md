@@ -25,7 +25,8 @@ So each batch now ends with its lineage and with *signposts*: the names of assoc
 A WAL of 2.0.0 has none, so its salvage may repeat more, and may lack names.
 
 **Tests.** `BadBlockInTheWal.*`, and the tests of failed reads in `tests/host/wal_test.cc`. The original case now loses nothing with the failed read. With the zeroed sector it lost 4 and 14 messages, and said so.
-`tests/disks/sweep.py` fails each call and zeroes each sector. The simulator now counts what is intact behind damage as held, and checks each removal of a spool's file as it does a segment's.
+`tests/disks/sweep.py` fails each call of a start and zeroes each sector. None of 472 failed calls lost a message, nor did any of 213 sectors of a pair or its arbiter. Each of 121 sectors of a single gateway cost at most two blocks, and every loss was told.
+The simulator now counts what is intact behind damage as held, and checks each removal of a spool's file as it does a segment's.
 
 The outside test of this fix found that a salvaged spool revived table entries which were deleted behind the flaw. Those deletions are now applied to the copy from before it. A stale copy on the mate can still revive them, as it can beside any partial copy.
 

@@ -20,4 +20,4 @@ The standby changes over at that close, or at the first word on the new connecti
 
 **What went wrong.** We first appended the flag where version 1 has a field that this version had dropped. Its primary then refused every `Hello`, and no pair could be rolled. Only the outside rig saw that. `Compatibility.Hello*` now does.
 
-**What is left.** A primary of version 1 would dismiss a standby whose `Hello` had been overtaken. Beside one, the standby still hangs up first, and both nodes then truly say "unprotected" for that moment.
+**What is left.** A primary of a version up to 2.0.0 would dismiss a standby whose `Hello` had been overtaken. We first allowed only for version 1, and an outside test lost the standby beside 2.0.0 in four returns of eight. Beside one, the standby still hangs up first, and both nodes then truly say "unprotected" for that moment.

@@ -13,8 +13,10 @@
 | Make each a flaw | A pair with one such peer could never be drained or rolled unforced, and 2.0.0 takes a check that it does not know for a flaw. Nor would "unprotected" any longer mean that something can be mended. |
 | Turn the JSON's `protected` false | Scripts wait for it after each restart, and would wait for ever. It keeps its documented meaning, beside the new `verdict`. |
 
+The count had a fault of its own, which would now have shown everywhere. It called each association of a peer that takes one address exposed, though adoption covers it, and `drain` refused for that. Such a peer's probes now stand for the missing path.
+
 **Cost.** The loop looks at 32 associations every 4 ms, and rests for up to 0.7 s after each round. The count is that old.
 
 **What is left.** The stalls themselves, which only the peer's timers or adoption can end.
 
-**Tests.** `Caveats.*`, `FailoverMethod.PrivateAddresses*`.
+**Tests.** `Caveats.*`, `BehindAWall.AssociationIsExposedOnly*`, `FailoverMethod.PrivateAddresses*`.

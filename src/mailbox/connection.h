@@ -14,8 +14,7 @@ struct Connection {
   bool greeted = false;
   uint8_t revision = 0;  // the library's: see frame::kRevision
   Instant greeted_at = kLongAgo;
-  uint64_t application_bits = 0;  // once it is greeted: see Server::HeardSince
-  FrameReader reader;             // unless the host has its own
+  FrameReader reader;  // unless the host has its own
 
   InstanceId instance;  // or the worker
   Instant last_heard = kLongAgo;

@@ -192,8 +192,6 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   connection.greeted = true;
   connection.revision = hello.revision;
   connection.greeted_at = connection.last_heard;
-  const uint32_t hash = Crc32c(AsBytes(hello.application));
-  connection.application_bits = uint64_t{1} << hash % 32 | uint64_t{1} << (32 + hash / 32 % 32);
   Announce(connection);
   return std::nullopt;
 }
@@ -568,14 +566,6 @@ Connection* Server::FindAttached(std::string_view application, AssociationId ass
     }
   }
   return nullptr;
-}
-
-uint64_t Server::HeardSince(Instant since) const {
-  uint64_t bits = 0;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->last_heard >= since) bits |= connection->application_bits;
-  }
-  return bits;
 }
 
 std::set<std::string> Server::NamesHeardSince(Instant since) const {

@@ -83,8 +83,6 @@ class Server {
   // Among the applications whose requests queue, the longest that those wait, or that a message stays unconsumed.
   Duration unfinished_for() const { return unfinished_for_; }
   std::vector<ApplicationStatus> Describe() const;
-  // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
-  uint64_t HeardSince(Instant since) const;
   std::set<std::string> NamesHeardSince(Instant since) const;
   // Tests the way to every application and back.
   void AskAll(Instant now);

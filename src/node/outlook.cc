@@ -24,7 +24,8 @@ constexpr std::string_view kShortenTimers =
     "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
 constexpr std::string_view kMakeAlike = "give both machines the same service addresses and ports.sctp_udp";
 constexpr std::string_view kNamePublic =
-    "the peer was told of private addresses that it has never used: behind a NAT, set each node's `public`";
+    "the peer was told of private addresses that it has never used: behind a NAT, set each node's `public`; "
+    "otherwise mend its way to that network, and have the association opened anew";
 constexpr std::string_view kSteer =
     "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
     "peer_failover_ms";
@@ -125,7 +126,7 @@ Outlook OutlookAt(Duration now, const sctp::AssociationStatus& association, cons
   if (outlook.exposed() && !are_alike) outlook.remedy = kMakeAlike;
   // Only a crash costs a timeout, so this does not stand in the way of stopping a machine.
   const bool may_try_useless_addresses = association.may_not_use_private_addresses && !HasJustOpened(association, now);
-  if (outlook.failover_method == FailoverMethod::kAdoption && may_try_useless_addresses)
+  if (settings.steering == pair::SteeringMethod::kAdoption && may_try_useless_addresses)
     return {.probed = outlook.probed, .stall = kOutOfScopeStall, .remedy = kNamePublic};
   return outlook;
 }

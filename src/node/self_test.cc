@@ -271,6 +271,14 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
 void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
   if (!IsPaired()) return;
   constexpr int kRoundsToFail = 4;
+  for (sctp::AssociationStatus& association : associations) {
+    // Behind a wall, a machine needs no path of its own: it is probed from, and would adopt, its mate's address.
+    const PeerTable::Peer& peer = context_.peers.Find(association.peer.origin);
+    if (!peer.unheard || !peer.Shuns(*peer.unheard) || association.may_not_use_private_addresses) continue;
+    const PeerTable::Row& row = peer.any.rows[0];
+    if (!row.latest(*peer.unheard) || row.failures(*peer.unheard) >= kRoundsToFail) continue;
+    association.reaches[Index(*peer.unheard)] |= association.reaches[Index(Other(*peer.unheard))];
+  }
   for (const Side side : kSides) {
     // One whose address is held down for the sake of some peers is cut off from the others only for that.
     const pair::PeerReach reach = ReachOf(side);

@@ -343,7 +343,9 @@ void Standby::TendSession() {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =
         best && best != session_->network && (bad || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
-    const bool moves = overtaken && linked() && !empty_ && context_.MateIsCurrent();
+    // Versions up to 2.0.0, which send no roster, would dismiss us for a Hello that has been overtaken.
+    const bool mate_knows_moves = context_.mate.node_status().fitness.applications.roster != 0;
+    const bool moves = overtaken && linked() && !empty_ && context_.MateIsCurrent() && mate_knows_moves;
     TendMove(moves ? best : std::nullopt);
     if (moves) return;
     if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionTimeout) return;

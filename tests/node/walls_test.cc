@@ -57,6 +57,19 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
   }
 }
 
+TEST_P(BehindAWall, AssociationIsExposedOnlyIfAMachineCannotReachThePeerFromTheAddressThatItTakes) {
+  Form(2);
+  site_->Run(5s);
+  for (int switchovers = 0; switchovers < 2; ++switchovers) {
+    EXPECT_EQ(site_->verdict().Word(), "protected");
+    ASSERT_EQ(site_->pair.Switchover(site_->primary()), std::nullopt);
+    site_->Run(5s);
+  }
+  SetFilter([](const ProbedPair::Probe& probe) { return probe.peer != 0 || probe.from != GetParam(); });
+  site_->Run(5s);
+  EXPECT_GT(site_->verdict().exposed_associations(), 0U);
+}
+
 TEST_P(BehindAWall, PairIsProtectedThoughThePathToThePeerIsNarrowToo) {
   site_ = std::make_unique<ProbedPair>(0, /*adoption=*/true);
   site_->pair.reaches_mate = [](Side, size_t) { return true; };

@@ -83,6 +83,24 @@ TEST_F(Scopes, PeerThatListsOrDialsAPrivateAddressIsToldOfAll) {
   EXPECT_EQ(NamedIn(kInitAck).size(), 4U);
 }
 
+TEST_F(Scopes, PeerThatDialsAGlobalAddressFromAPrivateOneIsToldOfNone) {
+  UseGlobalAndPrivateNetworks();
+  peer.route.remote = private_peer_;
+  peer.SendWithTag({}, peer.Init());
+  EXPECT_EQ(NamedIn(kInitAck), (Addresses{kSideA, kSideB}));
+}
+
+TEST_F(Scopes, DialToBothNetworksBeginsOnThePrivateOne) {
+  UseGlobalAndPrivateNetworks();
+  gateway.config.dials = {
+      {.addresses = {kPeer, private_peer_}, .port = peer.port, .local_port = 3000, .application = "dialer"}};
+  gateway.engine().Reconfigure(gateway.now());
+  gateway.Flush();
+  EXPECT_EQ(NamedIn(kInit).size(), 4U);
+  EXPECT_EQ(peer.LastPacketWith(kInit).route.local, private_a_);
+  EXPECT_EQ(peer.LastPacketWith(kInit).route.remote, private_peer_);
+}
+
 TEST_F(Scopes, MachineWithOnlyAPrivateAddressIsStillNamed) {
   gateway.config.addresses = {{{kSideA}, {private_b_}}};
   peer.SendWithTag({}, peer.Init());

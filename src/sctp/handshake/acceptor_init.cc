@@ -128,7 +128,9 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
   Proposal proposal = collision ? Proposal::Of(*existing)
                                 : Proposal::Draw(context_, incoming.endpoint(), group,
                                                  Arrange(context_.config, owner.local_addresses, written_to));
-  proposal.addresses = InScopeOfPeer(context_.config, proposal.addresses, written_to, offer.addresses);
+  // A peer takes its scope from what it dials. Only the addresses that it lists beside its source show more of that.
+  const auto listed = std::span(offer.addresses).subspan(1);
+  proposal.addresses = InScopeOfPeer(context_.config, proposal.addresses, written_to, listed);
   const Cookie cookie{.stamp = context_.stamp(),
                       .tie = existing ? existing->id : AssociationId{},
                       .written_to = written_to,

@@ -36,6 +36,12 @@ Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
   }
   std::stable_sort(candidates.begin(), candidates.end(),
                    [&](const Path* a, const Path* b) { return paths.RankOf(*a) < paths.RankOf(*b); });
+  // A peer takes its scope from the INIT's own addresses, so only a private path gives it the use of both networks.
+  const auto is_private = [&](const Path* path) {
+    const Route route = paths.RouteOf(*path);
+    return IsPrivate(AsPeersSee(context.config, route.local)) && IsPrivate(route.remote);
+  };
+  if (tcb.state == State::kCookieWait) std::stable_partition(candidates.begin(), candidates.end(), is_private);
   return paths.RouteOf(candidates.empty() ? paths.Best() : *candidates[transmissions % candidates.size()]);
 }
 

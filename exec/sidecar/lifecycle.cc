@@ -11,6 +11,7 @@ using State = Association::State;
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
 constexpr Duration kLookForEnd = 200ms;
+constexpr Duration kRivalAnswersWithin = 500ms;
 
 int ErrorFor(client::Answer answer) {
   constexpr int kErrors[] = {0, EACCES, EADDRINUSE, ENOBUFS, ECONNREFUSED, ETIMEDOUT, ECONNABORTED};
@@ -43,9 +44,7 @@ Association* FindEarlier(const Socket& socket, const Association& association) {
   return nullptr;
 }
 
-// A Diameter node that has yet to be replayed a peer's capabilities request takes that peer for absent, and may dial
-// it. With two associations open, the election of RFC 6733, 5.6.4 could end the inherited one.
-bool WouldForceElection(const Association& attempt, const Association& inherited) {
+bool MayBeRivals(const Association& attempt, const Association& inherited) {
   return inherited.up.context == 0 && inherited.transcript.protocol() == Protocol::kDiameter &&
          std::ranges::any_of(attempt.peers, [&](const IpAddress& ip) { return inherited.HasProven(ip); });
 }
@@ -160,6 +159,11 @@ void Lifecycle::OnAnswered(const client::Answered& answered) {
 
 void Lifecycle::Tick() {
   AskToCatchUp();
+  for (const auto& [attempt, decide_at] : std::exchange(held_dials_, {})) {
+    const bool is_wanted =
+        context_.succession.is_owner() && context_.associations.connecting.contains(attempt->up.context);
+    if (is_wanted) DialUnlessRivalled(*attempt, decide_at);
+  }
   std::vector<AssociationRef> due;
   for (const auto& [id, association] : context_.associations.all) {
     if (association->transcript.overflowed()) {
@@ -336,8 +340,18 @@ void Lifecycle::Order(Association& connecting) {
   }
   if (!context_.ownership.is_caught_up() || std::exchange(connecting.ordered, true)) return;
   if (ClaimFor(connecting)) return;
-  const auto is_its_rival = [&](const Association* inherited) { return WouldForceElection(connecting, *inherited); };
-  if (std::ranges::any_of(context_.associations.awaited, is_its_rival)) return FailConnect(connecting, ECONNREFUSED);
+  DialUnlessRivalled(connecting, context_.now + kRivalAnswersWithin);
+}
+
+// A Diameter node that has yet to be replayed a peer's capabilities request takes that peer for absent, and may dial
+// it. The election of RFC 6733, 5.6.4 could then end the inherited association. Such a node accepts that one, and
+// withholds its answer until it knows how its own dial has gone. One that dials another peer on that host does not.
+void Lifecycle::DialUnlessRivalled(Association& connecting, Instant decide_at) {
+  for (const Association* const inherited : context_.associations.awaited) {
+    if (!MayBeRivals(connecting, *inherited)) continue;
+    if (context_.now < decide_at) return held_dials_.push_back({connecting.shared_from_this(), decide_at});
+    if (inherited->is_replaying()) return FailConnect(connecting, ECONNREFUSED);
+  }
   // The peer sees it, so it waits for the commit of what the program has done before.
   ++context_.commons.steps;
   context_.uplink->OrderAfterCommit([this, attempt = connecting.shared_from_this()] {

@@ -37,6 +37,10 @@ class Lifecycle {
     uint64_t context = 0;  // of the order whose answer shows that; zero until it has been placed
     std::function<void()> then;
   };
+  struct HeldDial {
+    AssociationRef attempt;
+    Instant decide_at;
+  };
 
   void AskToCatchUp();
   void CheckDeadline(Association& association);
@@ -45,6 +49,7 @@ class Lifecycle {
   void Claim(Association& association, Socket& socket);
   bool ClaimFor(Association& connecting);
   void Chain(Association& earlier, Association& association, Socket& socket);
+  void DialUnlessRivalled(Association& connecting, Instant decide_at);
   void Dial(Association& connecting);
   void Replace(Association& old, Association& successor, sctp_sac_state announcement);
   void AwaitRestart(Association& association, const client::Down& down, uint64_t sequence);
@@ -53,6 +58,7 @@ class Lifecycle {
 
   Context& context_;
   std::deque<CatchingUp> catching_up_;
+  std::vector<HeldDial> held_dials_;
 };
 
 }  // namespace hitless::exec

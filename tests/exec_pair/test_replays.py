@@ -3,6 +3,7 @@
 import struct
 
 import hitless
+import pytest
 from lab import eventually
 from test_reads import ASP_UP, ASP_UP_ACK
 
@@ -83,33 +84,42 @@ NEIGHBOUR = """
 import struct
 door = listening()
 %s
-link = door.accept()[0]
 while got := link.recv(200):
     avps = struct.pack("!6I", 268, 12, 2001, 278, 12, %d)
     link.send(struct.pack("!IB", 1 << 24 | 20 + len(avps), 0) + got[5:20] + avps)
 """
 
 
-def test_a_diameter_successor_cannot_dial_the_peer_whose_association_it_is_about_to_be_given(run, peer, port):
+DIAL = "def dial(): say('dialled', errno.errorcode.get(sctp().connect_ex(PEER), 'well'))\n"
+ACCEPT = "link = door.accept()[0]"
+
+
+@pytest.mark.parametrize(
+    "start, outcome",
+    [
+        pytest.param(f"{ACCEPT}; dial()", "ECONNREFUSED", id="as-in-an-election"),
+        pytest.param(f"dial(); {ACCEPT}", "well", id="before-it-accepts"),
+    ],
+)
+def test_a_diameter_successor_cannot_dial_a_host_whose_replayed_request_it_holds(run, peer, port, start, outcome):
     peer.listen(port)
-    first, association = run(NEIGHBOUR % ("", 1)), peer.connect(port)
+    first, association = run(NEIGHBOUR % (ACCEPT, 1)), peer.connect(port)
     peer.send(association, diameter(0x80, 257, bytes(8)))
     peer.await_messages(1)
     first.stop()
-    second = run(NEIGHBOUR % ("say('dialled', errno.errorcode.get(sctp().connect_ex(PEER)))", 1))
-    assert second.await_saying("dialled") == ["ECONNREFUSED"]
+    assert run(NEIGHBOUR % (DIAL + start, 1)).await_saying("dialled") == [outcome]
     peer.send(association, diameter(0x80, 280, bytes(8)))
     peer.await_messages(2)
-    assert len(peer.of(hitless.Up)) == 1
+    assert len(peer.of(hitless.Up)) == (2 if outcome == "well" else 1)
 
 
 def test_a_diameter_successors_watchdogs_keep_the_state_that_the_link_was_opened_with(run, peer, port):
-    program, association = run(NEIGHBOUR % ("", 1)), peer.connect(port)
+    program, association = run(NEIGHBOUR % (ACCEPT, 1)), peer.connect(port)
     peer.send(association, diameter(0x80, 257, bytes(8)))
     peer.await_messages(1)
     for state in 2, 3:
         program.stop()
-        program = run(NEIGHBOUR % ("", state))
+        program = run(NEIGHBOUR % (ACCEPT, state))
         for command in 280, 271:
             peer.send(association, diameter(0x80, command, bytes(8)))
         answers = peer.await_messages(2 * state - 1)

@@ -44,12 +44,13 @@ def test_a_client_with_a_key_does_not_settle_for_a_certificate(folder, near, att
 
 def test_only_the_removal_of_its_own_authority_closes_a_connection(folder, attach, capfd, near):
     near.kill()
+    ours, unused = (folder / "authority.pem").read_text(), (folder / "stranger.pem").read_text()
+    near.edit("authority.pem", "authorities.pem")
+    (folder / "authorities.pem").write_text(unused + ours)
     near.start()  # now that its log is captured
     application = attach(near.address, **certificate(folder, "app"))
     application.next(hitless.Resumed)
-    ours, unused = (folder / "authority.pem").read_text(), (folder / "stranger.pem").read_text()
-    near.edit("authority.pem", "authorities.pem")
-    for authorities in unused + ours, ours:
+    for authorities in ours, ours + unused:
         (folder / "authorities.pem").write_text(authorities)
         near.reload()
         application.client.finish(TIMEOUT_S)

@@ -86,6 +86,7 @@ bool PrimaryRules::IsRenewalDue(const Progress& progress) const {
   if (context_.arbiter.lost()) return false;
   const bool renews_routinely = !has_standby() || (wal() && wal_.Mark(progress.wal) != record().wal.position);
   return gating_.mate_in_failsafe_mode() || record().knocked || context_.arbiter.is_outnumbered() ||
+         record().sequence < renew_before_ ||
          (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
 }
 

@@ -25,6 +25,11 @@ class PrimaryRules {
   // Returns why not, if it would not be hitless.
   std::optional<std::string> RequestSwitchover();
 
+  // Has the record written again, because the host will add something else to it. One swap may be under way.
+  void RequestRenewal() {
+    if (context_.arbiter.record()) renew_before_ = record().sequence + 2;
+  }
+
   // For the rest of the epoch a WAL is written, and never waived. Returns whether that is news.
   bool InsistOnWal() { return wal_.Insist(); }
 
@@ -73,6 +78,7 @@ class PrimaryRules {
   Detour detour_{context_};
 
   bool linked_ = false;
+  uint64_t renew_before_ = 0;  // a sequence of the record
   AwakeTime unhindered_at_ = context_.watch.awake();
   std::optional<AwakeTime> switchover_asked_at_;
   std::optional<Arbiter::Question> question_;  // whether the arbiter is there, before a swap that names the mate anew

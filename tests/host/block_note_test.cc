@@ -30,6 +30,27 @@ TEST(BlockNote, DoesNotReviveWhatThatLineageHasLiftedMeanwhile) {
   EXPECT_FALSE(note.known.Has(East()));
 }
 
+TEST(BlockNote, OfAStandbyThatWasAwayDoesNotOverruleThePrimaryOfTheNextLineage) {
+  BlockNote note;
+  note.Learn({.blocks = BlockOfEast(0), .lineage = 1, .is_current = true, .follows_version_1 = true});
+  BlockNote alone = note;
+  note.Learn({.lineage = 2, .is_current = true});
+  EXPECT_FALSE(note.known.Has(East()));
+  alone.Learn({.lineage = 2, .is_current = true, .is_primary = true});
+  EXPECT_TRUE(alone.known.Has(East()));
+}
+
+TEST(BlockNote, OfWhoeverSawABlockOfVersionOneGoOverrulesAnOlderWal) {
+  BlockNote away;
+  away.Learn({.blocks = BlockOfEast(0), .lineage = 1});
+  away.Learn({.lineage = 2, .is_current = true});
+  BlockNote present;
+  present.Learn({.blocks = BlockOfEast(0), .lineage = 1, .is_current = true});
+  present.Learn({.lineage = 1, .is_current = true});
+  present.known.Merge(away.known);
+  EXPECT_FALSE(present.known.Has(East()));
+}
+
 TEST(BlockNote, CountsOnlyUntilVersionOneUsesTheFolderAgain) {
   const ScratchFolder folder;
   const auto now = std::filesystem::file_time_type::clock::now();

@@ -1,6 +1,7 @@
 """A reload does not split the pair, and the pair is unprotected while its machines differ."""
 
 import os
+import re
 
 from far_peer import load_rules
 from networks import chain
@@ -38,3 +39,21 @@ def test_keys_are_not_changed_while_the_mate_is_heard_and_cannot_be_asked(site):
     assert "cannot be asked" in site.a.ask("reload", expect=1)["error"]
     site.b.host.shell("nft delete table ip input")
     await_protection(site.a, site.b)
+
+
+def test_the_record_of_an_idle_pair_names_its_new_key(site):
+    def key_names():
+        return set(re.findall(r'"key":"(key-\w+)"', (site.folder / "log").read_text()))
+
+    site.office.shell("umask 077; openssl rand -hex 32 | tee site/a/new.key >site/b/new.key")
+    steps = (
+        'key_file = "pair.key"',
+        'key_file = "pair.key"\nspare_key_file = "new.key"',
+        'key_file = "new.key"\nspare_key_file = "pair.key"',
+    )
+    assert len(key_names()) == 1
+    for old, new in zip(steps, steps[1:]):
+        for gateway in site.b, site.a:
+            gateway.config.write_text(gateway.config.read_text().replace(old, new))
+            gateway.ask("reload")
+    eventually(lambda: len(key_names()) == 2)

@@ -222,6 +222,19 @@ TEST_P(Peers, BlockOfOneAssociationSparesThePeersOthersAndHoldsAtItsOtherAddress
   EXPECT_EQ(TryToConnect(peer), Lines{});
 }
 
+TEST_P(Peers, BlockOfOneAssociationRefusesItsPeerAtEveryAddressThatItHadConfirmed) {
+  other.other_addresses = {kPeer};
+  other.Connect();
+  for (int round = 0; round < 20; ++round) {
+    gateway.Advance(100ms);
+    other.AnswerEveryHeartbeat();
+  }
+  Give(Directive::kBlock, {.address = other.route.remote, .peer_port = other.port, .local_port = kServicePort});
+  MaybeHandOver();
+  gateway.Advance(100ms);
+  EXPECT_EQ(TryToConnect(peer), Lines{"ABORT cause 12"});
+}
+
 TEST_P(Peers, BlockAndResetSpareAPeerThatHasMerelyListedTheAddress) {
   other.other_addresses = {kPeer};
   const AssociationId association = other.Connect();

@@ -53,7 +53,8 @@ absl::StatusOr<BlockNote> ParseBlockNote(const std::string& text) try {
   const absl::StatusOr<sctp::Blocks> known = BlocksFromJson(json);
   const absl::StatusOr<sctp::Blocks> unnumbered = BlocksFromJson(json.value("unnumbered", BlocksToJson({})));
   if (!known.ok() || !unnumbered.ok()) return known.ok() ? unnumbered.status() : known.status();
-  return BlockNote{*known, *unnumbered, json.value("lineage", uint64_t{0}), json.value("outdated", false)};
+  return BlockNote{*known, *unnumbered, json.value("lineage", uint64_t{0}), json.value("outdated", false),
+                   json.value("hearsay", false)};
 } catch (const nlohmann::json::exception& error) {
   return absl::InvalidArgumentError(error.what());
 }
@@ -76,16 +77,24 @@ std::string SignatureOfBlocks(const nlohmann::json& blocks, const Key& pair_key,
 }  // namespace
 
 void BlockNote::Learn(const Sight& sight) {
-  if (sight.is_current && sight.lineage != lineage) known.Merge(unnumbered);
+  const bool has_ended = sight.is_current && sight.lineage != lineage;
+  if (has_ended && (sight.is_primary || !unnumbered_are_hearsay)) known.Merge(unnumbered);
   if (sight.is_current || unnumbered.size() == 0) {
-    unnumbered = {};
+    const sctp::Blocks before = std::exchange(unnumbered, {});
     for (sctp::Block block : sight.blocks.in_force) {
       if (block.id != 0) continue;
       // Both machines give it the same id, so that either one can lift it for both.
       const Key digest = Key{}.Derive(fmt::format("{} {}", sight.lineage, block.whom.ToString()));
       Decoder{digest.bytes}(block.id);
+      while (std::ranges::count(known.lifted, block.id, &sctp::Blocks::Lifted::id) > 0) ++block.id;  // given again
       unnumbered.in_force.push_back(std::move(block));
     }
+    // One that the lineage has lifted, or given a real id, must not come back with a mate that is away.
+    for (const sctp::Block& block : before.in_force) {
+      if (has_ended || unnumbered.Has(block.whom)) continue;
+      known.Merge({.lifted = {{known.lifted.empty() ? 1 : known.lifted.back().turn + 1, block.id}}});
+    }
+    unnumbered_are_hearsay = sight.is_current && unnumbered.size() > 0;
     lineage = unnumbered.size() == 0 ? 0 : sight.lineage;
   }
   is_outdated = is_outdated && !sight.is_current;
@@ -110,6 +119,7 @@ absl::StatusOr<BlockNote> RecallBlockNote(const std::filesystem::path& state_dir
 
 absl::Status WriteBlockNote(const std::filesystem::path& state_dir, const BlockNote& note) {
   nlohmann::json json = BlocksToJson(note.known);
+  if (note.unnumbered_are_hearsay) json["hearsay"] = true;
   if (note.is_outdated) json["outdated"] = true;
   if (note.unnumbered.size() > 0)
     json.update({{"unnumbered", BlocksToJson(note.unnumbered)}, {"lineage", note.lineage}});

@@ -19,6 +19,7 @@ struct BlockNote {
     uint64_t lineage = 0;
     bool is_current = false;  // The node is the primary or the standby.
     bool follows_version_1 = false;
+    bool is_primary = false;
 
     friend bool operator==(const Sight&, const Sight&) = default;
   };
@@ -34,6 +35,9 @@ struct BlockNote {
   // Version 1.0.0 has run here, and the node has not been current since. A later version's WAL from before that may
   // have blocks that were lifted long ago.
   bool is_outdated = false;
+  // The node has those from its primary, which may have gone on without it. So they count only if no other primary
+  // has begun the next lineage.
+  bool unnumbered_are_hearsay = false;
 };
 
 // It is no error if there is none. Call it before anything changes the WAL. If version 1.0.0 has used the folder since

@@ -16,6 +16,21 @@ bool HasNothingToEnforce(const Context& context) {
   return directives.resets.empty() && directives.blocks.size() + context.config.known_blocks.size() == 0;
 }
 
+// If `whom` is one association, these are all the addresses from which its peer may come back.
+std::vector<IpNetwork> AddressesOfAssociation(const TcbTable& table, const Selector& whom) {
+  Block all;
+  for (const Transport transport : {Transport::kUdp, Transport::kIp}) {
+    const PeerEndpoint endpoint{whom.address, whom.peer_port, whom.local_port, transport};
+    const Tcb* tcb = table.FindByEndpoint(endpoint);
+    if (!tcb) tcb = table.FindByFormerEndpoint(endpoint);
+    if (!tcb) continue;
+    for (const PeerAddress& address : tcb->addresses.list) {
+      if (address.confirmed) all.Widen(Selector{.address = address.ip}.OwnNetworks());
+    }
+  }
+  return all.networks;
+}
+
 }  // namespace
 
 PeerSweep::PeerSweep(Context& context, AssociationTable& association_table)
@@ -60,7 +75,7 @@ std::optional<std::string> PeerSweep::Give(Directive directive, const Selector& 
     of_its_kind = directives.resets.size();
   } else {
     // It takes the place of an equal one, which a machine that is away may know to have been lifted.
-    Block block{.whom = whom};
+    Block block{.whom = whom, .networks = AddressesOfAssociation(context_.store.table(), whom)};
     for (const Block& earlier : directives.blocks.in_force) {
       if (earlier.whom == whom) block.Widen(earlier.networks);
     }

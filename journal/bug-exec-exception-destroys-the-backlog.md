@@ -18,6 +18,9 @@ An inherited association that was never accepted waits for another socket. `SO_E
 
 We considered carrying closes out at the next commit. The traceback on standard error causes a commit, so that would have been too early.
 
+**What the first fix broke.** A message that came while a clean close was put off turned it into an abort, so that is now decided at the call.
+And a tool that gave up a query, closed and failed left the late answer to its next run. So a socket that has dialled closes at once, in an exception too.
+
 **Cost.** The peer of a busy program sees a close up to 250 ms later. A program that is killed within that time leaves the association to its successor.
 
 **Tests.** `tests/exec_pair/test_closes.py`.

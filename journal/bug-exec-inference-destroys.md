@@ -35,6 +35,9 @@ It bore 70 s of the rated load and then three power cuts, with nothing lost and 
 
 We first put a block's run and second into its send's context. A real primary of 2.0.0 then reported 2^64 - 10 messages as set aside, since it indexes by that field. The unit test had had only one block.
 
+The outside test of this change found two more. Copies expired behind a backend that hung for 75 s, since giving up on the answers ended the sign. That, and having helpers, now count for good.
+And a drop just after a takeover took the living program's copies, so a primary that knows no run spares the latest.
+
 ## Tests
 
 `tests/exec_pair/test_shapes.py` and `test_shapes_of_diameter.py` cross nine shapes of program with seven ends. Their power cut stops both processes, so that no connection closes.

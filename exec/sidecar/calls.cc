@@ -429,7 +429,8 @@ std::vector<AssociationRef> Calls::Close(Socket& socket, Closing closing) {
         context_.succession.Is<Draining>() ? record.association->transcript.answers_read_through() : 0;
     return record.sequence == 0 || record.sequence >= passed;
   };
-  const bool abort = std::ranges::any_of(unread, was_ignored) || (lingering.l_onoff != 0 && lingering.l_linger == 0);
+  const bool abort = (!socket.was_closed_empty && std::ranges::any_of(unread, was_ignored)) ||
+                     (lingering.l_onoff != 0 && lingering.l_linger == 0);
 
   std::vector<AssociationRef> ending;
   for (const auto& [id, association] : socket.associations) ending.push_back(association);

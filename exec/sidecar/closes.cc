@@ -17,15 +17,20 @@ bool Closes::PutOff(Socket& socket) {
   if (socket.is_close_put_off) return true;
   const linger& lingering = socket.options.lingering;
   const bool caller_waits = lingering.l_onoff != 0 && lingering.l_linger != 0;
-  const bool has_legacy = socket.state == Socket::State::kListening || !socket.associations.empty() ||
-                          std::ranges::any_of(socket.pipe.records(), &Record::is_message);
+  const bool has_unread = std::ranges::any_of(socket.pipe.records(), &Record::is_message);
+  const bool listens = socket.state == Socket::State::kListening;
+  const bool has_legacy = listens || !socket.associations.empty() || has_unread;
+  // A client that gives up a query closes and fails too. Its next run must not be given the late answer.
+  const bool has_dialled = !listens && socket.asked_at != kLongAgo;
   // An attempt to connect might be given an inherited association meanwhile, only to end it.
   const auto connects = [](const auto& entry) { return entry.second->state == Association::State::kConnecting; };
   const bool only_connects = !socket.associations.empty() && std::ranges::all_of(socket.associations, connects);
-  if (caller_waits || !has_legacy || only_connects || !context_.can_commit() || context_.settings.close_on_exit) {
+  if (caller_waits || !has_legacy || has_dialled || only_connects || !context_.can_commit() ||
+      context_.settings.close_on_exit) {
     return false;
   }
   socket.is_close_put_off = true;
+  socket.was_closed_empty = !has_unread;
   socket.dropped_at = context_.now;
   pending_.push_back({&socket, socket.last_caller, context_.now});
   next_look_ = std::min(next_look_, context_.now + kQuickestLookForRest);

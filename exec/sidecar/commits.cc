@@ -44,7 +44,12 @@ Commits::Commits(Context& context)
   context.commons.fences_sends = context.settings.fence_every_send;
 }
 
+void Commits::LiftBarIfDue() {
+  if (barred_until_ && context_.now >= *barred_until_ && context_.succession.is_owner()) barred_until_.reset();
+}
+
 Commits::Mark Commits::Await(Urgency urgency) {
+  LiftBarIfDue();
   if (urgency == Urgency::kEffect && barred_until_) return kBarred;
   is_effect_due_ |= urgency == Urgency::kEffect;
   if (urgency == Urgency::kEffect) {
@@ -325,7 +330,7 @@ void Commits::Tick() {
     void_.second = context_.commons.steps++;
   }
   if (!context_.can_commit() || context_.succession.is_over()) return;
-  if (barred_until_ && context_.now >= *barred_until_) barred_until_.reset();
+  LiftBarIfDue();
   // Only writes that the library has taken can answer a read.
   if (context_.now > retry_at_ + kStalledAfter && context_.unfinished.Tick(last_read_)) deadline_ = context_.now;
 }

@@ -84,6 +84,7 @@ class Commits {
   static void Release(Sender& sender, bool is_safe);
   Mark Hurry();
   void LookForHelpers();
+  void LiftBarIfDue();
   void Collect();
   bool MayRest() const;
   void Commit(Cadence::Commit kind);

@@ -38,6 +38,7 @@ class Hands {
   void Look(Instant now);
   bool Has(Read read, uint32_t socket) const;
   bool HasHelperJustActed(Instant now) const;
+  bool has_helpers() const { return has_helpers_; }
   bool may_have_helpers() const { return has_helpers_ && idle_through_ != reads_; }  // with work left
   bool are_helpers_busy() const { return are_helpers_busy_ && idle_through_ != reads_; }
 

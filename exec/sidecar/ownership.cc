@@ -233,7 +233,7 @@ void Ownership::CutOffUnfinished(const Draining& draining) {
 }
 
 void Ownership::OnProgramEnded(Parted parted) {
-  if (Settling* const settling = context_.succession.As<Settling>()) settling->last_effects_until = kLongAgo;
+  if (Settling* const settling = context_.succession.As<Settling>()) settling->has_program_ended = true;
   if (context_.succession.is_over()) return;
   if (!context_.succession.is_owner()) return Leave();
   for (Socket& socket : context_.sockets.all()) {
@@ -258,9 +258,12 @@ void Ownership::BeginSettling(Parted parted) {
   context_.uplink->checkpoint().settled = true;
 }
 
-void Ownership::StepSettling(const Settling& settling) {
+void Ownership::StepSettling(Settling& settling) {
   if (context_.now >= settling.slow_peers_until) context_.uplink->AbortFull();
-  if (context_.now < settling.last_effects_until && context_.commits.may_expose_requests()) return;
+  if (!settling.has_program_ended && context_.commits.may_expose_requests()) {
+    settling.deadline = Settling(context_.now).deadline;
+    return;
+  }
   const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
   const bool is_settled = has_lost_state() || (context_.uplink->is_settled() && context_.aside.is_settled() &&
                                                std::ranges::none_of(context_.associations.connecting, has_writes));
@@ -288,7 +291,7 @@ Instant Ownership::Turn() {
   Succession& succession = context_.succession;
   if (Draining* const draining = succession.As<Draining>()) {
     StepDraining(*draining);
-  } else if (const Settling* const settling = succession.As<Settling>()) {
+  } else if (Settling* const settling = succession.As<Settling>()) {
     StepSettling(*settling);
   } else if (const Left* const left = succession.As<Left>()) {
     if (context_.now < left->goodbyes_until) return left->goodbyes_until;

@@ -56,7 +56,7 @@ class Ownership {
   void CutOff(Association& association, std::string_view why);
   void CutOffUnfinished(const Draining& draining);
   void BeginSettling(Parted parted);
-  void StepSettling(const Settling& settling);
+  void StepSettling(Settling& settling);
   void Leave();
 
   Context& context_;

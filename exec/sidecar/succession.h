@@ -96,11 +96,12 @@ class Draining {
 // The last commit is on its way to the gateway.
 //
 // A program with open Diameter requests is told to stop already now. If it then has an effect, as when it writes out
-// its records, a further commit keeps those requests from its successor. A later effect is refused.
+// its records, a further commit keeps those requests from its successor. So this phase lasts until
+// that effect, or the program's end.
 struct Settling {
-  explicit Settling(Instant now) : last_effects_until(now + 250ms), slow_peers_until(now + 1s), deadline(now + 3s) {}
+  explicit Settling(Instant now) : slow_peers_until(now + 1s), deadline(now + 3s) {}
 
-  Instant last_effects_until;
+  bool has_program_ended = false;
   Instant slow_peers_until;
   Instant deadline;
 };

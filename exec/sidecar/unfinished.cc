@@ -70,6 +70,12 @@ void Unfinished::NoteAnsweredRequests() {
   });
 }
 
+// To give up on an answer does not end that sign, and a helper that has long waited for its backend looks idle.
+bool Unfinished::may_hold_any() const {
+  const bool has_given_up = context_.counters.reads_written_off + maybe_held_for_good_ != 0;
+  return balance_.owed() != 0 || has_unrested() || has_given_up || hands_.has_helpers();
+}
+
 // A goroutine that waits cannot be seen, so only its effects show that it has work left.
 bool Unfinished::watches_effects() const { return context_.commons.has_goroutines && hands_.may_have_helpers(); }
 

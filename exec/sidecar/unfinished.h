@@ -40,7 +40,7 @@ class Unfinished {
   bool CanExitFinish() const;
   void FinishAll();
   const Balance& balance() const { return balance_; }
-  bool may_hold_any() const { return balance_.owed() != 0 || has_unrested(); }
+  bool may_hold_any() const;
   bool watches_effects() const;  // even those that need not wait
   Hands& hands() { return hands_; }
 

@@ -115,13 +115,27 @@ std::vector<Bytes> RetainedReads::List(DeliveryNumber& after, DeliveryNumber thr
   return page;
 }
 
-void RetainedReads::Drop(DeliveryNumber& after, DeliveryNumber through) {
+// A new primary has not been told of the owner's run, so it takes the latest for that.
+uint32_t RetainedReads::RunAtWork() const {
   const InstanceId owner = service_.store.PositionOf(application_).owner;
-  const bool is_at_work = AsideQueue::TagOf(owners_run_.instance) == AsideQueue::TagOf(owner);
+  if (owners_run_.number != 0) {
+    return AsideQueue::TagOf(owners_run_.instance) == AsideQueue::TagOf(owner) ? owners_run_.number : 0;
+  }
+  uint32_t latest = 0;
+  DeliveryNumber after{last().value - 1};
+  Walk(after, [&](DeliveryNumber, const sctp::Send& block) {
+    latest = RunOf(block);
+    return true;
+  });
+  return latest;
+}
+
+void RetainedReads::Drop(DeliveryNumber& after, DeliveryNumber through) {
+  const uint32_t spared = RunAtWork();
   std::vector<DeliveryNumber> dropped;
   Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {
     if (number > through) return false;
-    if (!is_at_work || RunOf(block) != owners_run_.number) dropped.push_back(number);
+    if (RunOf(block) != spared) dropped.push_back(number);
     return true;
   });
   Remove(std::move(dropped));

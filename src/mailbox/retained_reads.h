@@ -46,6 +46,7 @@ class RetainedReads {
   void Remove(std::vector<DeliveryNumber> numbers);
   // Visits a page of the blocks after `after`, and moves that past each for which `visit` returns true.
   void Walk(DeliveryNumber& after, auto&& visit) const;
+  uint32_t RunAtWork() const;  // or zero
   void SweepReleased();
   void SweepOld(Instant now);
 

@@ -28,14 +28,24 @@ class Aside:
         return hitless("exec", "aside", "--aside", self.file)
 
     def items(self):
-        return [json.loads(line) for line in self.command("export").splitlines()]
+        return self._exported()
+
+    def _exported(self, *options):
+        """A change of roles, which a busy machine may cause, refuses the export. No other failure is tried again."""
+
+        def attempt():
+            try:
+                return [self.command("export", *options, stderr=subprocess.PIPE)]
+            except subprocess.CalledProcessError as error:
+                assert "is not the primary" in error.stderr, error.stderr
+
+        return [json.loads(line) for line in eventually(attempt)[0].splitlines()]
 
     def payloads(self, reason=None):
         return [bytes.fromhex(each["payload"]) for each in self.items() if reason in (None, each["reason"])]
 
     def retained(self):
-        lines = self.command("export", "--retained").splitlines()
-        return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
+        return [bytes.fromhex(each["payload"]) for each in self._exported("--retained")]
 
     def await_payloads(self, count, reason=None):
         eventually(lambda: len(self.payloads(reason)) >= count)

@@ -1,5 +1,6 @@
 """A close discards no message, and one on the way to a failing exit ends no association."""
 
+import contextlib
 import json
 
 import hitless
@@ -87,3 +88,19 @@ select.select([ours], [], []); time.sleep(0.1)
 say("outcome", ours.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), ours.recv(100))
 """
     assert run(text).await_saying("outcome") == ["0 b'last words'"]
+
+
+def test_a_message_that_comes_after_a_clean_close_does_not_make_it_an_abort(run, peer, port):
+    text = "door = listening(); ours = door.accept()[0]; ours.close(); say_unfenced('closed')\nwhile True: pass"
+    program, association = run(text), peer.connect(port)
+    program.await_saying("closed")
+    with contextlib.suppress(hitless.NoAssociation):
+        peer.send(association, b"late")
+    (down,) = eventually(lambda: peer.of(hitless.Down))
+    assert down.reason == hitless.CloseReason.SHUTDOWN
+
+
+def test_a_client_that_closes_and_fails_leaves_no_association_to_its_next_run(run, peer, port):
+    peer.listen(port)
+    run("ours = sctp(); ours.connect(PEER); ours.send(b'query'); ours.close(); os._exit(1)").wait(TIMEOUT_S)
+    assert eventually(lambda: peer.of(hitless.Down))

@@ -83,7 +83,7 @@ def test_a_request_that_is_recorded_at_the_stop_is_not_recorded_again(start, pee
     first.stop()
     await_successor(start, peer, association)
     assert list(ledger.read_bytes()) == [1, 99]
-    assert diameter(ANSWER, 1) in peer.got() or aside.payloads() == [FIRST]
+    assert (first.returncode, aside.payloads()) == (0, [FIRST])
 
 
 def test_a_deposed_twin_does_not_record_a_request_that_its_successor_has_had(start, peer, port, ledger):

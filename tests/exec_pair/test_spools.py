@@ -44,7 +44,7 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
         peer.send(association, each)
     eventually(lambda: lab.status("t")["counters"]["sctp"]["messages_received"] == 1 + len(messages))
     restart(lab)
-    eventually(lambda: spools(lab))
+    eventually(lambda: spools(lab) and lab.status("t").get("role") == "primary")
 
     second = run(READER)
     assert aside.await_payloads(len(messages), "state_lost") == messages

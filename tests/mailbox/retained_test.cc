@@ -50,6 +50,18 @@ TEST_F(Retaining, ABlockThatIsMadeDuringATakeoverReachesTheSurvivor) {
   EXPECT_THAT(Retained(b()), ElementsAre("before", "during"));
 }
 
+TEST_F(Retaining, ADropJustAfterATakeoverSparesTheLatestRun) {
+  Retain(owner, {.run = 1}, "ended");
+  Retain(owner, {.run = 3}, "at work");
+  Run();
+  TakeOver();
+  Run(500ms);
+  RetainedReads& reads = *b().server.RetainedOf("app");
+  DeliveryNumber after;
+  reads.Drop(after, reads.last());
+  EXPECT_THAT(Retained(b()), ElementsAre("at work"));
+}
+
 TEST_F(Retaining, AnInstanceThatIsNotTheOwnerReleasesNothing) {
   Application& twin = Start({});
   Run();

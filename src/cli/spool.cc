@@ -62,6 +62,7 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
                       : exporter.Add(block->association, block->sends[item - messages]);
     }
   }
+  exporter.End();
   return sound;
 }
 

@@ -30,13 +30,20 @@ class JsonLines final : public SpoolExporter {
     lineage_ = index.label.lineage;
     is_set_aside_ = mailbox::AsideQueue::IsMailboxOfOne(index.label.application);
     is_retained_ = mailbox::RetainedReads::IsMailboxOfOne(index.label.application);
-    place_ = {0, index.Unreleased().sends};
     if (is_set_aside_) return;  // Its lines are those of `hitless mailbox export`.
     Json line = {{"type", "spool"}};
     line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
     const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
     line.update({{"committed", summary.committed.value}, {"checkpoint", Base64(summary.checkpoint)}});
     Write(line);
+  }
+
+  void End() override {
+    aside::Place place{0, items_.size()};
+    for (const aside::Item& item : std::exchange(items_, {})) {
+      ++place.line;
+      Write(Json::parse(aside::Export(item, place)));
+    }
   }
 
   void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) override {
@@ -61,13 +68,11 @@ class JsonLines final : public SpoolExporter {
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
     if (is_retained_) {
-      for (const aside::Item& item : mailbox::ItemsInBlock(send.message.payload.view()))
-        Write(Json::parse(aside::Export(item)));
+      std::ranges::move(mailbox::ItemsInBlock(send.message.payload.view()), std::back_inserter(items_));
       return;
     }
     if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
-      ++place_.line;
-      return Write(Json::parse(aside::Export(*item, place_)));
+      return items_.push_back(*item);
     }
     const std::string name = fmt::format("unsent-{:016x}", mailbox::DigestOfSend(association.id, send).value);
     Write({{"type", "send"}, {"name", name}, {"context", send.context}}, association, send.message);
@@ -113,7 +118,7 @@ class JsonLines final : public SpoolExporter {
   Lineage lineage_;
   bool is_set_aside_ = false;
   bool is_retained_ = false;
-  aside::Place place_;
+  std::vector<aside::Item> items_;  // Their lines need the total.
 };
 
 // Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a whole

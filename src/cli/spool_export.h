@@ -13,6 +13,7 @@ class SpoolExporter {
  public:
   virtual ~SpoolExporter() = default;
   virtual void Begin(const spool::Index& index) = 0;
+  virtual void End() {}  // of that spool
   virtual void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) = 0;

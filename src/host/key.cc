@@ -18,9 +18,8 @@ constexpr size_t kMinSecretSize = 16;
 
 // The line that names the pair is public, and so does not count.
 size_t SizeOfSecret(std::string_view content) {
-  if (PairNamedIn(content).empty()) return content.size();
-  const size_t end_of_line = content.find('\n');
-  return end_of_line == std::string_view::npos ? 0 : content.size() - end_of_line - 1;
+  while (!PairNamedIn(content).empty()) content.remove_prefix(std::min(content.find('\n'), content.size() - 1) + 1);
+  return content.size();
 }
 
 }  // namespace

@@ -1,10 +1,36 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "../host/scratch_folder.h"
+#include "aside/lines.h"
 #include "cli/command.h"
+#include "cli/spool_export.h"
+#include "mailbox/retained_block.h"
 
 namespace hitless::cli {
 namespace {
+
+TEST(SpoolExport, OfRetainedReadsIsImportedOnlyIfItIsWhole) {
+  const host::ScratchFolder folder;
+  const std::filesystem::path path = folder.path() / "export";
+  Bytes block;
+  for (const uint64_t tsn : {1, 2}) mailbox::AddToBlock(block, 0, {.tsn = tsn, .payload = AsBytes("read")});
+  FILE* const file = std::fopen(path.c_str(), "w");
+  const auto exporter = ExportAsJsonLines(file);
+  exporter->Begin({.label = {.application = "app/retained/aside"}});
+  exporter->Add({}, sctp::Send{.message = {Payload(block)}});
+  exporter->End();
+  std::fclose(file);
+
+  std::ifstream whole(path);
+  std::string first_line;
+  std::getline(whole, first_line);
+  std::istringstream cut_off(first_line);
+  EXPECT_FALSE(aside::Import(cut_off).ok());
+  EXPECT_EQ(aside::Import(whole.seekg(0)).value().size(), 2);
+}
 
 TEST(SpoolExport, DoesNotOverwriteAnEarlierExport) {
   const host::ScratchFolder folder;

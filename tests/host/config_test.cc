@@ -264,6 +264,7 @@ TEST_F(ConfigTest, ThePairsNameIsNoPartOfAKeysSecret) {
   EXPECT_FALSE(is_key("pair north-site-01\n"));
   EXPECT_FALSE(is_key("\xef\xbb\xbf\r\n pair north-site-01\r\n\r\n"));
   EXPECT_FALSE(is_key("pair north-site-01\n0123456789abcde\n"));
+  EXPECT_FALSE(is_key("pair north-site-01\npair north-site-01\n"));
   EXPECT_TRUE(is_key("pair north-site-01\n0123456789abcdef\n"));
 }
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 
 from far_peer import load_rules
 from networks import chain
@@ -51,6 +52,7 @@ def test_the_record_of_an_idle_pair_names_its_new_key(site):
         'key_file = "pair.key"\nspare_key_file = "new.key"',
         'key_file = "new.key"\nspare_key_file = "pair.key"',
     )
+    time.sleep(3)  # Until the pair is at rest, it renews its record anyway.
     assert len(key_names()) == 1
     for old, new in zip(steps, steps[1:]):
         for gateway in site.b, site.a:

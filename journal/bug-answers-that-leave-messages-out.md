@@ -14,3 +14,5 @@ Found by the outside test of the operator's work. Status: mended.
 **Tests.** `EveryWaitingMessageIsListedHoweverManyThereAre`, the tests of imports in `tests/aside`, and `tests/operations/test_kept_messages.py`.
 
 **Cost.** The first lines of an export, as `head` gives them, count as cut off. The manual's wait after an upgrade takes exit status 4 too.
+
+**What the outside test of the fix found.** The export of a spool of retained reads had no line numbers, so `import` took 800 of its 1,000 lines. It has them now: `OfRetainedReadsIsImportedOnlyIfItIsWhole`.

@@ -11,3 +11,5 @@ Found by the outside test of the operator's work. Status: mended.
 **Tests.** `BlockAndResetSpareAPeerThatHasMerelyListedTheAddress`. `BlockOfOneAssociation...HoldsAtItsOtherAddress` demanded that the INIT be refused, which is this bug. It now demands the end once the address is confirmed.
 
 **Cost.** A peer that is blocked by one address, and comes from another, is served until it confirms the first.
+
+**What the outside test of the fix found.** After `block --id`, the peer dialled from its second address, and its messages were delivered. Such a block now takes every address that the association has confirmed, and `BlockOfOneAssociationRefusesItsPeerAtEveryAddress...` demands the ABORT at the INIT again.

@@ -14,3 +14,5 @@ A trace showed the second source: the WAL of 2.0.0 that the machine had left whe
 **Tests.** `BlockNote.*` in `tests/host`. `tests/operations/test_upgrades.py` needs `HITLESS_EARLIER`, so `make test` skips it.
 
 **Cost.** The note has three more keys, which 2.0.0 ignores. The rule compares the times of two files, so a clock that is set back between the two versions can hide the later one.
+
+**What the outside test of the fix found.** A standby of a 1.0.0 primary was away while a block was lifted and the lineage ended. It brought the block back. What a node has only heard from its primary now counts only if it begins the next lineage itself, and a node that sees such a block go notes its made-up id as lifted. The note has a fourth new key for that. By the code, a stale WAL of 1.0.0 can still revive a block if no later version saw it lifted.

@@ -15,3 +15,5 @@ A lead of the same test held too. With the longest names a swap did not fit the 
 **Tests.** `ARecordIsAnotherPairsIfNeitherItsKeyNorAnAddressIsOurs` and `TheLargestRecordFits`.
 
 **Cost.** The record has the key `key`, which earlier versions ignore. A pair cannot change its key and both addresses in one step.
+
+**What the outside test of the fix found.** An idle pair never rewrote its record after a change of key, so it refused that record after a later change of `ports.admin`. The primary now renews it: `test_the_record_of_an_idle_pair_names_its_new_key`.

@@ -40,14 +40,6 @@ class Ledger : public Witness {
     return living_.size() - 1;
   }
   void OnProcessDied(Process process) { living_[process] = false; }
-  // That process has been told that its lineage is lost. It may have relayed to an association of the next one, of
-  // which it had heard from another worker. Such a send has come back, and so precedes none that it writes from now on.
-  void OnLost(Process process) {
-    for (Entry& entry : entries_) {
-      if (entry.writer == process && entry.failure == client::SendOutcome::kNeverSent)
-        entry.returned_in_lost_lineage = true;
-    }
-  }
   Letter WriteOutbound(Process writer, client::Association association, Letter form);
   // Only one writer's letters have an order.
   // A writer may name an association that only another lineage has. Such a send fails, and precedes none in that one.
@@ -148,7 +140,6 @@ class Ledger : public Witness {
     bool failed_by_library = false;
     bool in_writers_hand = false;
     bool dropped_unsent = false;
-    bool returned_in_lost_lineage = false;
     Consumption consumed_in;  // as a message, or as a failure notice
     std::optional<client::MessageName> name;
     bool read_from_spool = false;

@@ -84,6 +84,8 @@ class Arbiter {
   bool refuses_writes() const { return failed_trials_ >= kTrialsToFail; }
   bool lost() const { return unreachable_since_ || after_reset_ || refuses_writes(); }
   const char* WhyLost() const;  // null if it is not
+  // Since the first request after the last answer.
+  Duration unanswered_for() const { return unanswered_since_ ? watch_.AwakeSince(*unanswered_since_) : 0s; }
   Duration lost_for() const { return lost() ? watch_.AwakeSince(usable_at_) : 0s; }
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
@@ -160,6 +162,8 @@ class Arbiter {
   Instant read_at_ = kLongAgo;
   Instant swap_answered_at_ = kLongAgo;
   AwakeTime answered_at_ = kLongAgoAwake;
+  std::optional<AwakeTime> unanswered_since_;
+  std::optional<AwakeTime> asked_anew_at_;  // when AskNow first left a read behind, since the last answer
   bool hurry_ = false;
   bool insists_ = false;
   uint64_t last_answered_id_ = 0;

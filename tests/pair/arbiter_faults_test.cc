@@ -100,6 +100,26 @@ TEST_F(DeathInFailsafeMode, OfOneThatDidIsNot) {
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
+// Each hitch makes the nodes ask the arbiter anew, before their last request has timed out.
+TEST_P(LateArbiter, ThatIsDeadLeadsToFailsafeModeInTwoSecondsThoughHeartbeatsKeepHitching) {
+  Run(GetParam() * 3ms);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  for (int hitch = 0; hitch < 10; ++hitch) {
+    Run(190ms);
+    a_->held_up = b_->held_up = true;
+    Run(12ms);
+    a_->held_up = b_->held_up = false;
+  }
+  EXPECT_TRUE(b_->membership.in_failsafe_mode());
+}
+
+TEST_P(LateArbiter, ThatIsDeadLeadsToFailsafeModeInTwoSeconds) {
+  Run(GetParam() * 3ms);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(2010ms);
+  EXPECT_TRUE(b_->membership.in_failsafe_mode());
+}
+
 // The primary's machine fails, so there is no death notice: journal/bug-failsafe-mode-after-one-late-read.md
 // Fails with: RoleOf(b_)
 TEST_F(Pair, KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt) {

@@ -122,7 +122,9 @@ void Extract::Sort(Remnant& remnant) {
     turn = stream.front();
     stream.pop_front();
   }
-  std::ranges::sort(remnant.sends, {}, [](const sctp::Send* send) { return std::pair(send->request(), send->number); });
+  // Retained reads and fed-back sends share their numbers, and keep the order in which the mailbox has them.
+  std::ranges::stable_sort(remnant.sends, {},
+                           [](const sctp::Send* send) { return std::pair(send->request(), send->number); });
 }
 
 void Extract::CutTable() {

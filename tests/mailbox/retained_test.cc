@@ -2,6 +2,7 @@
 
 #include "mailbox/retained_block.h"
 #include "site.h"
+#include "spool/extract.h"
 
 namespace hitless::mailbox::testing {
 namespace {
@@ -60,6 +61,21 @@ TEST_F(Retaining, ADropJustAfterATakeoverSparesTheLatestRun) {
   DeliveryNumber after;
   reads.Drop(after, reads.last());
   EXPECT_THAT(Retained(b()), ElementsAre("at work"));
+}
+
+TEST_F(Retaining, TheBlocksOfOneSecondAreSpooledInTheirOrder) {
+  Lines read, spooled;
+  for (int number = 0; number < 40; ++number) Retain(owner, {.run = 1}, read.emplace_back(std::to_string(number)));
+  Run(500ms);
+  const spool::Extract extract({.mailboxes = &a().replica->mailboxes, .associations = &a().replica->associations},
+                               "app/retained/aside");
+  for (uint32_t block = 1; block <= extract.blocks(); ++block) {
+    for (const sctp::Send& send : extract.Block(block).sends) {
+      for (const AsideItem& item : ItemsInBlock(send.message.payload.Flat().view()))
+        spooled.push_back(Text(item.payload));
+    }
+  }
+  EXPECT_EQ(spooled, read);
 }
 
 TEST_F(Retaining, AnInstanceThatIsNotTheOwnerReleasesNothing) {

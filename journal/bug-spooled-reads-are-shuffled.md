@@ -1,0 +1,7 @@
+# A spool of retained reads was shuffled
+
+Found by the outside test of the commands' fixes. After two power cuts, 1,000 reads of one stream were exported, imported and fed back with 18 jumps.
+
+**Cause.** A spool sorts its sends by number, and all blocks of one second have the same. The sort was not stable.
+
+**Fix.** It is stable. **Test.** `Retaining.TheBlocksOfOneSecondAreSpooledInTheirOrder`. **Cost.** None on the data path.

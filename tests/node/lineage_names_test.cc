@@ -87,6 +87,24 @@ TEST_F(ForgetfulArbiter, MakesNoMachineGiveUpALaterCopyForAStalePrimary) {
   ExpectLineageToEndAsAWakes();
 }
 
+// Fails with: the lineage has ended
+TEST_F(ForgetfulArbiter, KnownBugLetsNoBootingMachineEndTheLineageOfThePrimaryThatIsAhead) {
+  pair.PowerOff(Side::kA);
+  pair.RunFor(1s);
+  pair.Start(Side::kA);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kStandby);
+  pair.PowerOff(Side::kA);
+  pair.RunFor(1s);
+  pair.paused = Side::kB;
+  pair.arbiter() = earlier;
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  pair.paused.reset();
+  pair.RunFor(15s);
+  EXPECT_EQ(pair.arbiter().record->lineage, earlier.record->lineage) << "the lineage has ended";
+}
+
 TEST_F(ForgetfulArbiter, LetsNoStalePrimaryHideALaterSpool) {
   GoOnWithoutA();
   pair.PowerOff(Side::kB);
@@ -101,6 +119,15 @@ TEST_F(ForgetfulArbiter, LetsNoStalePrimaryHideALaterSpool) {
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedLineage) {
   EndLineageOfSleepingA(/*in_empty_store=*/false);
   ExpectLineageToEndAsAWakes();
+}
+
+// Fails with: it serves an ended lineage
+TEST_F(ForgetfulArbiter, KnownBugLetsNoStalePrimaryServeBeforeItsMateIsBack) {
+  EndLineageOfSleepingA(/*in_empty_store=*/false);
+  pair.PowerOff(Side::kB);
+  pair.paused.reset();
+  pair.RunFor(5s);
+  EXPECT_NE(pair.node(Side::kA).role(), Role::kPrimary) << "it serves an ended lineage";
 }
 
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {

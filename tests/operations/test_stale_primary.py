@@ -29,6 +29,9 @@ def site(make_site):
     eventually(lambda: "Dropped the standby" in (site.folder / "log").read_text())
     for address in (PEER, OFFICE, "198.51.100.2", "203.0.113.2"):
         site.a.host.shell(f"ip route add blackhole {address}")
+    # As in a routed site, the mate's search by broadcast does not reach it either.
+    chain = "chain in { type filter hook ingress device eth0 priority 0; ether type 0x88b5 drop; }"
+    site.a.host.shell(f"nft 'table netdev apart {{ {chain}; }}'")
     site.start_peer_with("0 5000 6000 192.0.2.1,192.0.2.2 listen\n")
     return site
 

@@ -145,6 +145,18 @@ TEST_F(ReplacedMachine, ThatAsksAFormerArbiterBeginsNothing) {
   EXPECT_FALSE(world_.other_store.record);
 }
 
+// Fails with: third_had_addresses_
+TEST_F(ReplacedMachine, KnownBugThatAFormerRecordStillNamesTakesNoAddresses) {
+  world_.other_store.revision = 1;
+  Record& former = world_.other_store.record.emplace(formed_);
+  former.arbiter = world_.other_store.arbiter;
+  former.holders = {};
+  third_ = Start(Side::kA, "");
+  third_->asks_other_store = true;
+  Pass(40s);
+  ExpectUndisturbed();
+}
+
 TEST_F(ReplacedMachine, ThatIsHeardInThePrimarysPlaceIsNotTakenForItsNextProcess) {
   carries_broadcasts_ = false;
   world_.store = {.arbiter = 2};

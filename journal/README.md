@@ -14,10 +14,12 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [baseline](baseline.md): The commit that speed work is measured against.
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [changed-tests](changed-tests.md): Tests that changed with the redesigns.
+- [changed-tests-2.0.1](changed-tests-2.0.1.md): Tests that changed between 2.0.0 and 2.0.1.
 - [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox.
 - [client-library](client-library.md): The client library's threads.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 2.0.1 cost.
 - [cut-off-primary](cut-off-primary.md): A cut-off primary takes messages only for applications that it hears.
 - [death-watch](death-watch.md): Telling the mate at once when only the process has died.
 - [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
@@ -27,6 +29,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
 - [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
+- [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
 - [exec-answers-in-turn](exec-answers-in-turn.md): Which read a write answers.
 - [exec-at-the-rated-load](exec-at-the-rated-load.md): `hitless exec`: the roofline, writes through shared memory, and a selective poll.
 - [exec-diameter-forwards](exec-diameter-forwards.md): A relay's forwards pass to its successor.
@@ -37,7 +40,6 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [exec-set-aside](exec-set-aside.md): Messages that can be neither given again nor dropped.
 - [exec-succession-at-scale](exec-succession-at-scale.md): A successor with 2,000 associations.
 - [exec-unanswered-reads](exec-unanswered-reads.md): A read is finished by its answer.
-- [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
 - [fair-order](fair-order.md): Quiet peers overtake a flood.
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
@@ -61,8 +63,8 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [latency-and-cpu](latency-and-cpu.md): The p99 against processor time at the rated load, spinning, and what an idle pair spends.
 - [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.
 - [lending-the-dialled-address](lending-the-dialled-address.md): Testing the way in from a peer that takes one address.
-- [limits-challenged](limits-challenged.md): The claimed limits, challenged.
 - [limits](limits.md): What no design can remove.
+- [limits-challenged](limits-challenged.md): The claimed limits, challenged.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
 - [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer.
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
@@ -120,6 +122,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [stuck-applications](stuck-applications.md): An application that hangs.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.
 - [taking-no-more](taking-no-more.md): A node takes on no more than it can finish.
+- [testing-passes](testing-passes.md): The passes of outside tests.
 - [threat-model-attacked](threat-model-attacked.md): An attack on the threat model.
 - [triage](triage.md): Sorting packets by urgency was built, lost, and was removed.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
@@ -138,39 +141,23 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
-- [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
-- [block-hits-a-bystander](bug-block-hits-a-bystander.md): A block aborted a peer that had merely listed the address.
-- [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [choked-link-stays-open](bug-choked-link-stays-open.md): A choked link still stalls the peers.
-- [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
-- [exec-ended-association-in-the-way](bug-exec-ended-association-in-the-way.md): An association that had ended swallowed sends, or killed each successor.
-- [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
-- [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
-- [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
-- [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
-- [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
-- [exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): Under overload a successor aborted sound associations.
-- [exec-peek-answered-twice](bug-exec-peek-answered-twice.md): A message that was answered on a peek was answered twice.
-- [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
-- [exec-replay-kills-every-successor](bug-exec-replay-kills-every-successor.md): A replayed request killed every successor.
-- [exec-request-ends-with-its-association](bug-exec-request-ends-with-its-association.md): An open Diameter request was dropped when its association ended.
-- [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
-- [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
 - [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeats what other living workers have done.
 
 ### Partly mended
 
-- [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
-- [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
+- [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
+- [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
+- [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
@@ -205,6 +192,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
+- [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
@@ -219,24 +207,16 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
-- [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 
 ### Mended
 
 - [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
-- [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
-- [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
-- [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
-- [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
-- [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
-- [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
-- [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
-- [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
-- [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
-- [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
+- [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
 - [arbiter-that-takes-no-writes](bug-arbiter-that-takes-no-writes.md): "Protected" while the arbiter took no writes.
 - [arp-dropped-under-an-alternative-name](bug-arp-dropped-under-an-alternative-name.md): No ARP replies on an interface that is given by an alternative name.
+- [block-hits-a-bystander](bug-block-hits-a-bystander.md): A block aborted a peer that had merely listed the address.
+- [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
 - [checker-misorders-workers](bug-checker-misorders-workers.md): The check of the promises reported false disorder among workers.
@@ -245,9 +225,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store ran beside a later lineage.
 - [cold-start-raises-no-alert](bug-cold-start-raises-no-alert.md): A cold start that ended every association raised no alert.
 - [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
+- [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
+- [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
 - [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
@@ -257,6 +239,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [displaced-machine-forgets-its-reloads](bug-displaced-machine-forgets-its-reloads.md): A machine that lost its side asked the arbiter of its first start.
 - [drain-of-a-joining-node](bug-drain-of-a-joining-node.md): `drain` consented to the loss of a copy that a joining node had yet to spool.
 - [drain-refuses-for-a-new-association](bug-drain-refuses-for-a-new-association.md): `drain` refused because of an association that had just opened.
+- [drill-counts-sends-by-rank](bug-drill-counts-sends-by-rank.md): The drill counted each association's sends under another's number.
 - [drills-that-could-not-fail](bug-drills-that-could-not-fail.md): Drills that checked too little, or said too much.
 - [earlier-sends-pile-up](bug-earlier-sends-pile-up.md): The library kept every copy of a send that failed again and again.
 - [earlier-standby-says-protected](bug-earlier-standby-says-protected.md): A node of the earlier version says "protected" while its mate says not.
@@ -270,35 +253,52 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-close-in-a-handover](bug-exec-close-in-a-handover.md): A close during a planned restart discarded messages that the program was never offered.
 - [exec-connect-meets-the-peers](bug-exec-connect-meets-the-peers.md): Under `hitless exec`, the first writes to a peer vanished if its association came by itself.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
+- [exec-diameter-neighbours](bug-exec-diameter-neighbours.md): A planned restart ended freeDiameterd's link to another freeDiameterd.
 - [exec-drops-the-last-copy](bug-exec-drops-the-last-copy.md): When the pair lost its state, `hitless exec` threw away messages of which it had the last copy.
+- [exec-ended-association-in-the-way](bug-exec-ended-association-in-the-way.md): An association that had ended swallowed sends, or killed each successor.
 - [exec-error-erases-a-request](bug-exec-error-erases-a-request.md): An M3UA Error about another message kept an ASP Active out of the replay.
+- [exec-exception-destroys-the-backlog](bug-exec-exception-destroys-the-backlog.md): A close destroyed the unread messages, and an uncaught exception closed everything.
 - [exec-failed-replay](bug-exec-failed-replay.md): A replay that failed cost the association's messages.
 - [exec-false-end-of-file](bug-exec-false-end-of-file.md): A program that had lost its place was shown a clean end of a stream that it had not had whole.
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-false-rest](bug-exec-false-rest.md): A program that waited for its sidecar was taken for idle.
+- [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
+- [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
 - [exec-listed-address](bug-exec-listed-address.md): Under `hitless exec`, one peer's answers went to another that listed the same address.
+- [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
 - [exec-open-requests-uncounted](bug-exec-open-requests-uncounted.md): Under `hitless exec`, a Diameter relay that died lost more requests than were counted.
 - [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
+- [exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): Under overload a successor aborted sound associations.
 - [exec-owner-of-a-lost-lineage](bug-exec-owner-of-a-lost-lineage.md): Under `hitless exec`, a twin that had missed the end of its lineage stayed the owner.
+- [exec-peek-answered-twice](bug-exec-peek-answered-twice.md): A message that was answered on a peek was answered twice.
 - [exec-pieces-repeated](bug-exec-pieces-repeated.md): Under `hitless exec`, a relay that reads a message in pieces forwards some twice.
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
 - [exec-recvmmsg-swallows-the-end](bug-exec-recvmmsg-swallows-the-end.md): Under `hitless exec`, `recvmmsg` swallowed the end of an aborted association.
+- [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
+- [exec-replay-kills-every-successor](bug-exec-replay-kills-every-successor.md): A replayed request killed every successor.
+- [exec-replay-renumbers-contexts](bug-exec-replay-renumbers-contexts.md): A planned restart of the guide's osmo-stp aborted its ASPs.
 - [exec-replay-swallows-news](bug-exec-replay-swallows-news.md): A replay of M3UA swallowed announcements that were news to the peer.
+- [exec-request-ends-with-its-association](bug-exec-request-ends-with-its-association.md): An open Diameter request was dropped when its association ended.
+- [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-restart-cuts-a-replay](bug-exec-restart-cuts-a-replay.md): Under `hitless exec`, a peer's restart cut a successor's replay short.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
+- [exec-splice-escapes-the-fence](bug-exec-splice-escapes-the-fence.md): A blocking `splice` carried out work that was then undone.
 - [exec-stall-in-a-handover](bug-exec-stall-in-a-handover.md): Under `hitless exec`, a stall of the machine used up a program's time to finish.
+- [exec-test-counts-held-lines](bug-exec-test-counts-held-lines.md): `exec_pair/under_load` failed by chance.
+- [exec-transcript-misses-turns](bug-exec-transcript-misses-turns.md): A transcript missed seven turns that a session can take.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
+- [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [export-is-not-synced](bug-export-is-not-synced.md): A power cut after `spool export` and `spool remove` lost the messages.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path had failed was listed as exposed only after half a minute.
 - [failsafe-mode-with-a-wal](bug-failsafe-mode-with-a-wal.md): With `wal.always`, failsafe mode did not work.
@@ -317,25 +317,37 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [former-arbiter-returns](bug-former-arbiter-returns.md): A standby that had agreed to a restoration took over in the former store.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
+- [full-standby-erases-its-wal](bug-full-standby-erases-its-wal.md): A standby with a full disk erased its WAL in vain.
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
 - [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
+- [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
+- [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
+- [judge-strikes-returned-sends](bug-judge-strikes-returned-sends.md): The judge failed `twins-apart` by chance.
+- [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
+- [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
+- [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
+- [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
+- [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
+- [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
+- [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
+- [notice-aborts-both-gateways](bug-notice-aborts-both-gateways.md): A peer's address came back in a burst, and both gateways aborted.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
 - [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
 - [one-application-ends-the-lineage](bug-one-application-ends-the-lineage.md): Nine bytes from any application ended every association.
@@ -344,6 +356,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-peer-condemns-the-wal](bug-one-peer-condemns-the-wal.md): One peer's false SACK ended every association.
 - [one-peer-passes-for-many](bug-one-peer-passes-for-many.md): One peer passed for many, and forced switchovers.
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.
+- [partial-spool-comes-first](bug-partial-spool-comes-first.md): A stream's newest messages were spooled out before its older ones.
 - [pause-blamed-on-the-disk](bug-pause-blamed-on-the-disk.md): A node blamed its own pause on its disk, and erased its WAL.
 - [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
 - [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
@@ -380,6 +393,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
+- [scarcity-aborts-the-gateway](bug-scarcity-aborts-the-gateway.md): A system call that failed for want of room ended the gateway.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter got the pair's key, and etcd's password travelled in clear.
@@ -404,6 +418,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-read-in-a-thread](bug-spool-read-in-a-thread.md): A Python thread that read a spool spoilt another's live events.
 - [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
+- [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
 - [standby-frees-what-the-wal-forgot](bug-standby-frees-what-the-wal-forgot.md): A returning standby freed what a put-back WAL had forgotten.
@@ -433,4 +448,3 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
-- [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.

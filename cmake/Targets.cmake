@@ -24,15 +24,25 @@ function(hitless_layer name)
   endforeach()
 endfunction()
 
-# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder. The
-# cases named KnownBug... are left to the test known_bugs.
+# hitless_unit_tests(NAME [DEPENDENCY...] [PARTS n]) makes one GoogleTest program, and one test, from the current folder.
+# With PARTS its cases are divided among the tests NAME/1 to NAME/n. Those named KnownBug... are left to known_bugs.
 function(hitless_unit_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 suite "" PARTS "")
   file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cc)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_compile_options(${name}_tests PRIVATE -O0 -g1)  # The suite must build on two cores.
-  target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1 --gtest_filter=-*.KnownBug*)
+  target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${suite_UNPARSED_ARGUMENTS})
+  set(command ${name}_tests --gtest_brief=1 --gtest_filter=-*.KnownBug*)
+  if(suite_PARTS)
+    foreach(part RANGE 1 ${suite_PARTS})
+      math(EXPR index "${part} - 1")
+      add_test(NAME ${name}/${part} COMMAND ${command})
+      set_property(TEST ${name}/${part} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${suite_PARTS} GTEST_SHARD_INDEX=${index})
+    endforeach()
+  else()
+    add_test(NAME ${name} COMMAND ${command})
+  endif()
   set_property(GLOBAL APPEND PROPERTY HITLESS_UNIT_TESTS $<TARGET_FILE:${name}_tests>)
 endfunction()
 

@@ -24,7 +24,7 @@
 // a connection of its own. What a send or a receive must know lies in shared memory.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x4858000e;
+inline constexpr uint32_t kChannelVersion = 0x4858000f;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -88,7 +88,7 @@ struct Inbound {
 struct Turn {
   uint64_t serial = 0;  // zero if there is none
   sctp_assoc_t association = 0;
-  uint32_t holds_others = 0;  // nonzero if the thread has not written once for each of its earlier reads
+  uint32_t others = 0;  // the turns of other threads that were open at the write
 };
 
 struct Outbound {
@@ -201,7 +201,6 @@ struct SocketSlot {
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
-  std::atomic<uint64_t> last_read_began;   // in that step; it is stored only after `last_read`
   std::atomic<uint32_t> offset;            // how much it has had of the next
   std::atomic<bool> peeked;                // at the next
   // The socket holds at least so many records. Each is a message of at most that size, unless the size is kMixed.
@@ -251,7 +250,9 @@ struct Commons {
   std::atomic<bool> fences_sends;    // a send returns only once it is safe
   std::atomic<bool> paused;  // for a handover: the program must not see an end that lies behind what is withheld
   std::atomic<bool> muted;   // the associations are another's, or about to be
-  std::atomic<uint32_t> at_work_used;  // no entry beyond these has been
+  std::atomic<uint32_t> open_turns;
+  std::atomic<uint64_t> put_by_through;  // the highest serial of a Turn that has ended without a write
+  std::atomic<uint32_t> at_work_used;    // no entry beyond these has been
   std::array<std::atomic<Work>, 1 << 14> at_work;
   std::atomic<bool> has_goroutines;  // so the way in which a thread waits says nothing of what it holds
   std::atomic<uint32_t> forks;
@@ -296,6 +297,11 @@ enum class Call : uint32_t {
   kAwaitInput,  // a value of Commons::feeds; the connection is closed once that has changed
   kExit,        // whether it has finished all its messages
 };
+
+// A program makes these for each association that it takes up, and the sidecar answers them at once.
+inline bool ComesInRuns(Call call) {
+  return call == Call::kAccept || call == Call::kGetOption || call == Call::kSetOption;
+}
 
 using Token = std::array<char, 32>;
 

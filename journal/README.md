@@ -102,6 +102,16 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [routed-probes](routed-probes.md): Why no trial of a route moves the role.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [backlog-is-not-overload](backlog-is-not-overload.md): A backlog is not overload.
+- [checks-that-a-forgetful-site-misleads](checks-that-a-forgetful-site-misleads.md): Three simulator failures that were the checks' own.
+- [commits-beside-shards](commits-beside-shards.md): Commits beside the shards.
+- [cost-of-the-wal](cost-of-the-wal.md): What the WAL costs under a heavy load.
+- [fleet-at-full-size](fleet-at-full-size.md): Does a fleet survive the loss of a site?
+- [last-outside-check](last-outside-check.md): The last check from outside.
+- [newcomer](newcomer.md): A newcomer follows the manual, under systemd.
+- [real-disks](real-disks.md): Do two real disks keep their promise?
+- [stalls-beyond-capacity](stalls-beyond-capacity.md): Do the stalls of `overload` and `choked-link` break a promise?
+- [what-is-left-of-disks](what-is-left-of-disks.md): What two disks leave open.
 - [shards](shards.md): Dividing the associations among threads, and what limits them.
 - [shared-bytes](shared-bytes.md): The log's bytes are written once, and what compaction costs.
 - [sharing-a-slow-link](sharing-a-slow-link.md): On a slow link, sends yield first.
@@ -365,3 +375,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
+- [bug-exec-overload-aborts-associations](bug-exec-overload-aborts-associations.md): `hitless exec` under overload: aborted associations, and messages in doubt.
+- [bug-late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
+- [bug-log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.

@@ -18,6 +18,11 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
   **Mended:** a heartbeat also goes back the way that the SHUTDOWN came, and DATA takes the first path that answers. A repeated SHUTDOWN gets a SHUTDOWN ACK that way too. Each costs one more packet.
   `TwoNetworks.*OnlyTheStandbyReaches`, `*ReportsNoAddressAsUnreachable` and `RepeatedShutdownIsAnswered*` show it. The drill above still passes; no real peer was reachable only through the standby.
   Attacked: in the rig, 3,840 closes were all graceful while one network was lost and the primary or the standby was cut off from the other.
+- **A stateful firewall and two networks.** In `two-networks-firewalls`, 5 to 7 closes in 3,000 were aborted. A capture showed that each peer had dialled our address on one network from its own on the other.
+  The first path to answer a heartbeat, which was the standby's, became our best. The peer's five SHUTDOWNs went to our other three addresses, and all five answers left by that path. It carried DATA and SACKs, yet the peer took no SHUTDOWN ACK from it.
+  We infer that its firewall drops one on a flow that has seen no SHUTDOWN. The rule above did not apply, since the SHUTDOWN came from the address that we send to.
+  The first plan was only to lift that condition. The capture showed that it would not do, because two addresses in different subnets are no path of ours.
+  **Mended:** every repeated SHUTDOWN from a confirmed address is answered between its own two addresses: `TwoNetworks.*FromWhicheverAddressItWentTo`. The first is not, since that would cost a packet in many sound closes. So such a close takes one more timeout of the peer's.
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
   **Partly mended:** while packets wait for room in the log, those of an association with at most 4 KB waiting overtake the others, in at most every other turn (`node::InputQueue`). Nothing overtakes a replay or a packet with its own tag, and an INIT overtakes nothing.
   `Primary.CloseDoesNotWaitBehindAnotherAssociationsBurst` and `WaitingPackets.*` show it. It costs the bursting associations up to half of the turns.

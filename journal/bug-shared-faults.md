@@ -23,6 +23,23 @@ A trace of every probe showed otherwise. The slowest answer took 15 ms. Of 808 p
 
 A window that the throttle had narrowed stayed so until the peer sent again. It is now reopened when the throttle lets go.
 
+### A window that stays shut and idle
+
+We then listed a wrong answer that we had only inferred: if all of a peer's windows stay shut and idle, no proof would ever come, and behind a firewall that stops stateless probes the standby would be blamed.
+We first called it a limit, and were [refuted](limits-challenged.md). So we built the remedy, in the commit "Try opening a shut window for an instant to draw a held answer": the standby names the association that it has probed,
+and the primary opens that window with one SACK and shuts it with the next. Against a scripted peer that held its answers for good, the pair had those flaws without it, and none with it.
+
+**But the real peer does not do that.** The test with usrsctp passed without the remedy, and its source says why. It stops after the first address to which it has *sent* something, not after the first address.
+So an answer is held only if a delayed SACK is due at the first address just then. While it waits, every DATA chunk is acknowledged at once, so no SACK is due when the next probe comes, and that probe releases it. A late answer is proof too.
+
+| one association, shut for 15 s; the oldest proof in ms, of 2,500 allowed | without the remedy | with it |
+| --- | --- | --- |
+| we send 140 messages a second | 400 | 500 |
+| 17 a second | 800 | 500 |
+| the same two, behind a firewall that stops stateless probes | 200 and 100 | 300 and 200 |
+
+No run showed a flaw. The remedy was removed, since a peer that began to send during the instant would have several chunks in flight, which Linux does not bear once our memory is spent. `operations/shut_windows` keeps the case with no traffic.
+
 ## One of two networks
 
 With one network down, a crash stalled a peer for 3,008 ms. It resends a lost packet to each of our other addresses in turn, a second each, and does not know which are dead.

@@ -1,6 +1,41 @@
 # Tests that changed with the redesigns
 
-A changed fault test must be as strict as the old one, and somebody who did not write the change must check that. There have been three such reviews.
+A changed fault test must be as strict as the old one, and somebody who did not write the change must check that. There have been four such reviews, and one of the rig alone.
+
+## The fourth review: c1eee994 to e464dec4
+
+A model that wrote none of these changes read them. It ran nothing, and traced no seed.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| simulator, a spool's table (97fe4014) | A reader that was not told `exact` may find a deleted key that a written-off commit had put. | The check was wrong. It held such a spool to be exact, though `TableChanged` already allowed deleted entries there. The excuse is a little too wide: it does not ask whose commit that was. |
+| simulator, an arbiter that forgets (629b0b38) | An end is also judged by the record of its time. A release is forgotten once both WALs and the arbiter are put back. | The checks were wrong. Both excuses need several faults, and no log is left that has such a release. |
+| `test_unanswered.py`, `BalanceTest.*`, `TurnsTest.*` | Rewritten, since they asserted shortcuts that lost messages. | Stricter about loss. **Looser** about how many answered messages are set aside once one was ignored: only M3UA keeps a tight bound. The guide says so. |
+| `LateNode.*`, `Window.InputThatWaits*` | Input waits 150 ms, not 50. | The assertions stand, but the workload follows the new rule: a steady wait of 50 ms for the processor no longer narrows a window. |
+| the rig's verdicts | A stall beyond capacity no longer counts against P6 or P72. | **Looser** in the table of promises. The scenario still fails by it, and a starved association is a new finding. |
+| `exec_bench` | `away` times a succession by the successor's log, not by the peers' gap. A message that is set aside twice counts once. | No verdict depends on these, but the figures cannot be compared with earlier ones. |
+| the rig's other changes, the judge, `threads` | More findings, a second drill, and errors planted in the order of time. | As strict, or stricter. |
+| a fleet on separate machines | It no longer has the crowded machine's settings. | As strict, or stricter. |
+| the `node` suite, mutants, test doubles | It runs in eight parts, and the others follow the code. | As strict. |
+
+## The outside rig: 255e389b and later
+
+A model that wrote neither the gateway nor these changes read them.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| the rig's order of notices (255e389b) | All sends were entered before any notice. | **Looser, and restored.** A notice that an earlier owner commits for a later owner's send shows two owners at once. That is a finding again, but in `relays`, where any worker may get it. |
+| `lone-power` (255e389b) | It awaits "resumption from the WAL", not "Now primary". | Stricter: only a resumption logs that, and a wait in vain fails the run. |
+| `relays` (1804dcbd) | It follows a renamed call, and no longer avoids a null pointer. | As strict. If an empty list consumed everything, the checker would find the losses. |
+| the list of promises (0713963b) | Six were added. | As strict. |
+| the rig's repeats from a spool (ccde4681) | What a process has read and not released may come to it again. | The test was wrong, since the guide has always said so. It is as strict for the rest: the repeat needs a new `Spooled`, the flag and the same name, and a release that only timed out counts as made. |
+| the fleet tests' etcd (c1eee994) | It keeps its data in memory, after it had once given no answer for half a second. | As strict: no assertion or timer changed, and a slow arbiter was never their subject. Neither file restarts etcd or gives it a fault. `LateArbiter.*` and the drill `arbiter-faults` have such an outage on purpose. |
+
+The same model then made these changes, which only add findings. The judge no longer lets a stopped reader, a peer's fault or a remote application's excuse a dropped standby.
+Nor does the rig let a flood, a hostile peer or an intruder. It also finds a needless change of roles, a starved association, and a `hang` that names no thread.
+
+Two more of its changes excuse something. In the new `spool-relays`, a relayed send may come back to two workers after `Lost`. Another model checked that, and had it limited to once a send.
+`long-stop` could not pass with the WAL always on: disks of 20 MB/s are rightly a flaw, and take 15 of the 20 s that the script allowed for building its backlog. Those flaws are now `standing_flaws`, and that wait adds the disks' time.
 
 ## The third review: since 8a109ad1
 
@@ -147,5 +182,3 @@ No file of `reference-peer/` and no earlier file of `workloads/` has changed.
 | the drill's application | It waits when it has no room at all. | Its schedule and the judge's limits are unchanged. The wait is counted as the gateway's, as a refusal was. |
 | the judge, the simulator | A standby that is dropped with no fault fails the run. | Stricter. |
 | `RUN_SERIAL` | Replaced by counts of cores. | No limit has changed, so the tests face more noise. |
-
-Nobody has checked this one. The fleet tests' etcd now keeps its data in memory. In one full run it gave no answer for half a second, probably behind other tests' syncs, and a roll's switchover became a takeover. No assertion or timer has changed.

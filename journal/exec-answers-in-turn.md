@@ -1,7 +1,7 @@
-# `hitless exec`: a write that directly follows a read answers it
+# `hitless exec`: a write answers the read that it follows, while nothing is put by
 
-**Decision.** The library notes with each write which message its thread has just read. While every write of a program follows a read so, each read is finished by its own write.
-Only the reads that no write followed are held, and as many of the latest. Any other program keeps [the rule of counting](exec-unanswered-reads.md).
+**Decision.** The library notes with each write which message its thread has just read, and notes each read that a thread leaves without a write. While every owed answer is that of a read in a thread's hand, all other reads are finished.
+Once one is put by, [the rule of counting](exec-unanswered-reads.md) holds them all, but for M3UA messages that a write has carried on. The first rule trusted more, and [lost a request](#the-first-rule-lost-a-request).
 
 ## The problem
 
@@ -28,10 +28,10 @@ That is one line to mend. It showed three faults of the rule, which hit any busy
 Three conditions keep that last thread out. The habit must first be shown 16 times by threads that hold nothing else. A fourth read in a row ends it, as does any write after a `poll`, by another thread or after another write.
 And the latest reads stay held, as many as answers are missing, in case the program answers the oldest first.
 
-What is left belongs to [the limit](limits.md#a-program-holds-a-message-and-shows-no-sign-of-it): a thread that first answers at once, then puts messages by up to two at a time, and from then on answers one at random after each read. One that ignores those messages makes the same calls.
+We took what was left for a limit: a thread that first answers at once, then puts messages by up to two at a time, and from then on answers one at random after each read. One that ignores those messages makes the same calls.
 
 A reviewer found a simpler case. A server puts two requests by, and sends the late answer to the first just after it has read the second. If it is killed before its next late answer, the first is set aside and the second is lost.
-Now a server's write to another association than it has read is out of turn. On one association the case remains, and is reported: the successor warns of as many reads as answers were missing. A program that answers everything gets no warning.
+That was at first only reported.
 
 ## What each change gained
 
@@ -45,3 +45,29 @@ Single runs of the rig with seed 5, on five cores.
 | and a read is finished at the next commit after its thread has come back | | 359 in 29 deaths | 710 in 24 deaths |
 
 The last change first waited for the look for sleepers, which kept 50 ms of reads. And the rig's wait counted the bytes of what earlier deaths had set aside, so it could never end once 70 were. It now counts unconsumed messages.
+
+## The first rule lost a request
+
+A thread that has passed a read over has given a sign, so that loss was no limit. Three shortcuts finished a read while another was known to be put by, and each could lose it:
+
+| shortcut | the program that it fails | test |
+| --- | --- | --- |
+| A write in turn answers its read. | The late answer to the first request follows the read of the second. | `TurnsTest.AFirstLateAnswer*` |
+| A program that has answered at once between its rests goes on so. | The same, in a program that rests. Nothing reported that. | `BalanceTest.AFirstLateAnswer*` |
+| A server is counted for each association. | It passes one peer's message on to another, whose request it holds. | `test_a_write_to_a_peer_that_is_owed_one*` |
+
+All three are gone, with the habits that they had to learn. One comparison replaces them: the number of owed answers against the number of reads in hand.
+
+| other way | what is wrong with it |
+| --- | --- |
+| Counting alone. | A busy server with 400 threads always owes something, so each death would set 16,384 aside. |
+| Hold only the reads of the thread or association that has put one by. | A queue may be shared, and a server may begin to relay. |
+| Finish a read once all earlier ones have had their own writes. | One thread that waits for a deaf peer would hold all others' reads. |
+| Forgive a debt after 30 s. | The first late answer may come later, and would again lose a read that is fresh. |
+
+The price is paid by a program that ignores a message: from then on its last 16,384 reads, or those of 30 s, are set aside at its end. An STP drops unroutable messages every day, so that would not do for it.
+But its writes carry the protocol data of its reads, and a checksum pairs them. Such a relay now has exactly the ignored messages set aside, where it had twice as many. One that rewrites them, as by global title translation, is counted.
+The agent of a Go program keeps a turn for each socket, since it can no longer lean on the count for each association.
+
+A challenger then refuted the proof for a late write: a program rests with a request owed, its heartbeat evens the count five seconds later, and it dies. A program that has written messages of its own has shown that its count proves nothing.
+So once such a program has rested with an answer owed, it is taken to owe one for good. To hold only the read that was owed would lose the next one to its true answer. A send that the operator fed back had also counted as an answer.

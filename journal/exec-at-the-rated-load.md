@@ -47,3 +47,41 @@ Each figure is one run on seven or eight cores of a busy machine, with the WALs 
 - Both have since been [taken up](exec-frequent-deaths.md).
 - The kernel's `poll` took a tenth of osmo-stp's time with 2,000 associations, so 4eef28aa answered for ready sockets from shared memory too. In three alternating runs a message took 26.2, 24.1 and 23.1 µs without that, and 24.2, 25.0 and 25.0 with it. It was removed.
 - A ledger on two cores had 1.7 messages listed at a kill, but up to 9. A program that is held up until its send is safe looked like a collector, which is the likely cause. One that has written since its last effect no longer does. On another machine, 100 kills at 500 a second then listed at most 2 by `write`, 2 by stdio and 4 by TCP.
+
+## Why the runs differ so much
+
+We had seen p99s of 15 to 133 ms, and a Go server that carried 27,600 of 30,000 messages a second though no thread was full. We guessed at a fault in the sizes of the batches. A trace of every commit showed none: each step was clean, but some took 20 to 60 ms.
+
+The kernel's `schedstat` showed where the time went. The sidecar waited for a core for up to 44% of the time, and Go's agent for as long. This machine's kernel is set to pack threads on few cores. A Go message takes about 20 µs in the sidecar, 10 in the agent and 20 in the program, so any two that share a core are near the 33 µs that the rate allows.
+The benchmark now prints that wait, and `--pin` gives each a core. We did not see 27,600 again, so this is its likely cause and no proven one.
+
+| on seven to nine cores of a busy machine, shared with the pair and the peers | as the kernel places them | pinned |
+| --- | --- | --- |
+| osmo-stp, 60 associations, a second | 98,200, 112,200, 118,900 | 133,900, 142,100, 146,500 |
+| Go at 30,000 a second: p50 and p99, ms, one run, WALs in memory | 55 and 168 | 14 and 55 |
+| osmo-stp, 2,000 associations at 30,000 a second: the same | 5.6 and 11.6 | 5.0 and 12.4 |
+
+So that is not what holds osmo-stp's p99. Its thread is 75% busy, a third of that in `osmo_fd_get_by_fd`, and any pause takes three times as long to make up. On a quiet machine the p99 was 14.0, 11.1 and 7.9 ms, and on a busy one with a busy disk 15.9, 48.7 and 18.1.
+
+| tried, in two alternating runs | what it gained by itself |
+| --- | --- |
+| Feed only a quarter of the next batch before the commit is encoded, so that the commit leaves sooner. | Nothing in latency, and 60 associations lost a tenth. |
+| The sidecar leaves the program's core during a long feeding (34d7b381). | 2 to 19% at the peak, and nothing in latency. Pinning gains more, and is the operator's to choose. |
+| A rest no longer asks about reads that are held (one run). | Little: an echo that ignores one message in 10,000 went from 50,900 to 52,300 a second. One that ignores none carries 104,800, since the first has its later reads parked. |
+
+## The counts
+
+Half of the messages went to a twentieth of the associations. Nothing was lost, and nothing repeated unmarked.
+
+| program | faults | set aside | succession, s |
+| --- | --- | --- | --- |
+| osmo-stp, 2,000 associations, 30,000 a second, on five or six cores | 416 kills, 101 restarts, 101 power cuts; 168 of the kills with the WALs in memory | none | medians of 0.9 to 2.3, at most 3.9; up to 5.7 while the host took cores away |
+| the same on nine cores, with time to catch up | 3 kills | none | 0.8 |
+| Go, at that load, on nine cores | three runs, each with a power cut, a restart and a kill; they carried 29,990, 29,930 and 29,590 a second, and answered all | none | 0.8 to 1.0 |
+| the same on five cores | 3 of each | none | 2.6 to 4.2, and 5.5 in another run |
+| freeDiameterd, 60 peers, 5,000 a second | 20 kills, 10 restarts | none; every request was answered | 0.4 |
+| a ledger by `write`, stdio and TCP, offered 2,000 a second | 334 kills each; no entry twice | at most 3 a kill | 0.15 |
+
+Each of osmo-stp's faults came half a second after the last recovery, so up to a million messages waited. Series that ran into our time limit were not judged, and are not counted.
+The ledger had seemed to have up to 7 listed at a kill. But a successor that is killed within 0.1 s leaves the same messages to be named again, and the benchmark counted lines.
+It still carries only 860 to 1,160 a second with the WALs on a disk, and 1,830 with them in memory.

@@ -18,7 +18,16 @@ But both AMFs block in `recvmsg`, so each association keeps a thread waiting in 
 | 60 | 119 | 23 |
 | 2,000 | 214 | 89 |
 
-That is at most 4,700 or 11,000 messages a second, before any work of the sidecar's. A process can have only one such list, so more threads in the sidecar would not help. Each look for rest would also read `/proc` for 2,000 threads. We built no more than the probe.
+That is at most 4,700 or 11,000 messages a second, before any work of the sidecar's. A process can have only one such list, so more threads in the sidecar would not help. Each look for rest would also read `/proc` for 2,000 threads.
+
+A prototype (77c1204d) then served the benchmark's own NGAP server, unchanged and without cgo, on six cores. It made up the peers' messages and checked each answer, so it had none of a sidecar's work to do. One run each, with 4,000 uneven messages in flight:
+
+| associations | answers a second | with the wake-up of Linux 6.6 |
+| --- | --- | --- |
+| 60 | 36,400 | 37,300 |
+| 2,000 | 11,100 | 11,600 |
+
+So the probe was too gloomy about the plain wake-up, and right about the list. With 2,000 associations this way reaches a third of the rated load at best, and the other way 50,000 to 56,000 through a whole pair.
 
 ## With a `replace` line
 

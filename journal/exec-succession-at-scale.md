@@ -28,3 +28,22 @@ osmo-stp, 200 servers of 10 ASPs, 500 messages a second, with sends that do not 
 
 osmo-stp announces each server that comes up to every ASP that is active by then. By age that made 203,896 writes, all of which the replay withholds.
 Of the rest, most was round trips: osmo-stp makes seven calls to the sidecar for each association that it accepts, and four of them only asked for its addresses. A fifth of all the time is its own `poll`, since it accepts one association in each turn of its loop.
+
+## Wake-ups
+
+A Go successor took 2.7 s, or 1.3 ms for each association, though none of its three processes was busy for half of that time. Two thirds of their samples lay in waking another core, which on a virtual machine has halted.
+It makes an accept and three calls for options, one after another. Each woke the goroutine that writes, the agent, the sidecar, the agent again, the goroutine that reads, and the caller.
+
+These are medians of three kills, with 2,000 associations and the WALs in memory. The pair and the peers shared the cores.
+
+| s | Go, six cores | Go, two cores | osmo-stp, five or six cores |
+| --- | --- | --- | --- |
+| before | 2.71 | | 1.57 |
+| Go's calls that never wait get a connection of their own, which the caller writes and reads itself | 1.79 | 2.26 | |
+| and the library, the sidecar and the agent [poll for 200 µs](../exec/spinner.h) around an accept or an option | 1.17 | | 1.04 |
+| and the Go caller polls too | 0.90 | 2.91 | |
+
+Polling lost on two cores, in spite of its back-off, so a process with fewer than four does not poll. Messages never cause any.
+
+We did not build two other ways. To keep options in shared memory would serve only those that we had thought of, and real AMFs set others.
+To yield while polling would hand a whole time slice to any busy neighbour, thousands of times.

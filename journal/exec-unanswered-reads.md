@@ -35,6 +35,8 @@ We first took any batch with as many writes as reads for one that was answered a
 A server whose every write has gone to a peer that was owed one is also counted for each association. The library notes the step of each read, so a thread that answers and then reads again is known to have answered.
 Three such threads that always slept over a message had 9 set aside at a kill, where it had been about 65.
 
+Both of those shortcuts [could lose a request](exec-answers-in-turn.md#the-first-rule-lost-a-request), and have been removed.
+
 osmo-stp with 60 associations at 20,000 uneven messages a second had none set aside in 25 kills, 8 restarts and 2 power cuts. M3UA's upkeep counts neither as a read nor as a write.
 
 ## Sleepers

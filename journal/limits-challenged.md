@@ -75,3 +75,6 @@ The claims were those at 185ebb59. An item was refuted if a design could remove 
 | K221, what is left: [a change of shares waits for a worker](yielding-workers.md) | stands for one association | That all shares wait is our choice. The challenge also found that the library could consume a refusal that nobody had acted on, which was mended. |
 | R127, what is left: a filter behind an address that a hook moves | stands | No packet meets that filter. `status` and `doctor` now name the untested way beside the verdict. |
 | [A shut window hides the standby's way](bug-shared-faults.md) | refuted | A full store can advertise one packet for one round trip, and drop what comes, or keep that much in reserve. Borrowing the first address shows a whole cut. |
+| R106: [a message is forgotten once the program has written as much as it has read](limits.md#a-program-holds-a-message-and-shows-no-sign-of-it) | refuted for a late write, and then mended | A heartbeat that came seconds after a read made up the count. The program with those calls does not answer at once, which was all that the proof leaned on. Such reads are now kept, if the program has ever written a message of its own. |
+| R106: the same, for a write in the read's own step, for a program that has written one for each read, and at a planned restart | stands | It leans on this: a program that has answered everything has nothing set aside. For answers at once that is a stated target. For late answers it is our reading of P52, which forbids only to lose or repeat; without it, each end could list the last 30 s of them. |
+| R106: threads that answer each other's reads, a debt of 30 s or 16,384 reads, and an M3UA message that has been carried on | stands | Threads that swap messages in memory make a threaded echo's calls. Any bound forgets some message, and the successor counts these two. A program that holds a message which it has also relayed makes an STP's calls. |

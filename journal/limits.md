@@ -233,12 +233,21 @@ Both make the same calls with the same bytes, and wait with the same deadlines, 
 To give the message again repeats it in the first history. To set it aside in both is safe, but the second program may hold it for any time and behind any number of later messages. That design must keep every message for ever, and list them all at each restart.
 So a design with finite room forgets some message that some program holds.
 
-We forget one only when each sign says that it is finished: the program has rested or has gone on for 100 ms to 1 s, its writes have made up for the read, and no thread has left its idle wait. While it owes other answers, one that has ever answered late must also have had the message for 30 s or 16,384 reads (`reads_presumed_answered`).
-The same holds without the writes once the program has been taken for one that only listens, which is logged. If it is still writing when a restart ends, the association is named, and counted in `answers_maybe_cut`.
-A write that directly follows a read [is taken for its answer](exec-answers-in-turn.md), though it may be the late answer to one that was passed over. The successor reports how many may be lost so.
-A death can name nothing more, since every message that the program ever read is an equal suspect.
+Two things are demanded of any design. A program that has answered every message has none set aside, but for the few that a death finds in work. That holds for late answers too, if it writes just one for each message or is restarted by plan (P52 of tests/promises/promises.md).
+And the room for a program that ignores messages is finite. We forget a message in just three cases, and in each one of those demands forces it.
 
-**What a design could improve.** It could keep every message for some seconds longer, and list all those at each death, an STP's too. And an image of the process would serve where a machine dies and the same program may go on. We have built neither.
+| we forget it, since | the program that has finished it | the one that holds it, with the same calls | the successor |
+| --- | --- | --- | --- |
+| The program has since written as much as it has read. | It has answered everything. | Its heartbeat has followed the read. | logs the risk |
+| Its thread has written to its sender. Each answer that is still owed is that of a thread's last read, and the thread has not come back. | Each thread answers its own reads at once, and some are always at work. | A thread has taken over another's message, has answered that, and holds its own. | counts it in `reads_maybe_lost` |
+| The program has owed answers for 30 s or 16,384 reads since, or leaves more unanswered than can be kept. | It has ignored an earlier message, or only listens. | It has answered that earlier one in its place. | counts it in `reads_maybe_lost` |
+
+In the first two rows the first program has answered everything, so the message must go. In the third, each read since the debt began is an equal suspect, and there is no end to them. Only the figures are our choice.
+In the first case every read of a sound program is a suspect, so a count would say nothing. A design can only warn at every end, as ours does.
+A program that has both written messages of its own and rested with an answer owed has given a sign. From then on only the third row applies to it, but for a planned restart in which it owes nothing and falls silent.
+A message also stays while a thread sleeps over it. And an M3UA message whose protocol data a write has carried on is no suspect, since it has been relayed.
+
+**What a design could improve.** It could have more room for the third case. And an image of the process would serve where a machine dies and the same program may go on. We have not built that.
 
 ## A stream without end looks like a long answer
 

@@ -57,6 +57,16 @@ The seed that is left (570) stays unprotected for over 5 s after heavy loss with
 Two more stalls were seen once each in 300 seeds, and neither is mended. One took 3,012 ms, with a whole signaling network cut; the class no longer times that case.
 The other took 3,090 ms, with `wal.always` off and a disk that was slow but passed its trial.
 
+Later runs of thousands of seeds found four more.
+
+| seed | what happened | the rule that was missing |
+| --- | --- | --- |
+| `cuts` 80000140 | A peer came back at the standby's address while the primary could not send. The primary took the standby's earlier silence for a cut and its own for a firewall, and adopted the only address that worked. | A peer that has been heard at an address cancels the silence from before that. |
+| `churn` 92000791 | A machine missed one peer, and was blamed for all, since the other was away. At its trial that other answered, just as the first had no association, and the pair said "protected". | A machine that was cut off stays untested until each peer that answers its mate has answered it. |
+| `verdicts` 92002061, and 94000437 with shards | A peer that takes one address dialled the other, and the pair was unprotected while the new way in was tried. | None. That answer is true, and the seeds still fail, because the class allows no untested moment after the first 5 s. |
+| `verdicts` 94001315 | A lossy port was mended just after a trial, and was still blamed 5 s later. The only peer's associations lasted 0.1 to 0.3 s, so the 32 answers that clear it came slowly. | Not mended. Loss is probed quickly only on an association. Quicker probes could trip a rate limit, and so keep the blame for ever. |
+| `walls` 80003144 | A heartbeat overtook our COOKIE ACK, and drew an ABORT. The primary rightly counted that against the new path alone. Its successor replayed the packet when the path had worked, and ended the association. | A replayed rejection ends no association that is up. If the peer has really forgotten it, the successor's own packets draw another. |
+
 ## Peers that take only one address
 
 A NAT or a firewall may admit only the address that the peer has dialled. With adoption a crash is hitless there, but the standby was blamed for ever.
@@ -72,8 +82,25 @@ Each fault in the simulator waits for a protected pair, so only the tests with r
 
 ## The size
 
-The aim was much less code. The files that measure and judge health, with the commands' rules, had 2,918 lines and have about 3,250.
-Of those, 131 translate for a mate of d15bcc54, and go with it. The ages, the repeated checks, the paths' states and the peers that take one address are new.
+The aim was much less code, and **we missed it**, however it is counted.
+
+| | d15bcc54 | 75ca4381 |
+| --- | --- | --- |
+| all lines of the files that measure and judge health | 2,973 | 3,449 |
+| without blank lines and comments | 2,333 | 2,723 |
+| of those, judging | 1,126 | 1,436 |
+| of those, measuring | 1,207 | 1,287 |
+
+Judging turns outcomes into blame or a verdict, or moves a role or an address for that. Measuring finds peers, sends probes, matches their answers and carries the results.
+Files that do both were divided by function, and their headers in the same proportion, so the last two rows are estimates. Another 151 lines translate for a mate of d15bcc54, and go with it.
+The ages, the repeated checks, the paths' states and the peers that take one address are new.
+
+| | judging | both | measuring |
+| --- | --- | --- | --- |
+| in both commits | `fitness`, `hold_down`, `audience` | `self_test` | `prober`, `disk_trial`, `confirmations`, `association_needs` |
+| then | `loss_tally`, `following` | `route_monitor`, `route_health`, `loss_trial`, `reachability_probe` | `coverage`, `health_list` |
+| now | `checks`, `verdict`, `node_verdict`, `peer_table`, `comparison`, `loss_comparison`, `giving_way` | `peer_probes` | `probe_tally`, `samples`, `port_check`, `way_in_check`, `own_route` |
+
 **Our wrong guess** was that one comparison would make the special cases fall away. It did for the comparison, but each of these still holds up a stall or an answer that a test demands:
 
 | what could go | what it would cost |
@@ -82,3 +109,14 @@ Of those, 131 translate for a mate of d15bcc54, and go with it. The ages, the re
 | Stateless probes of peers that have left | A broken port would pass for sound amid churn. |
 | The hold-down | Peers with factory timers waited 15 s where they wait 2 s. |
 | The small probes | A primary that is cut off would give way after 0.6 s and not 0.1 s, and carrier peers abort after 0.7 s. The witnesses need them too. |
+
+To find what is superfluous, we switched off 22 special cases, one at a time. Eight failed a unit test, and one a simulated run. For five others we wrote the test that they lacked (`AdoptingPair.*`), and four failed it:
+
+| without | what happens |
+| --- | --- |
+| taking the standby's loss of the segment as evidence against an unanswered primary | Behind peers that take only its address, a primary that is cut off does not give way in time. |
+| passing answers to the mate over the peers' network | A port that loses 40% of what comes in passes for sound. |
+| lending the address when the primary is unanswered | A primary that is cut off keeps both addresses and the role. |
+| ending a trial at three losses | A lossy standby has its address for 7.9 s of 10, and not for under 1.5. |
+
+Nine are left that no test demands, in a few hundred seeds each at most. Each guards a race or saves a delay that can be read from the code, and together they are about 60 lines. We kept them, since they would not change the count.

@@ -19,3 +19,17 @@ Nor can the standby leave the trials to the primary, since etcd may take one mac
 
 A pair with any traffic still writes once a second, because the mark bounds what two forgetful disks can undo. After a rest, the first new mark is now written at once.
 A watch could replace the reads, but would not show that a member still has a majority. For less load, raise `arbiter.poll_ms`.
+
+## On separate machines
+
+At [full size](fleet-at-full-size.md), with the default timers, 300 pairs cost etcd 5.6 cores before any fault, and six spares kept it from starting at all. None of this showed on one machine.
+
+| what we changed | why | what it gained by itself |
+| --- | --- | --- |
+| A node leaves the arbiter alone in a stall that its network is known for. | It asked after every 10 ms of silence. One member answered 1,870 requests a second where 350 were due. | One member's load fell from about 1.8 cores to 0.96, on other machines. Twenty stalls of 25 ms now cost no request. |
+| A renewal or a trial goes to a second member after 100 ms, not 10. | We blamed the 5.6 cores on these. **That guess was wrong:** the load stayed. | Not measured. With it, etcd's log took 295 entries a second. |
+| A read that finds every member busy waits for one. | It failed at once, so the arbiter counted as lost and `drain` refused. | Not measured alone. |
+| Each pair's poll is shorter by up to a tenth. | Pairs that had started together asked together for ever. | Not measured alone. It costs 5% more requests. |
+| A spare has at most eight reads under way, and eight more for pairs that it has lost sight of. | 1,800 handshakes at once all timed out, and began again. | With etcd on one core, six spares saw no pair in 16 s before, and all 300 within 20 s after. |
+| A spare reads a record that names a standby every 4 s, and keeps no connections warm. | Two spares asked as often as the whole fleet. No side is offered sooner than 5 s after its standby falls silent. | 75 reads a second for each spare, not 360, by count. |
+| The age of a check causes no heartbeat. | A quiet pair with a 75 ms heartbeat sent 111 a second. | 59 a second, and 5.8% of a core for the pair, not 6.8%, in one run of each. |

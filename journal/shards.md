@@ -100,7 +100,7 @@ We had taken the study's 2 µs for the cost at the limit. But under overload eac
 One such feedback was found and removed: once a peer had a backlog, all its windows counted as narrow, and none of its SACKs was delayed. Its gain has not been measured by itself.
 
 A further step is to let the shards work while the loop reads the next turn's input. That takes the first row and the waiting off the loop. The loop would have to log each send itself,
-so that a commit stays in one batch, and join before anything else reads a TCB.
+so that a commit stays in one batch, and join before anything else reads a TCB. [A smaller step](commits-beside-shards.md) was taken instead, and that entry has the latest roofline.
 
 ## With the rest of the data path improved
 

@@ -61,3 +61,5 @@ The standby applies a message in 0.5 to 0.7 µs with one thread.
 At 0cf8d46d, `ten=600` carried 152,000 a second each way with the WAL, and 227,000 with memory alone, of 240,000 on average (one run each). The WAL's thread was 17% busy, and the loop 89 and 91%.
 So the disk is not the limit, and yet the WAL costs a third. We suspect that narrowed windows turn its longer round trip into a lower rate, but have not tested that.
 The standby's loop was 60 to 67% busy at any of these rates, and is not sharded. Nothing was measured at a million messages a second.
+
+[A later entry](cost-of-the-wal.md) traces that third.

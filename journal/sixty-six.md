@@ -1,20 +1,15 @@
 # The 66 items that lost data or answered wrongly
 
-At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **47 are mended, 18 are limits, and one is open.**
+At d15bcc54, 40 known items lost or repeated data, and 26 gave a wrong answer. **47 are mended, 19 are limits, and none is open.**
 An item counts as a limit only if its proof has [withstood a challenge](limits-challenged.md), and as open if any of it is left that a design could remove. Most limits are the narrow rest of an item that is otherwise mended.
 
 `R106` is line 106 of README.md at d15bcc54, `K52` is line 52 of its docs/known-issues.md, and `N` items were in neither. Bugs that were found since are in [the known issues](../docs/known-issues.md).
-
-## Open
-
-| id | what | where it stands |
-| --- | --- | --- |
-| R106 | exec: a message that a program holds dies with it | It is a limit if the program shows no sign. But [after a late answer](exec-answers-in-turn.md) there is a sign, and the wrong message is set aside. |
 
 ## Limits
 
 | id | what |
 | --- | --- |
+| R106 | exec: a message that a program holds, and shows no sign of, dies with it (the successor warns) |
 | R118 c | two twins keep one message |
 | K52 | a deposed owner reads on in a spool |
 | K64 | an inexact spool repeats after a restart |

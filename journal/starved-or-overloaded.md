@@ -19,3 +19,8 @@ A node that has handed over does not offer its cores for ten minutes, because wh
 
 **A standby that its own primary starves.** On five cores the rig gives both gateways the same two. Its scenario `holding` then cost the standby in two runs of two, always while the peers filled the backlog.
 We first suspected the limit on how long packets wait, but they waited 90 ms at most. The standby said that it was starved, took only 55 MB/s, and was dropped after 2 s of that, as the rule demands. On nine cores the same seed passed.
+
+## A flaw of the primary's own kept the role in place
+
+The hand-over at first demanded a protected pair. But once messages have waited for seconds the pair has the flaw `link-rate`, so a primary that was starved in a storm could never hand over.
+One run of `storms` in 400 met that. Now only what the standby would lack counts.

@@ -27,6 +27,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import gateway_counts
 import thread_loads
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -34,6 +35,7 @@ sys.path.insert(0, str(ROOT / "drill"))
 from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 
 TIMEOUT_S = 45
+LISTING_TAKES_S = 0.5  # The threads are listed late, so that a machine that has rebooted is among them.
 WITNESSES = 6
 OF_WORKLOAD = ("ip", "shadowing", "cut", "whole")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
@@ -119,17 +121,26 @@ def watch_threads(drill, status, options):
     while drill.poll() is None and not status.exists():
         time.sleep(0.01)
     begin_s, end_s = options.watch
-    begin_at, threads = time.monotonic() + begin_s, thread_loads.threads_of(drill.pid)
+    begin_at = time.monotonic() + begin_s
+    time.sleep(max(0, begin_s - LISTING_TAKES_S))
+    threads = thread_loads.threads_of(drill.pid)
     time.sleep(max(0, begin_at - time.monotonic()))
+    gateways = {each.name: each for each in threads if options.counts and each.name.endswith(":loop")}.values()
+    counts = {each: gateway_counts.scrape(each.id) for each in gateways}
     files = {name: (options.keep or status.parent) / f"{name}.perf" for name in options.profile}
     recorders = [
         thread_loads.start_profile([each for each in threads if each.name == name], end_s - begin_s, file)
         for name, file in files.items()
     ]
     text = "\n  " + thread_loads.measure(threads, end_s - begin_s)
+    for gateway, before in counts.items():
+        text += f"\n  {gateway.name.split(':')[0]}: {gateway_counts.rates(before, gateway_counts.scrape(gateway.id))}"
     for program in (*recorders, drill):
         program.wait()
-    return text + "".join(f"\n  {name}: {thread_loads.top_of_profile(files[name], options.top)}" for name in files)
+    for name, file in files.items():
+        text += f"\n  {name}: {thread_loads.top_of_profile(file, options.top)}" if options.top else ""
+        text += f"\n  {name}: {thread_loads.tree_of_profile(file, options.tree)}" if options.tree else ""
+    return text
 
 
 def option_of(variant):
@@ -178,7 +189,9 @@ def main():
     ten.add_argument("--real-peers", type=int, default=4, help="the others are lean")
     ten.add_argument("--watch", type=float, nargs=2, default=(2.7, 5.2), metavar="S", help="when to measure threads")
     ten.add_argument("--profile", action="append", default=[], metavar="THREAD", help="such as a:loop; needs perf")
+    ten.add_argument("--counts", action="store_true", help="each gateway's packets, commits and so on, in thousands/s")
     ten.add_argument("--top", type=int, default=12, help="how many functions of each profile")
+    ten.add_argument("--tree", type=float, metavar="PERCENT", help="shows calls down to that; needs frame pointers")
     parser.add_argument("trials", nargs="+", metavar="TRIAL")
     options = parser.parse_args()
     for trial in options.trials:

@@ -1,10 +1,12 @@
 """Measures how busy the threads of a running drill are, and profiles some of them."""
 
 import contextlib
+import functools
+import itertools
 import re
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -47,11 +49,13 @@ def threads_of(drill: int) -> list[Thread]:
     return threads
 
 
-def _run_times_s(threads: list[Thread]) -> dict[Thread, float]:
+def _times_s(threads: list[Thread]) -> dict[Thread, tuple[float, float]]:
+    """How long each has run, and how long it has waited for a core."""
     times = {}
     for thread in threads:
         with contextlib.suppress(OSError):
-            times[thread] = int(Path(f"/proc/{thread.id}/task/{thread.id}/schedstat").read_text().split()[0]) / 1e9
+            ran, waited, _ = Path(f"/proc/{thread.id}/task/{thread.id}/schedstat").read_text().split()
+            times[thread] = int(ran) / 1e9, int(waited) / 1e9
     return times
 
 
@@ -62,30 +66,69 @@ def _show(loads: list[float]) -> str:
 
 
 def measure(threads: list[Thread], seconds: float) -> str:
-    """In percent of a core, by name."""
-    began, before = time.monotonic(), _run_times_s(threads)
+    """In percent of a core, by name. After a plus sign comes how long they have waited for one, if that was long."""
+    began, before = time.monotonic(), _times_s(threads)
     time.sleep(seconds)
-    seconds = time.monotonic() - began
+    percent = 100 / (time.monotonic() - began)
     loads = defaultdict(list)
-    for thread, after in _run_times_s(list(before)).items():
-        loads[thread.name].append(100 * (after - before[thread]) / seconds)
-    return " ".join(f"{name} {_show(each)}" for name, each in sorted(loads.items()) if sum(each) >= _LEAST_SHOWN)
+    waits: dict[str, float] = defaultdict(float)
+    for thread, (ran, waited) in _times_s(list(before)).items():
+        loads[thread.name].append(percent * (ran - before[thread][0]))
+        waits[thread.name] += percent * (waited - before[thread][1])
+    return " ".join(
+        f"{name} {_show(each)}" + (f"+{waits[name]:.0f}" if waits[name] >= _LEAST_SHOWN else "")
+        for name, each in sorted(loads.items())
+        if sum(each) >= _LEAST_SHOWN
+    )
 
 
 def start_profile(threads: list[Thread], seconds: float, file: Path) -> "subprocess.Popen[bytes]":
     ids = ",".join(str(thread.id) for thread in threads)
-    record = ["perf", "record", "-q", "-N", "-e", "cpu-clock", "-F", "1999", "-t", ids, "-o", str(file)]
+    record = ["perf", "record", "-q", "-N", "-g", "-e", "cpu-clock", "-F", "1999", "-t", ids, "-o", str(file)]
     return subprocess.Popen([*record, "sleep", str(seconds)])
 
 
+def _stacks(file: Path) -> list[list[str]]:
+    """Of each sample, from the outermost function on. Functions have their last two names, and the kernel is one."""
+    script = ["perf", "script", "--no-inline", "-F", "ip,sym,dso", "-i", str(file)]
+    stacks = []
+    for sample in subprocess.run(script, capture_output=True, text=True).stdout.split("\n\n"):
+        names = [_short_name(*frame) for frame in re.findall(r"^\s*\w+ (.*) \((.*)\)$", sample, re.MULTILINE)]
+        stacks += [[name for name, _ in itertools.groupby(reversed(names))]] if names else []
+    return stacks
+
+
+@functools.cache
+def _short_name(symbol: str, library: str) -> str:
+    if "kernel" in library or symbol == "[unknown]":
+        return "kernel" if "kernel" in library else Path(library).name.split(".")[0]
+    while (shorter := re.sub(r"<[^<>]*>|\([^()]*\)|\{[^{}]*\}", "", symbol)) != symbol:
+        symbol = shorter
+    return ":".join(symbol.split(" [")[0].split("::")[-2:])[:32]
+
+
 def top_of_profile(file: Path, count: int) -> str:
-    """Functions by their last two names, in percent of the samples."""
-    report = ["perf", "report", "-q", "--stdio", "--sort", "dso,symbol", "-i", str(file)]
-    text = subprocess.run(report, capture_output=True, text=True).stdout
-    shares: dict[str, float] = defaultdict(float)
-    for share, library, space, symbol in re.findall(r"([\d.]+)%\s+(\S+)\s+\[(.)\] (.*)", text):
-        while (shorter := re.sub(r"<[^<>]*>|\([^()]*\)", "", symbol)) != symbol:
-            symbol = shorter
-        name = library.split(".")[0] if symbol.startswith("0x") else "::".join(symbol.split("  ")[0].split("::")[-2:])
-        shares["kernel" if space == "k" else name[:36]] += float(share)
-    return ", ".join(f"{shares[name]:.1f} {name}" for name in sorted(shares, key=lambda name: -shares[name])[:count])
+    """The functions' own time, in percent of the samples."""
+    stacks = _stacks(file)
+    top = Counter(stack[-1] for stack in stacks).most_common(count)
+    return ", ".join(f"{100 * samples / len(stacks):.1f} {name}" for name, samples in top)
+
+
+def tree_of_profile(file: Path, least: float) -> str:
+    """Calls that take at `least` so many percent, with their callees in brackets. It needs frame pointers."""
+    everything = _stacks(file)
+
+    def show(stacks: list[list[str]]) -> str:
+        shown = []
+        for name, samples in Counter(stack[0] for stack in stacks if stack).most_common():
+            if (share := 100 * samples / len(everything)) < least:
+                break
+            below = [stack[1:] for stack in stacks if stack[:1] == [name]]
+            largest = max(Counter(stack[0] for stack in below if stack).values(), default=0)
+            callees = show(below)
+            only_passes_on = largest > 0.93 * samples and "(" in callees
+            own = f"{name.split(':')[-1][:16]} {share:.0f}" + (f"({callees})" if callees else "")
+            shown.append(callees if only_passes_on else own)
+        return " ".join(shown)
+
+    return show(everything)

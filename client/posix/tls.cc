@@ -159,7 +159,8 @@ bool Tls::Decrypt(ByteView received, Bytes& plain, Bytes& to_send) {
 bool Tls::Check(int result, Bytes& to_send) {
   const int outcome = SSL_get_error(ssl_.get(), result);
   if (outcome == SSL_ERROR_SSL) {
-    error_ = "TLS failed (" + TakeError() + "): check the application's name and credential";
+    error_ = "TLS failed (" + TakeError() +
+             "): check the application's name and credential, and that this is its pair's endpoint";
   }
   BIO* output = SSL_get_wbio(ssl_.get());
   if (const size_t size = BIO_ctrl_pending(output); size > 0) {

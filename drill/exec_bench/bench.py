@@ -13,6 +13,7 @@ or if osmo-stp had one reordered or set aside.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -55,6 +56,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--uneven", action="store_true", help="half of the messages go to a twentieth of the links")
     parser.add_argument("--ledger", choices=["write", "stdio", "tcp", "mapping"], help="how the echo enters a message")
     parser.add_argument("--threads", action="store_true", help="the echo has one for each association")
+    parser.add_argument("--pin", action="store_true", help="a measured program and its sidecar each get a core")
     parser.add_argument("--disk", type=Path, default=Path("/var/tmp"), help="where the WALs go")
     parser.add_argument("--sidecar", type=Path, help="another hitless-exec, to compare with")
     parser.add_argument("--option", action="append", default=[], help="for hitless exec, as --option=--cold-standby")
@@ -104,6 +106,20 @@ def cpu_seconds(process: int) -> float:
     return time.clock_gettime(~process << 3 | 2)  # clock_getcpuclockid
 
 
+def waited_seconds(thread: int) -> float:
+    """For a core."""
+    return int(Path(f"/proc/{thread}/schedstat").read_text().split()[1]) / 1e9
+
+
+def pin(threads: list[int]) -> None:
+    """Gives each a core that no other thread of the benchmark's programs uses."""
+    cores = sorted(os.sched_getaffinity(0))
+    own = {thread: [cores.pop()] for thread in threads}
+    for thread in {int(task.name) for task in Path("/proc").glob("[0-9]*/task/*")} - {os.getpid()}:
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, own.get(thread, cores))
+
+
 class Bench:
     def __init__(self, options: argparse.Namespace, pair: Pair) -> None:
         self.options, self.pair, self.ledger = options, pair, pair.folder / "ledger"
@@ -151,14 +167,19 @@ class Bench:
 
     def measure(self, rate: int, window: int) -> Result:
         processes = self.processes_at_work()
+        if self.options.pin:
+            pin(list(processes.values()))
         self.tell(f"run {rate} {window} {self.options.seconds} {self.options.patience}")
         time.sleep(0.5)
         began, before = time.monotonic(), {name: cpu_seconds(pid) for name, pid in processes.items()}
+        waited = -waited_seconds(processes["sidecar"])
         time.sleep(self.options.seconds - 0.6)
+        waited += waited_seconds(processes["sidecar"])
         shares = {
             name: (cpu_seconds(pid) - before[name]) / (time.monotonic() - began) for name, pid in processes.items()
         }
         result: Result = json.loads(self.hear())
+        result["sidecar_waited_percent"] = round(100 * waited / (self.options.seconds - 0.6))
         return result | {f"{name}_us": round(1e6 * used / max(result["per_s"], 1), 1) for name, used in shares.items()}
 
     def strike_once(self, fault: str) -> float:
@@ -190,6 +211,7 @@ class Bench:
         time.sleep(self.options.between)
         self.tell("stop")
         result: Result = json.loads(self.hear())
+        del result["worst_by_second_ms"]
         listed.append(self.pair.count_listed())
         result["most_set_aside"] = max(after - before for before, after in itertools.pairwise(listed))
         return result | {"succession_p50_ms": sorted(successions)[times // 2], "succession_max_ms": max(successions)}
@@ -204,8 +226,12 @@ class Bench:
         time.sleep(seconds)
         for host in HOSTS:
             self.pair.start_twin(host)
+        began = time.monotonic()
+        until(lambda: "Data has waited" in self.pair.said(self.pair.owner()), "a succession")
+        succession = time.monotonic() - began
         result: Result = json.loads(self.hear())
-        return result | {"succession_ms": result["gap_ms"] - 1000 * seconds}
+        del result["worst_by_second_ms"]
+        return result | {"succession_ms": round(1e3 * succession)}
 
     def run(self, step: str) -> bool:
         kind, *words = step.split(":")

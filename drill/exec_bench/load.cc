@@ -69,6 +69,8 @@ class Run {
     gap_ = std::max(gap_, now - std::exchange(last_arrival_, now));
     if (heard.kind == Kind::kHalfway) return;
     ++done_;
+    worst_by_second_ms_.resize(static_cast<size_t>(now - began_) + 1);
+    worst_by_second_ms_.back() = std::max(worst_by_second_ms_.back(), static_cast<int>(1e3 * (now - sent.at)));
     if (sent.at >= began_ + kWarmUp) latencies_.push_back(static_cast<float>(now - sent.at));
   }
 
@@ -83,10 +85,10 @@ class Run {
     }
     return fmt::format(R"({{"sent": {}, "per_s": {:.0f}, "p50_ms": {:.2f}, "p99_ms": {:.2f}, "max_ms": {:.0f}, )"
                        R"("gap_ms": {:.0f}, "repeated": {}, "marked_repeats": {}, "reordered": {}, "rejected": {}, )"
-                       R"("ends": {}, "missing": [{}]}})",
+                       R"("ends": {}, "worst_by_second_ms": [{}], "missing": [{}]}})",
                        sent_.size(), counted_ / (until_ - began_ - kWarmUp), milliseconds(0.5), milliseconds(0.99),
                        milliseconds(1), gap_ * 1e3, repeated_, marked_repeats_, reordered_, rejected_, ends,
-                       fmt::join(missing, ", "));
+                       fmt::join(worst_by_second_ms_, ", "), fmt::join(missing, ", "));
   }
 
  private:
@@ -102,6 +104,7 @@ class Run {
   double began_, until_, last_arrival_;
   std::deque<Sent> sent_;
   std::deque<float> latencies_;
+  std::vector<int> worst_by_second_ms_;
   absl::flat_hash_map<std::pair<size_t, size_t>, uint32_t> newest_;  // by sender and receiver
   size_t done_ = 0, counted_ = 0, repeated_ = 0, marked_repeats_ = 0, reordered_ = 0, rejected_ = 0;
   double gap_ = 0;

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -138,7 +139,9 @@ class Pair:
         return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
 
     def count_listed(self) -> int:
-        return sum(log.read_bytes().count(b"Set aside (") for log in self.folder.glob("exec-*.log"))
+        """A program that dies at once leaves the same messages to be named again."""
+        logs = b"".join(log.read_bytes() for log in self.folder.glob("exec-*.log"))
+        return len(set(re.findall(rb"Set aside \(\w+\): (\S+),", logs)))
 
     def cut_power(self, host: str) -> None:
         sidecar = self.twins[host].pid

@@ -103,7 +103,7 @@ async def _run_mode(options, setting):
     from .spread import gather, roles
 
     if options.plan:
-        return await (gather.run if options.gather else roles.run)(setting, Progress(), options)
+        return await (roles.run if options.gather is None else gather.run)(setting, Progress(), options)
     if options.hold:
         return await hold.run(setting, Progress())
     if options.fleet:

@@ -80,7 +80,7 @@ def _add_separate_machines(group):
     group.add_argument("--plan", type=_output, metavar="DIR", help="holds plan.toml, and the keys that all roles share")
     step = group.add_mutually_exclusive_group().add_argument
     step("--as", dest="address", metavar="ADDRESS", help="runs the plan's roles for this address, into --keep")
-    step("--gather", type=Path, metavar="FAULTS", help="judges --keep, into which every machine's has been copied")
+    step("--gather", nargs="?", const="", metavar="FAULTS", help="judges what has been copied into --keep")
     group.add_argument("--disk", type=_output, metavar="DIR", help="for the WALs and the arbiter's data")
 
 

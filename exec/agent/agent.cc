@@ -2,13 +2,14 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/uio.h>
 
 #include "preload/calls.h"
 
 namespace hitless::exec {
 namespace {
 
-bool Receives(Operation operation) { return operation == Operation::kReceive || operation == Operation::kAccept; }
+bool Receives(Operation operation) { return operation == Operation::kReceive || operation == Operation::kAwaitArrival; }
 
 Result WithoutWaiting(const Handle& handle, const auto& call) {
   const int flags = fcntl(handle.descriptor, F_GETFL);
@@ -42,9 +43,10 @@ Result SetAnyOptionButLinger(const Handle& handle, int level, int name, std::spa
 
 }  // namespace
 
-Agent::Agent(Owned frames, Owned descriptors)
-    : frames_(std::move(frames)), descriptors_(std::move(descriptors)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+Agent::Agent(Owned frames, Owned direct)
+    : frames_(std::move(frames)), direct_(std::move(direct)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   Watch(frames_.get(), EPOLLIN);
+  Watch(direct_.get(), EPOLLIN);
 }
 
 void Agent::Watch(int descriptor, uint32_t events) {
@@ -58,9 +60,13 @@ void Agent::ServeUntil(int other) {
   for (bool is_done = false; !is_done; WriteReplies()) {
     const auto left = deadlines_.empty() ? Clock::duration::max() : deadlines_.begin()->first - Clock::now();
     const auto wait_ms = std::clamp<int64_t>(left / std::chrono::milliseconds(1) + 1, 0, INT32_MAX);
-    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(wait_ms));
+    int count = 0;
+    const auto wait = [&](int ms) { return (count = epoll_wait(epoll_.get(), events.data(), events.size(), ms)) != 0; };
+    if (Clock::now() >= expects_call_until_ || !spinner_.Until([&] { return wait(0); }))
+      wait(static_cast<int>(wait_ms));
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       is_done |= event.data.fd == other;
+      if (event.data.fd == direct_.get()) ServeDirectCall();
       event.data.fd == frames_.get() ? ReadRequests() : Retry(event.data.fd);
     }
     while (!deadlines_.empty() && deadlines_.begin()->first <= Clock::now()) Retry(deadlines_.begin()->second);
@@ -89,11 +95,45 @@ void Agent::ReadRequests() {
   requests_.erase(requests_.begin(), next);
 }
 
-void Agent::Begin(Pending call) {
+void Agent::ServeDirectCall() {
+  constexpr std::chrono::microseconds kNextCallComesWithin{500};
+  RequestHeader request;
+  const iovec pieces[] = {{&request, sizeof request}, {room_.data(), room_.size()}};
+  if (readv(direct_.get(), pieces, std::size(pieces)) <= 0) {
+    direct_ = Owned();
+    return;
+  }
+  Outcome outcome = AttemptDirect({request, {room_.begin(), room_.begin() + request.data_size}});
+  if (outcome.is_socket && outcome.result >= 0) outcome.result = Adopt(static_cast<int>(outcome.result));
+  ReplyHeader header{.data_size = static_cast<uint32_t>(outcome.data.size()),
+                     .result = static_cast<int32_t>(outcome.result)};
+  iovec reply[] = {{&header, sizeof header}, {room_.data(), outcome.data.size()}};
+  msghdr message{.msg_iov = reply, .msg_iovlen = std::size(reply)};
+  Enclosure enclosure;
+  if (outcome.is_socket) enclosure.Enclose(message, header.result);
+  // If the kernel will not pass the socket on, that is the call's error.
+  if (const Result sent = RawSend(direct_.get(), &message, MSG_NOSIGNAL); sent < 0 && sent != -EPIPE) {
+    if (outcome.is_socket && sockets_.erase(header.result) != 0) Owned{header.result};
+    header = {.result = static_cast<int32_t>(sent)};
+    message = {.msg_iov = reply, .msg_iovlen = 1};
+    RawSend(direct_.get(), &message, MSG_NOSIGNAL);
+  }
+  expects_call_until_ = Clock::now() + kNextCallComesWithin;
+}
+
+// It leaves the reply's data at the start of the room.
+Agent::Outcome Agent::AttemptDirect(Pending call) {
   const RequestHeader& request = call.request;
   if (request.operation == Operation::kSocket) {
-    return Finish(call, {.result = OpenSocket(request.arguments[0], request.arguments[1]), .is_socket = true});
+    return {.result = OpenSocket(request.arguments[0], request.arguments[1]), .is_socket = true};
   }
+  const auto found = sockets_.find(request.socket);
+  if (found == sockets_.end()) return {-EBADF};
+  return Attempt(found->second, call);
+}
+
+void Agent::Begin(Pending call) {
+  const RequestHeader& request = call.request;
   const auto found = sockets_.find(request.socket);
   if (found == sockets_.end()) return Finish(call, {-EBADF});
   const Outcome outcome = Attempt(found->second, call);
@@ -132,21 +172,23 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
       return {Ask(handle, {Call::kListen, first}).result()};
     case Operation::kAccept:
       return TryAccept(handle, first);
+    case Operation::kAwaitArrival: {
+      pollfd watch{handle.descriptor, POLLIN};
+      return {!handle.slot().accepting || poll(&watch, 1, 0) > 0 ? 0 : -EAGAIN};
+    }
     case Operation::kConnect:
       return {TryConnect(handle, call.data, call.connecting)};
     case Operation::kReceive:
       return TryReceive(socket, call.request);
-    case Operation::kSend: {
-      iovec piece{call.data.data(), call.data.size()};
-      const msghdr message{nullptr, 0, &piece, 1, call.ancillary.data(), call.ancillary.size()};
-      return {Send(handle, message, first | MSG_DONTWAIT | MSG_NOSIGNAL)};
-    }
+    case Operation::kSend:
+      return {TrySend(socket, call)};
     case Operation::kSetOption:
       return {SetAnyOptionButLinger(handle, first, second, call.data)};
     case Operation::kGetOption: {
       socklen_t size = call.data.size();
-      const Result result = GetOption(handle, first, second, call.data.data(), &size);
-      return {result, std::span(call.data).first(size)};
+      std::ranges::copy(call.data, room_.begin());
+      const Result result = GetOption(handle, first, second, room_.data(), &size);
+      return {result, std::span(room_).first(size)};
     }
     case Operation::kShutdown:
       return {Ask(handle, {Call::kShutdown, first}).result()};
@@ -161,6 +203,7 @@ Agent::Outcome Agent::Attempt(Socket& socket, Pending& call) {
 Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
   const auto [flags, room, ancillary_room] = request.arguments;
   if (socket.work) *std::exchange(socket.work, nullptr) = Work{};
+  PutBy(socket.turn);
   const Handle& handle = socket.handle;
   const bool is_idle = handle.slot().idle;
   if (!is_idle && !handle.slot().accepting && TheCommons().backlogs[handle.index].IsEmpty(handle.cookie)) {
@@ -171,10 +214,20 @@ Agent::Outcome Agent::TryReceive(Socket& socket, const RequestHeader& request) {
       nullptr, 0, &piece, 1, ancillary_room_.data(), std::min<size_t>(ancillary_room, ancillary_room_.size())};
   const Result size = Receive(handle, message, flags | MSG_DONTWAIT);
   socket.work = PassWorkOn();
+  socket.turn = SwapTurn({});
   if (size == -EAGAIN && is_idle && !TheCommons().paused && !MustNotWait(handle.descriptor, flags)) return {-ENOTCONN};
   if (size < 0) return {size};
   return {size, std::span(room_).first(size), std::span(ancillary_room_).first(message.msg_controllen),
           message.msg_flags};
+}
+
+Result Agent::TrySend(Socket& socket, Pending& call) {
+  iovec piece{call.data.data(), call.data.size()};
+  const msghdr message{nullptr, 0, &piece, 1, call.ancillary.data(), call.ancillary.size()};
+  SwapTurn(socket.turn);
+  const Result result = Send(socket.handle, message, call.request.arguments[0] | MSG_DONTWAIT | MSG_NOSIGNAL);
+  socket.turn = SwapTurn({});
+  return result;
 }
 
 Agent::Outcome Agent::TryAccept(const Handle& handle, int flags) {
@@ -188,6 +241,7 @@ Result Agent::Remove(Socket& socket) {
   const auto removed = sockets_.extract(socket.handle.descriptor);
   for (Pending& call : socket.waiting) Finish(call, {-EBADF});
   if (socket.work) *socket.work = Work{};
+  PutBy(socket.turn);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.handle.descriptor, nullptr);
   return Close(socket.handle);
 }
@@ -195,29 +249,16 @@ Result Agent::Remove(Socket& socket) {
 void Agent::Finish(Pending& call, Outcome outcome) {
   if (call.deadline) deadlines_.erase(*call.deadline);
   if (outcome.result == -EAGAIN && call.connecting != 0) outcome.result = -EINPROGRESS;
-  if (outcome.is_socket && outcome.result >= 0) outcome.result = Adopt(static_cast<int>(outcome.result));
-  const ReplyHeader header{static_cast<uint32_t>(outcome.data.size()),
-                           static_cast<uint32_t>(outcome.ancillary.size()),
-                           call.request.number,
-                           static_cast<int32_t>(outcome.result),
-                           outcome.flags,
-                           outcome.is_socket && outcome.result >= 0};
+  const ReplyHeader header{static_cast<uint32_t>(outcome.data.size()), static_cast<uint32_t>(outcome.ancillary.size()),
+                           call.request.number, static_cast<int32_t>(outcome.result), outcome.flags};
   for (const auto part : {{reinterpret_cast<const char*>(&header), sizeof header}, outcome.data, outcome.ancillary}) {
     replies_.insert(replies_.end(), part.begin(), part.end());
   }
 }
 
-// The program takes the copy when it has the reply, so no earlier reply may wait while we do.
 Result Agent::Adopt(int descriptor) {
   const std::optional<Handle> handle = Find(descriptor);
   if (!handle) return Owned{descriptor}, -ENETDOWN;
-  WriteReplies();
-  char mark = 0;
-  iovec piece{&mark, sizeof mark};
-  msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
-  Enclosure enclosure;
-  enclosure.Enclose(message, descriptor);
-  if (const Result sent = RawSend(descriptors_.get(), &message, MSG_NOSIGNAL); sent < 0) return Owned{descriptor}, sent;
   TheCommons().has_goroutines = true;
   ++handle->slot().sleepers;  // Or the sidecar would not wake us for an end that is no error.
   sockets_.emplace(descriptor, Socket{*handle});

@@ -8,6 +8,7 @@
 
 #include "agent/frames.h"
 #include "preload/handles.h"
+#include "spinner.h"
 
 namespace hitless::exec {
 
@@ -18,7 +19,7 @@ namespace hitless::exec {
 // here, and is tried again whenever its socket stirs.
 class Agent {
  public:
-  Agent(Owned frames, Owned descriptors);
+  Agent(Owned frames, Owned direct);
 
   // Returns once the other descriptor is readable.
   void ServeUntil(int other);
@@ -38,6 +39,7 @@ class Agent {
     Handle handle;
     std::list<Pending> waiting;
     std::atomic<Work>* work = nullptr;  // from a receive of a message until the next receive
+    Turn turn;                          // likewise, or until a send
   };
   struct Outcome {
     Result result = 0;
@@ -48,20 +50,25 @@ class Agent {
 
   void Watch(int descriptor, uint32_t events);
   void ReadRequests();
+  void ServeDirectCall();
+  Outcome AttemptDirect(Pending call);
   void Begin(Pending call);
   void Wait(Socket& socket, Pending call);
   void Retry(int descriptor);
   Outcome Attempt(Socket& socket, Pending& call);
   Outcome TryReceive(Socket& socket, const RequestHeader& request);
+  static Result TrySend(Socket& socket, Pending& call);
   Outcome TryAccept(const Handle& handle, int flags);
   Result Remove(Socket& socket);
   void Finish(Pending& call, Outcome outcome);
   Result Adopt(int descriptor);
   void WriteReplies();
 
-  Owned frames_, descriptors_, epoll_;
+  Owned frames_, direct_, epoll_;
   std::unordered_map<int, Socket> sockets_;
   Deadlines deadlines_;
+  Spinner spinner_;
+  Clock::time_point expects_call_until_;
   Bytes requests_, replies_;
   Bytes room_ = Bytes(kMaxMessage), ancillary_room_ = Bytes(1024);
 };

@@ -7,19 +7,23 @@
 //
 // Both directions are a stream of frames: a header, the data and the ancillary data, in the machine's byte order. The
 // arguments are those of Linux's calls. Replies come in any order.
+//
+// The *direct* calls never wait. They go one at a time over a second connection, with a frame in each record, and the
+// reply encloses any new socket.
 namespace hitless::exec {
 
 enum class Operation : uint32_t {
-  kSocket,     // family, type
+  kSocket,     // family, type; direct
   kListen,     // backlog
-  kAccept,     // flags; the reply has the peer's address
+  kAccept,     // flags; direct, and the reply has the peer's address
   kConnect,    // packed addresses; the result is the association
   kReceive,    // flags, room for data, room for ancillary data
   kSend,       // flags
-  kSetOption,  // level, name
-  kGetOption,  // level, name; the data goes both ways
+  kSetOption,  // level, name; direct
+  kGetOption,  // level, name; direct, and the data goes both ways
   kShutdown,   // how
   kClose,
+  kAwaitArrival,  // after an accept has failed with EAGAIN
 };
 
 struct RequestHeader {
@@ -35,9 +39,8 @@ struct ReplyHeader {
   uint32_t data_size = 0;
   uint32_t ancillary_size = 0;
   uint32_t number = 0;
-  int32_t result = 0;       // or a negative errno
-  int32_t flags = 0;        // of a received message
-  uint32_t has_socket = 0;  // The result is a new socket, of which a copy has been sent on the second connection.
+  int32_t result = 0;  // or a negative errno
+  int32_t flags = 0;   // of a received message
 };
 
 }  // namespace hitless::exec

@@ -32,13 +32,13 @@ std::pair<Owned, Owned> Connection(int type) {
   return {Owned(ends[0]), Owned(ends[1])};
 }
 
-pid_t StartProgram(char** words, const sigset_t& mask, Owned frames, Owned descriptors) {
+pid_t StartProgram(char** words, const sigset_t& mask, Owned frames, Owned direct) {
   const pid_t parent = getpid(), child = fork();
   if (child < 0) GiveUp("hitless exec: fork");
   if (child != 0) return child;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(kCannotRun);
   sigprocmask(SIG_SETMASK, &mask, nullptr);
-  const std::string ends = std::to_string(frames.get()) + " " + std::to_string(descriptors.get());
+  const std::string ends = std::to_string(frames.get()) + " " + std::to_string(direct.get());
   setenv("HITLESS_EXEC_AGENT_ENDS", ends.c_str(), 1);
   execv(words[0], words + 1);
   GiveUp(words[0]);
@@ -58,13 +58,13 @@ pid_t StartProgram(char** words, const sigset_t& mask, Owned frames, Owned descr
   for (const int number : {SIGTSTP, SIGTTIN, SIGTTOU}) sigdelset(&ours, number);
   sigprocmask(SIG_BLOCK, &ours, &inherited);
   const Owned signals(signalfd(-1, &ours, SFD_CLOEXEC | SFD_NONBLOCK));
-  auto frames = Connection(SOCK_STREAM), descriptors = Connection(SOCK_SEQPACKET);
-  const pid_t program = StartProgram(words, inherited, std::move(frames.second), std::move(descriptors.second));
+  auto frames = Connection(SOCK_STREAM), direct = Connection(SOCK_SEQPACKET);
+  const pid_t program = StartProgram(words, inherited, std::move(frames.second), std::move(direct.second));
   if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
     setrlimit(RLIMIT_NOFILE, &files);
   }
-  for (Agent agent(std::move(frames.first), std::move(descriptors.first));;) {
+  for (Agent agent(std::move(frames.first), std::move(direct.first));;) {
     agent.ServeUntil(signals.get());
     for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) == sizeof info;) {
       if (info.ssi_code <= SI_USER) kill(program, static_cast<int>(info.ssi_signo));  // It has a terminal's already.

@@ -30,8 +30,10 @@ bool IsAtWork();
 void EndWork();
 std::atomic<Work>* PassWorkOn();         // It lasts until the caller clears that entry. Null if there is none.
 void BeginTurn(const Inbound& message);  // It has had the whole of that.
-const Turn& CurrentTurn();
+Turn CurrentTurn();
 void EndTurn();  // It has written.
+void PutBy(Turn& unanswered);
+Turn SwapTurn(Turn other);  // for a thread that acts for several goroutines
 void ForgetWorkBeforeExec();
 // Before this process reads or sends, so that the sidecar will notice if it dies.
 void Join();

@@ -11,6 +11,7 @@
 #include "preload/holds.h"
 #include "preload/jumps.h"
 #include "preload/polls.h"
+#include "spinner.h"
 
 namespace hitless::exec {
 namespace {
@@ -20,6 +21,7 @@ constexpr size_t kMaxDescriptors = 1 << 20;  // fs.nr_open
 // For each descriptor its slot, plus one. The program can close one behind our back, so Find checks the cookie.
 std::array<std::atomic<uint32_t>, kMaxDescriptors> slot_of;
 std::atomic<Commons*> commons;
+thread_local Spinner spinner;
 
 struct Sidecar {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -103,8 +105,15 @@ Result HearOnce(int connection, const Handle& handle, const Question& question, 
   return result;
 }
 
+bool IsReadable(int descriptor) {
+  pollfd watch{descriptor, POLLIN};
+  const timespec at_once{};
+  return syscall(SYS_ppoll, &watch, 1, &at_once, nullptr, 0) != 0;
+}
+
 // Linux looks for a record and then for the end, so it reports the end if both come between those looks.
 Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
+  if (ComesInRuns(question.call)) spinner.Until([&] { return IsReadable(connection); });
   const msghdr unused = message;
   const Result size = HearOnce(connection, handle, question, message);
   return size != 0 ? size : HearOnce(connection, handle, question, message = unused);
@@ -216,6 +225,7 @@ Result TakeSocket(Answer answer, int flags) {
   const Handle handle{descriptor, static_cast<uint32_t>(answer.reply.value), OptionOf<uint64_t>(descriptor, SO_COOKIE)};
   // The reply had to come before the socket's first records, which must be there when the call returns.
   Latch& ready = handle.slot().ready;
+  if (!ready.is_open()) spinner.Until([&] { return ready.is_open(); });
   while (!ready.is_open() && handle.slot().cookie == handle.cookie && !handle.IsHungUp()) ready.Await({0, 10'000'000});
   if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);

@@ -167,9 +167,7 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags, bool leaves_er
     if (is_message) BeginWork(handle.index);
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) {
-      const uint64_t step = TheCommons().steps;
       Remove(handle, header, takes);
-      slot.last_read_began.store(step, std::memory_order_release);
       if (is_message) BeginTurn(header);
       TrimIfAsked(handle);
     }

@@ -329,7 +329,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
 void NoteLateSend() {
   Commons& commons = TheCommons();
   ++commons.late_sends;
-  const Turn& last = CurrentTurn();
+  const Turn last = CurrentTurn();
   const AssociationSlot& asker = commons.SlotOf(last.association);
   if (last.serial == 0 || (asker.id == last.association && !asker.closing)) return;
   if (Cell* const cell = commons.outbox.Claim()) {

@@ -11,7 +11,6 @@ namespace {
 thread_local std::atomic<Work>* work_entry = nullptr;
 thread_local pid_t working_thread = 0;
 thread_local Turn turn;
-thread_local uint64_t unanswered_reads = 0, reads_in_a_row = 0;
 std::atomic<pid_t> joined = 0;  // A child of vfork shares this with its parent.
 
 std::span<std::atomic<Work>> EntriesUsed() { return std::span(TheCommons().at_work).first(TheCommons().at_work_used); }
@@ -30,6 +29,7 @@ void NoteExit(int status) {
   };
   const auto in_child = [] {
     work_entry = nullptr;
+    turn = {};
     joined = 0;
   };
   pthread_atfork(nullptr, in_parent, in_child);
@@ -63,31 +63,37 @@ bool IsAtWork() { return work_entry != nullptr; }
 
 // The sidecar frees the entry of a thread that it cannot find, as in another PID namespace.
 void EndWork() {
+  PutBy(turn);
   std::atomic<Work>* const entry = PassWorkOn();
   if (Work work = entry ? entry->load() : Work{}; entry && work.thread == working_thread) {
     entry->compare_exchange_strong(work, {});
   }
 }
 
-std::atomic<Work>* PassWorkOn() {
-  turn = {};
-  return std::exchange(work_entry, nullptr);
-}
+std::atomic<Work>* PassWorkOn() { return std::exchange(work_entry, nullptr); }
 
-// A thread that reads several messages in a row collects them, so its next write may answer any.
 void BeginTurn(const Inbound& message) {
-  constexpr uint64_t kMostInARow = 3;
-  turn = {message.serial, message.info.sinfo_assoc_id, unanswered_reads++ != 0};
-  if (++reads_in_a_row > kMostInARow) turn = {};
+  PutBy(turn);
+  ++TheCommons().open_turns;
+  turn = {message.serial, message.info.sinfo_assoc_id};
 }
 
-const Turn& CurrentTurn() { return turn; }
+Turn CurrentTurn() { return {turn.serial, turn.association, TheCommons().open_turns - 1}; }
 
 void EndTurn() {
-  turn = {};
-  reads_in_a_row = 0;
-  unanswered_reads -= unanswered_reads != 0 ? 1 : 0;
+  if (std::exchange(turn, {}).serial != 0) --TheCommons().open_turns;
 }
+
+void PutBy(Turn& unanswered) {
+  const uint64_t serial = std::exchange(unanswered, {}).serial;
+  if (serial == 0) return;
+  std::atomic<uint64_t>& through = TheCommons().put_by_through;
+  for (uint64_t before = through; before < serial && !through.compare_exchange_weak(before, serial);) {
+  }
+  --TheCommons().open_turns;
+}
+
+Turn SwapTurn(Turn other) { return std::exchange(turn, other); }
 
 void ForgetWorkBeforeExec() {
   for (std::atomic<Work>& entry : EntriesUsed()) {

@@ -1,3 +1,5 @@
+#include <functional>
+
 #include "replay/protocol.h"
 
 // RFC 4666. The keys are routing contexts, but for those of destinations.
@@ -111,6 +113,17 @@ Move ClassifyM3ua(ByteView message) {
     if (code == procedure.answer) return move(parameters.registration_failed ? kRejection : kAcceptance, procedure);
   }
   return {};
+}
+
+// 3.3.1: the point codes and the user's message. The routing context differs from link to link.
+uint64_t ContentOfM3ua(ByteView message) {
+  constexpr uint32_t kProtocolData = 0x0210;
+  uint64_t content = 0;
+  EachParameter(message.subspan(std::min(message.size(), kM3uaHeaderSize)), [&](uint32_t tag, ByteView value) {
+    const std::string_view bytes(reinterpret_cast<const char*>(value.data()), value.size());
+    if (tag == kProtocolData) content = std::hash<std::string_view>{}(bytes);
+  });
+  return content;
 }
 
 }  // namespace hitless::exec

@@ -54,6 +54,10 @@ bool IsOpaqueTraffic(Protocol protocol, ByteView message) {
   return ErrandOf(protocol, message) == Errand::kOpaque && Classify(protocol, message).kind == Move::Kind::kOther;
 }
 
+uint64_t ContentOf(Protocol protocol, ByteView message) {
+  return protocol == Protocol::kM3ua ? ContentOfM3ua(message) : 0;
+}
+
 void Readdress(Protocol protocol, ByteView request, Bytes& answer) {
   if (protocol == Protocol::kDiameter) ReaddressDiameter(request, answer);
 }

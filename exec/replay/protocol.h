@@ -51,11 +51,14 @@ enum class Errand : uint8_t { kOpaque, kRequest, kAnswer };
 Errand ErrandOf(Protocol protocol, ByteView message);
 // Whether it may need an answer, or be one, with nothing in it to tell. The upkeep of a link is no traffic.
 bool IsOpaqueTraffic(Protocol protocol, ByteView message);
+// A checksum of what a relay passes on unchanged. Zero if the protocol has no such part.
+uint64_t ContentOf(Protocol protocol, ByteView message);
 // Makes the answer to an earlier request fit a new one.
 void Readdress(Protocol protocol, ByteView request, Bytes& answer);
 
 // One for each protocol.
 Move ClassifyM3ua(ByteView message);
+uint64_t ContentOfM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);
 Move ClassifyNgap(ByteView message);
 size_t StatedSizeOfNgap(ByteView message);

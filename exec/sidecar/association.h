@@ -24,6 +24,7 @@ struct Write {
   bool by_address = false;
   bool early = false;  // its send has returned during the handshake
   Turn turn;
+  bool is_sidecars = false;  // so it answers none of the program's reads
 
   size_t charge() const { return payload.size() + sizeof *this; }
 };

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kSleeperLasts = 3s;
 constexpr uint64_t kMostQueued = 1024;
 constexpr uint64_t kAnswersThatShowAHabit = 16;
-// A timer may keep in step with the reads for a while, so that each batch has one write for each.
-constexpr uint64_t kSteadyReads = 256;
 // A program that leaves so many reads unanswered for so long is taken to owe no answers.
 constexpr uint64_t kMostOverdue = 1024;
 constexpr Duration kOverdueAfter = 30s;
@@ -21,9 +19,14 @@ constexpr Duration kTrialLasts = 1s;
 
 }  // namespace
 
-Balance::Ordinal Balance::OnRead(uint64_t serial) {
-  turns_.OnRead(++reads_, serial);
-  return reads_;
+Balance::Ordinal Balance::OnRead(const Pairing::Read& read) {
+  pairing_.OnRead(read);
+  return ++reads_;
+}
+
+void Balance::OnWritten(const Turn& turn, uint64_t content) {
+  pairing_.OnWritten(turn, content);
+  ++writes_;
 }
 
 void Balance::CountWrites(Instant now, uint64_t reads) {
@@ -44,19 +47,13 @@ void Balance::CountWrites(Instant now, uint64_t reads) {
   }
 }
 
-bool Balance::Close(Instant now, Rest rest) {
-  const uint64_t owed_before = owed(), answered_late_before = answered_late_;
+bool Balance::Close(Instant now, Rest rest, uint64_t put_by_through) {
+  const uint64_t owed_before = owed(), writes = writes_;
   const Ordinal first = std::exchange(closed_through_, reads_) + 1;
-  const bool is_between_rests = rest == Rest::kWhole && rested_through_ + 1 == first;
   CountWrites(now, reads_ + 1 - first);
   HITLESS_ASSERT(owed() <= reads_);
-  turns_.Close();
-  if (owed() == 0) turns_.ForgetReads();
-  if (owed() != owed_before) steady_since_ = reads_;
-  if (owed() < owed_before && prompt_from_ != UINT64_MAX) prompt_from_ = reads_ + kSteadyReads;
-  if (reads_ - steady_since_ >= (owed() == 0 ? kAnswersThatShowAHabit : kSteadyReads)) {
-    prompt_from_ = std::min(prompt_from_, reads_);
-  }
+  has_rested_owing_ |= rest != Rest::kNone && owed() != 0;
+  pairing_.Close({writes, maybe_owed(), is_count_void() ? UINT64_MAX : put_by_through});
   // A late answer may be the first of several parts.
   if (owed() == 0 && !owed_.empty()) rested_through_ = std::min(rested_through_, owed_.front().first - 1);
   if (rest == Rest::kBesideSleeper) sleeper_at_ = now;
@@ -64,49 +61,38 @@ bool Balance::Close(Instant now, Rest rest) {
     rested_through_ = reads_;
     sleeper_at_ = kLongAgo;
   }
-  if (owed() == 0 && !has_unrested()) {
+  if (maybe_owed() == 0 && !has_unrested()) {
     const bool had_any = !owed_.empty();
     owed_.clear();
     return had_any;
   }
-  if (!owed_.empty()) owed_.back().least_owed = std::min(owed_.back().least_owed, owed());
+  if (!owed_.empty()) owed_.back().least_owed = std::min(owed_.back().least_owed, maybe_owed());
   if (first > reads_) return false;
-  Batch batch{first,
-              reads_,
-              owed() > owed_before ? put_by_ : 0,
-              owed_before,
-              owed(),
-              answered_late_before,
-              now,
-              is_between_rests && first > prompt_from_,
-              rest};
+  Batch batch{first, reads_, owed() > owed_before ? put_by_ : 0, owed_before, maybe_owed(), now, rest};
   // Without a rest, nobody has looked for a sleeper yet.
   if (rest == Rest::kNone || IsOwed(now, batch)) owed_.push_back(batch);
   return false;
 }
 
-bool Balance::IsAnsweredInTurn(Ordinal first, Ordinal last) const {
-  return turns_.Covers(first) && last <= closed_through_ - owed() && !turns_.HasUnanswered(first, last);
-}
-
 bool Balance::IsAnswered(const Batch& batch) const {
-  if (turns_.Covers(batch.first)) return IsAnsweredInTurn(batch.first, batch.last);
   return batch.last <= closed_through_ - owed() && batch.put_by_through <= answered_late_ &&
          batch.least_owed <= batch.owed_before;
 }
 
 bool Balance::IsOwed(Instant now, const Batch& batch) const {
-  if (!IsAnswered(batch) && batch.least_owed != 0) return true;
-  if (IsUncertain(batch) && now < batch.closed_at + kOverdueAfter && reads_ - batch.last < presumes_after_) return true;
+  const bool is_young = now < batch.closed_at + kOverdueAfter && reads_ - batch.last < presumes_after_;
+  if (IsUncertain(batch) && (is_young || !IsAnswered(batch) || pairing_.HasSuspect(batch.first, batch.last))) {
+    return true;
+  }
   if (batch.last <= rested_through_ || now >= sleeper_at_ + kSleeperLasts) return false;
   // Without a rest nothing ties a sleeper to this batch, and one that lets so many turns pass has no part in them.
-  if (batch.rest == Rest::kNone && reads_ - batch.last > kMostQueued && turns_.Covers(reads_ - kMostQueued))
+  if (batch.rest == Rest::kNone && reads_ - batch.last > kMostQueued && pairing_.IsInTurnSince(reads_ - kMostQueued))
     return false;
   return batch.first == rested_through_ + 1 || (!is_one_for_one() && reads_ - batch.last < kMostQueued);
 }
 
 bool Balance::Review(Instant now) {
-  uint64_t least = owed(), overdue = 0;
+  uint64_t least = maybe_owed(), overdue = 0;
   for (auto batch = owed_.rbegin(); batch != owed_.rend(); ++batch) {
     least = batch->least_owed = std::min(batch->least_owed, least);
     if (now >= batch->closed_at + kOverdueAfter) overdue = std::max(overdue, batch->put_by_through);
@@ -117,6 +103,7 @@ bool Balance::Review(Instant now) {
   std::erase_if(owed_, [&](const Batch& batch) {
     if (IsOwed(now, batch)) return false;
     if (IsUncertain(batch)) presumed_.push_back(batch);
+    pairing_.Forget(batch.first, batch.last);
     return true;
   });
   return gives_up;
@@ -141,17 +128,18 @@ bool Balance::is_one_for_one() const { return answers_in_a_row_ >= kAnswersThatS
 
 // Of such a program's batches, a sleeper can hold only the one that woke it.
 bool Balance::HasHadItsOnlyAnswer(Ordinal read) const {
-  if (!is_one_for_one() || !IsAnsweredInTurn(read, read)) return false;
+  if (read > closed_through_ || !is_one_for_one()) return false;
+  if (!pairing_.IsInTurnSince(read) || pairing_.HasOpen(read, read)) return false;
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
   return batch == owed_.end() || batch->first != rested_through_ + 1 || Of(read, 0) != Standing::kOwed;
 }
 
-Balance::Standing Balance::Of(Ordinal read, size_t threads, bool is_answered_by_its_link) const {
+Balance::Standing Balance::Of(Ordinal read, size_t threads) const {
   if (read == 0) return Standing::kAnswered;
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
   if (read > closed_through_) return Standing::kOwed;
   if (batch != owed_.end() && batch->first <= read &&
-      !((is_answered_by_its_link || IsAnsweredInTurn(read, read)) && is_one_for_one() && batch->least_owed != 0)) {
+      !(is_one_for_one() && batch->least_owed != 0 && !pairing_.HasOpen(read, read))) {
     return Standing::kOwed;
   }
   return is_one_for_one() && read + threads <= closed_through_ - owed() ? Standing::kFinished : Standing::kAnswered;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "sidecar/turns.h"
+#include "sidecar/pairing.h"
 
 namespace hitless::exec {
 
@@ -20,11 +20,11 @@ namespace hitless::exec {
 // - one that answers most at once, and the rest oldest first, as by a timer;
 // - one that answers the newest first, as when one message is stuck.
 //
-// If the program has shown that it answers at once, and has answered nothing late, that is enough. Otherwise the batch
-// must also be 30 s or 16,384 reads old, and is then only *presumed* answered.
+// It must also be 30 s or 16,384 reads old, and have none of the Pairing's suspects. It is then only *presumed*
+// answered. But a read that the Pairing has closed needs none of this.
 //
-// In a program that answers in turn (see Turns), a read needs only its own write, and to be answered in the first
-// order.
+// Once a program has both rested with an answer owed and written a message of its own, the count is *void*: such a
+// message may have passed for that answer. It is then always taken to owe one more.
 class Balance {
  public:
   using Ordinal = uint64_t;  // of a read, from 1; zero for a message that needs no answer
@@ -42,17 +42,20 @@ class Balance {
   // A `one_way` program owes no answers.
   explicit Balance(bool one_way = false) : habit_(one_way ? Habit::kOneWay : Habit::kAnswers) {}
 
-  Ordinal OnRead(uint64_t serial = 0);
-  void OnWritten() { ++writes_; }
-  void OnTurnEnded(const Turn& turn, bool is_relayed = false) { turns_.OnWritten(turn, is_relayed); }
+  Ordinal OnRead(const Pairing::Read& read = {});
+  void OnWritten(const Turn& turn = {}, uint64_t content = 0);
+  void OnFailedAnswer(const Turn& turn) { pairing_.OnWritten(turn, 0); }  // It is counted as a write by itself.
   void OnSleeper(Instant now) { sleeper_at_ = now; }
   void OnIdle() { rested_through_ = closed_through_; }  // The sleepers have gone, and it rests.
   // At a commit that has all those reads and writes. Returns whether earlier batches have ceased to be owed.
-  bool Close(Instant now, Rest rest);
+  bool Close(Instant now, Rest rest, uint64_t put_by_through = UINT64_MAX);
   // Returns whether it has now given up expecting answers, since too many have stayed out.
   bool Review(Instant now);
   // It expects them again once the program has written as much as it has read for a while.
   void ExpectNoAnswers(Instant now);
+
+  void TrustCount() { has_rested_owing_ = false; }  // It has had the time to finish, and has fallen silent.
+  bool is_count_void() const { return habit_ == Habit::kAnswers && has_rested_owing_ && last_surplus_ != kLongAgo; }
 
   // Presumes sooner from now on, for want of room. Returns false if it cannot.
   bool PresumeSooner() { return (presumes_after_ /= 2) != 0; }
@@ -60,13 +63,12 @@ class Balance {
   bool has_presumed() const { return !presumed_.empty(); }
   bool HasPresumed(Ordinal read) const;
 
-  // `is_answered_by_its_link`: that association has had a write for each of its own reads up to this one.
-  Standing Of(Ordinal read, size_t threads, bool is_answered_by_its_link = false) const;
+  Standing Of(Ordinal read, size_t threads) const;
   // It is finished as soon as its thread has come back for more.
   bool HasHadItsOnlyAnswer(Ordinal read) const;
-  uint64_t unsure_turns() const { return turns_.unsure(); }
-  bool answers_in_turn() const { return turns_.Covers(reads_); }
-  bool has_owed() const { return !owed_.empty(); }
+  bool has_trusted_threads() const { return pairing_.has_trusted_threads(); }
+  bool answers_in_turn() const { return pairing_.IsInTurnSince(reads_); }
+  bool has_owed() const { return !owed_.empty() && (!is_count_void() || owed() != 0 || has_unrested()); }
   Instant last_surplus() const { return last_surplus_; }  // a write that answered nothing
   bool has_unrested() const { return rested_through_ != reads_; }
   bool is_one_for_one() const;
@@ -82,23 +84,20 @@ class Balance {
     uint64_t put_by_through = 0;  // zero if it had as many writes as reads
     uint64_t owed_before = 0;
     uint64_t least_owed = 0;  // since, but for what only later batches have seen
-    uint64_t answered_late_before = 0;
     Instant closed_at;
-    bool is_prompt = false;
     Rest rest = Rest::kNone;
   };
 
+  uint64_t maybe_owed() const { return owed() + (is_count_void() ? 1 : 0); }
   void CountWrites(Instant now, uint64_t reads);
   bool IsAnswered(const Batch& batch) const;
-  bool IsAnsweredInTurn(Ordinal first, Ordinal last) const;
   bool IsOwed(Instant now, const Batch& batch) const;
   bool IsUncertain(const Batch& batch) const {
-    return batch.least_owed != 0 && !turns_.Covers(batch.first) &&
-           (!batch.is_prompt || batch.answered_late_before != answered_late_);
+    return batch.least_owed != 0 && pairing_.HasOpen(batch.first, batch.last);
   }
 
   Habit habit_;
-  Turns turns_;
+  Pairing pairing_;
   std::deque<Batch> owed_;
   Ordinal reads_ = 0;
   Ordinal closed_through_ = 0;
@@ -109,9 +108,8 @@ class Balance {
   uint64_t answered_late_ = 0;
   uint64_t presumes_after_ = 16384;
   std::vector<Batch> presumed_;
-  Ordinal steady_since_ = 0;  // The number of answers that are owed has not changed since that read.
-  Ordinal prompt_from_ = UINT64_MAX;
   uint64_t answers_in_a_row_ = 0;  // since a write that answered nothing
+  bool has_rested_owing_ = false;
   Instant last_surplus_ = kLongAgo;
   Instant sleeper_at_ = kLongAgo;
   // While it listens:

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kFeedFor = 500us;
 // Output and input wait so long for a thread that sleeps in the middle of a message, and so long for one that runs.
 constexpr Duration kForSleepers = 2ms, kForRunners = 100ms;
+// Only clean steps make a batch large. It takes longer, above all on a busy machine, and has more to put in doubt.
+constexpr Duration kForEachOfBatch = 400us;
 // A program that has not rested is fed without pause for the first time, and then held for at most the second.
 constexpr Duration kRestlessFor = 100ms, kRetryFor = 5ms;
 constexpr size_t kRestlessBatch = 256;
@@ -75,8 +77,14 @@ size_t Cadence::Allowance(Instant now) const {
   return 0;
 }
 
+Duration Cadence::PatienceWithRunners() const {
+  const bool is_clean = !was_doubtful_ && !follows_waits_;
+  return kForRunners + kForEachOfBatch * static_cast<int64_t>(is_clean ? batch_ - kSmallestBatch : 0);
+}
+
 bool Cadence::IsOutOfPatience(Instant now, Activity activity) const {
-  if (now >= entered_ + (was_restless_ ? kRetryFor : kForRunners)) return true;
+  const Duration patience = activity == Activity::kRunning ? PatienceWithRunners() : kForRunners;
+  if (now >= entered_ + (was_restless_ ? kRetryFor : patience)) return true;
   const bool could_take_input = activity == Activity::kSomeAtWork || activity == Activity::kAtRest;
   return now >= stirred_ + kForSleepers && (could_take_input || was_restless_);
 }
@@ -123,7 +131,7 @@ Cadence::Decision Cadence::Decide(Instant now, const Pending& pending, Observer&
 
   if (state_ == State::kHolding && IsOutOfPatience(now, activity)) Enter(State::kRestless, now);
   const bool sleeps = activity != Activity::kRunning && !is_early;
-  const bool releases = pending.has_output && (sleeps || was_restless_ || now >= output_since_ + kForRunners);
+  const bool releases = pending.has_output && (sleeps || was_restless_ || now >= output_since_ + PatienceWithRunners());
   return {releases ? Commit::kDoubtful : Commit::kNone, due};
 }
 

@@ -49,6 +49,7 @@ class Cadence {
   Decision Decide(Instant now, const Pending& pending, Observer& program);
   void OnCommitted(Commit commit);
 
+  Duration PatienceWithRunners() const;  // Output and input wait so long for a program that does not sleep.
   bool is_clear() const { return state_ == State::kClear; }
   bool is_restless() const { return state_ == State::kRestless; }
   Instant opened() const { return opened_; }  // when the program was first fed after its last rest

@@ -10,7 +10,6 @@ namespace {
 
 using Kind = Cadence::Commit;
 
-constexpr Duration kOutputWaits = 100ms;
 // What nobody waits for goes with the next commit. It gets one of its own after the first time, or if that would put
 // reads in doubt after the second.
 constexpr Duration kDuesWait = 5ms, kDuesWaitForRest = 1s;
@@ -189,7 +188,7 @@ Instant Commits::Turn() {
     const Duration wait = is_over ? 0s : cadence_.is_clear() ? kDuesWait : kDuesWaitForRest;
     Instant deadline = has_dues ? std::min(deadline_, dues_since_ + wait) : deadline_;
     if (output_since_ != kNever)
-      deadline = std::min(deadline, output_since_ + (cadence_.is_clear() ? 0s : kOutputWaits));
+      deadline = std::min(deadline, output_since_ + (cadence_.is_clear() ? 0s : cadence_.PatienceWithRunners()));
     const Cadence::Pending pending{.has_output = context_.can_commit() && context_.uplink->has_output(),
                                    .has_unread = !context_.sockets.unread.empty(),
                                    .may_rest = !is_over && MayRest(),
@@ -257,6 +256,7 @@ void Commits::Commit(Kind kind) {
     const Uplink::Outcome outcome = uplink.Commit({kind == Kind::kClean, collected_});
     if (has_moved_on && outcome != Uplink::Outcome::kAsAsked) cadence_.OnRead(context_.now);  // They need another rest.
     if (outcome == Uplink::Outcome::kJammed) {
+      is_jammed_ = true;
       retry_at_ = context_.now + kRetryAfter;
       return cadence_.OnStir(context_.now);
     }
@@ -268,7 +268,7 @@ void Commits::Commit(Kind kind) {
   if (is_exposed) exposed_ = collected_;
   deadline_ = awaited_ > committed_ ? context_.now : kNever;
   dues_since_ = output_since_ = kNever;
-  is_effect_due_ = has_uncommitted_reads_ = false;
+  is_jammed_ = is_effect_due_ = has_uncommitted_reads_ = false;
   if (!has_moved_on) cadence_.OnCommitted(kind);
   if (kind == Kind::kClean) {
     // A program that leaves messages unanswered for good is not waited for, until it has answered a whole step again.
@@ -396,7 +396,7 @@ void Commits::WriteOff(bool is_undone) {
   context_.uplink->WriteOff();
   committed_ = collected_ = context_.commons.steps;
   safe_ = std::max(safe_, committed_);
-  has_uncommitted_reads_ = false;
+  is_jammed_ = has_uncommitted_reads_ = false;
   unanswered_ = {};
   context_.unfinished.Abandon();
   context_.clearance.Forget();

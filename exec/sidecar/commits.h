@@ -66,6 +66,7 @@ class Commits {
   Mark collected() const { return collected_; }
   Instant last_stir() const { return last_stir_; }
   bool is_pair_stalled() const;
+  bool is_jammed() const { return is_jammed_; }  // More input would only add to the commit that must wait.
   // Output has come since the last turn, which that could not take into account.
   bool has_news() const;
 
@@ -113,6 +114,7 @@ class Commits {
 
   bool sees_effects_ = true;
   bool expects_answers_ = true;
+  bool is_jammed_ = false;
   bool is_effect_due_ = false;
   bool has_uncommitted_reads_ = false;
   // Since the last rest:

@@ -150,7 +150,7 @@ Instant Inflow::Feed() {
   Cadence& cadence = context_.commits.cadence();
   const bool feeds = !context_.succession.Is<Draining, Settling>();
   const bool was_clear = cadence.is_clear();
-  size_t allowance = feeds ? cadence.Allowance(context_.now) : 0;
+  size_t allowance = feeds && !context_.commits.is_jammed() ? cadence.Allowance(context_.now) : 0;
   bool goes_on = allowance != 0 || (feeds && !context_.succession.Is<Serving>());
   while (std::exchange(goes_on, false) && sockets.waiting_for_feeding() != 0) {
     const size_t share = std::max<size_t>(allowance / sockets.waiting_for_feeding(), 1);
@@ -268,7 +268,9 @@ void Inflow::OnMessageRead(Record& record) {
   const bool is_request = association.socket && !association.down && IsRepeatableRequest(protocol, record.payload);
   if (is_request) context_.forwards.OnRequestRead(record.payload);
   const Balance::Ordinal ordinal =
-      IsOpaqueTraffic(protocol, record.payload) ? context_.unfinished.OnRead(association, record.header.serial) : 0;
+      IsOpaqueTraffic(protocol, record.payload)
+          ? context_.unfinished.OnRead(association, {record.header.serial, ContentOf(protocol, record.payload)})
+          : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal);
   // Its request stays open until this has been relayed, and would bring another answer.
   if (answers_forward) association.reads.FinishLast();

@@ -53,7 +53,11 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   context_.answers.Inherit(*association);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
-  if (association->transcript.lacks_writes()) association->dues.ending = Ending::kAbort;
+  if (association->transcript.lacks_writes()) {
+    Log("The predecessor has gone with writes for {} that the pair had not taken. Aborting the association.",
+        association->Describe());
+    association->dues.ending = Ending::kAbort;
+  }
   if (parting.closed) return Abandon(*association, parting.ending);
   if (association->is_ending()) context_.uplink->Note(*association);
   if (inherited && !association->is_ending()) context_.associations.awaited.insert(association.get());

@@ -128,6 +128,7 @@ class Supervisor : private OpenWork {
 
   void OnVisit(Visit visit) {
     program_.NoteCaller(visit.process);
+    if (ComesInRuns(visit.request.call)) poller_.ExpectCall();
     if (visit.request.call != Call::kSocket) return stack_->OnVisit(std::move(visit));
     NoteOrphans();
     orphaned_ ? early_visits_.push_back(std::move(visit)) : stack_->OnVisit(std::move(visit));

@@ -179,7 +179,9 @@ void Outflow::Queue(Association& association, Write write) {
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);
-    if (IsOpaqueTraffic(protocol, write.payload)) context_.unfinished.OnWritten(association, write);
+    if (IsOpaqueTraffic(protocol, write.payload) && !write.is_sidecars) {
+      context_.unfinished.OnWritten(association, write, ContentOf(protocol, write.payload));
+    }
   }
   association.unanswered.OnWritten(errand);
   if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);
@@ -204,7 +206,8 @@ bool Outflow::SendOwn(Association& association, Letter letter, bool unordered) {
   const sctp_sndrcvinfo info{.sinfo_stream = letter.stream,
                              .sinfo_flags = static_cast<uint16_t>(unordered ? SCTP_UNORDERED : 0),
                              .sinfo_ppid = htonl(letter.payload_protocol)};
-  OnWrite(*association.socket, association, {info, std::move(letter.payload), ++context_.commons.steps});
+  OnWrite(*association.socket, association,
+          {.info = info, .payload = std::move(letter.payload), .step = ++context_.commons.steps, .is_sidecars = true});
   return true;
 }
 

@@ -26,6 +26,9 @@ void Ownership::OnResumed(const client::Resumed& resumed) {
   if (predecessors.maybe_lost != 0) {
     Log("{} of its predecessor's reads were taken as finished with no sure answer. Any that it held are lost.",
         predecessors.maybe_lost);
+  } else if (predecessors.counts_answers) {
+    Log("Its predecessor showed no sign of holding a message that is not passed on or set aside. If it did, that is "
+        "gone.");
   }
 
   context_.uplink->checkpoint() = {.settled = false, .ports = predecessors.ports, .marks_reads = true};
@@ -188,6 +191,7 @@ void Ownership::StepDraining(Draining& draining) {
       .last_stir = commits.last_stir(),
       .last_part = has_read ? std::max(context_.outflow.last_part(), balance.last_surplus()) : kLongAgo};
   const Draining::Stage stage = draining.Step(context_.now, facts, context_.threads);
+  if (stage == kFinished) context_.unfinished.OnDrained();
   if (stage != kBacklog && !context_.commons.paused) Pause();
   if (facts.sender_waits && !context_.uplink->is_reserve_spent()) context_.uplink->SpendReserve();
   if (stage == kLastCall && has_read) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "sidecar/system.h"
+#include "spinner.h"
 
 namespace hitless::exec {
 
@@ -25,14 +26,23 @@ class Poller {
   }
   void Forget(int descriptor) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
 
+  void ExpectCall() { expects_call_until_ = Now() + 500us; }
   std::span<const epoll_event> Wait(Instant until) {
+    std::span<const epoll_event> events;
+    const auto is_over = [&] { return !(events = Sleep(kLongAgo)).empty() || Now() >= until; };
+    return Now() < std::min(until, expects_call_until_) && spinner_.Until(is_over) ? events : Sleep(until);
+  }
+
+ private:
+  std::span<const epoll_event> Sleep(Instant until) {
     const Instant now = Now();
     const timespec timeout{0, (std::clamp<Instant>(until, now, now + 999ms) - now) / 1ns};
     const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &timeout, nullptr);
     return std::span(events_).first(std::max(count, 0));
   }
 
- private:
+  Spinner spinner_;
+  Instant expects_call_until_ = kLongAgo;
   Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::array<epoll_event, 256> events_;
 };

@@ -58,8 +58,6 @@ void Reads::OnPassed(uint64_t sequence) {
 }
 
 void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool is_request, Balance::Ordinal ordinal) {
-  owed_ += ordinal != 0 ? 1 : 0;
-  if (ordinal != 0) previous_ordinal_ = std::exchange(last_ordinal_, ordinal);
   const bool has_had_effect = begun_ == sequence;
   const Standing state = !is_request ? Standing::kFresh : has_had_effect ? Standing::kExposed : Standing::kOpen;
   fresh_ += state == Standing::kFresh ? 1 : 0;
@@ -72,15 +70,6 @@ void Reads::OnRead(Instant now, uint64_t sequence, client::Message message, bool
 bool Reads::OnBegun(uint64_t sequence) { return std::exchange(begun_, sequence) != sequence; }
 
 bool Reads::TakeBackOffer() { return is_offer_taken_back_ = std::exchange(offered_, 0) > last_sequence_; }
-
-bool Reads::OnOpaqueWrite(bool precedes_last_read) {
-  if (owed_ == 0) return false;
-  if (--owed_ == 0) answered_through_ = last_ordinal_;
-  if (owed_ == 1 && precedes_last_read && !entries_.empty() && entries_.back().ordinal == last_ordinal_) {
-    answered_through_ = previous_ordinal_;
-  }
-  return true;
-}
 
 void Reads::OnAnswer(ByteView answer, uint64_t step) {
   const auto request = std::ranges::find_if(entries_, [&](const Entry& entry) {
@@ -103,11 +92,11 @@ bool Reads::OnEffect() {
 }
 
 // One that has been answered is fresh again, so that only a commit which has its answer finishes it.
-bool Reads::OnRest(const Balance& balance) {
+bool Reads::OnRest(const Balance& balance, bool with_held) {
   bool changed = false;
   for (Entry& entry : entries_) {
-    if (!AwaitsRest(entry)) continue;
-    const bool is_owed = StandingOf(entry.ordinal, balance, 0) == Balance::Standing::kOwed;
+    if (with_held ? !AwaitsRest(entry) : entry.state != Standing::kFresh) continue;
+    const bool is_owed = balance.Of(entry.ordinal, 0) == Balance::Standing::kOwed;
     if (is_owed == (entry.state == Standing::kHeld)) continue;
     entry.state = is_owed ? Standing::kHeld : Standing::kFresh;
     is_owed ? --fresh_ : ++fresh_;
@@ -206,8 +195,7 @@ bool Reads::Review(Instant now, const Balance& balance, size_t threads, Spared s
     const bool is_spared = spared == Spared::kAll ? entry.state == Standing::kFresh
                                                   : spared == Spared::kLast && &entry == &entries_.back();
     if (is_spared || !(AwaitsRest(entry) || IsOpen(entry))) continue;
-    const Balance::Standing standing =
-        IsOpen(entry) ? Balance::Standing::kOwed : StandingOf(entry.ordinal, balance, threads);
+    const Balance::Standing standing = IsOpen(entry) ? Balance::Standing::kOwed : balance.Of(entry.ordinal, threads);
     const bool is_finished = standing == Balance::Standing::kFinished ||
                              (standing == Balance::Standing::kAnswered && entry.state == Standing::kHeld);
     if (!is_finished && now < entry.read_at + allowed) continue;

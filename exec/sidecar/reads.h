@@ -70,16 +70,12 @@ class Reads {
   void OnOffered(uint64_t sequence) { offered_ = sequence; }
   bool TakeBackOffer();  // Returns whether any is unread.
 
-  // A write that may answer any read. Returns false if none of this association's lacked one.
-  bool OnOpaqueWrite(bool precedes_last_read);
-  Balance::Standing StandingOf(Balance::Ordinal read, const Balance& balance, size_t threads) const {
-    return balance.Of(read, threads, read <= answered_through_);
-  }
   void OnAnswer(ByteView answer, uint64_t step);
   // Each of these returns whether the next commit has more to say.
   bool OnEffect();
-  bool OnRest(const Balance& balance);  // before a clean commit
-  bool OnUnanswerable();                // The association has ended.
+  // Before a clean commit. Those that are held may be many, and can be left to the next review.
+  bool OnRest(const Balance& balance, bool with_held = true);
+  bool OnUnanswerable();  // The association has ended.
   bool HasRepeatable() const;
   bool has_fresh() const { return fresh_ != 0; }
   size_t CountUnfinished(const std::function<bool(Balance::Ordinal)>& which = {}) const;  // of the fresh and the held
@@ -118,10 +114,6 @@ class Reads {
   std::deque<Entry> entries_;
   uint64_t last_sequence_ = 0;
   uint64_t begun_ = 0;
-  uint64_t owed_ = 0;
-  Balance::Ordinal last_ordinal_ = 0;
-  Balance::Ordinal previous_ordinal_ = 0;
-  Balance::Ordinal answered_through_ = 0;
   uint64_t offered_ = 0;
   bool is_offer_taken_back_ = false;
   size_t fresh_ = 0;   // entries in that state

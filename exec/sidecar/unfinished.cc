@@ -21,20 +21,14 @@ void Unfinished::BeforeTraffic() {
                  may_be_calling ? Sleepers::Moment::kStartUp : Sleepers::Moment::kIdle);
 }
 
-Balance::Ordinal Unfinished::OnRead(Association& association, uint64_t serial) {
+Balance::Ordinal Unfinished::OnRead(Association& association, const Pairing::Read& read) {
   if (!std::exchange(association.is_read_since_rest, true)) read_since_rest_.push_back(association.shared_from_this());
-  return balance_.OnRead(serial);
+  return balance_.OnRead(read);
 }
 
-// A thread that takes its messages in turn has read the next before we learn of its answer to the last.
-void Unfinished::OnWritten(Association& association, const Write& write) {
-  balance_.OnWritten();
-  balance_.OnTurnEnded(write.turn, /*is_relayed=*/write.turn.association != association.id);
-  if (!answers_by_link_) return;
-  Socket* const socket = association.socket;
-  const bool has_read_since = socket && socket->associations.size() == 1 && socket->slot.last_read_began >= write.step;
-  if (socket) context_.inflow.CollectReads(*socket);
-  answers_by_link_ = association.reads.OnOpaqueWrite(has_read_since);
+// A write to another peer than the one that its thread has just heard may pass on any message.
+void Unfinished::OnWritten(const Association& association, const Write& write, uint64_t content) {
+  balance_.OnWritten(write.turn.association == association.id ? write.turn : Turn{}, content);
 }
 
 void Unfinished::OnDiameterAnswer(Association& association, const Write& answer) {
@@ -65,8 +59,9 @@ void Unfinished::FinishAnsweredInTurn() {
 }
 
 void Unfinished::BeforeCommit(bool has_rested) {
-  const bool has_answered_earlier = balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone);
-  maybe_held_ += balance_.unsure_turns();
+  const bool has_answered_earlier =
+      balance_.Close(context_.now, has_rested ? rest_ : Balance::Rest::kNone, context_.commons.put_by_through);
+  if (balance_.has_trusted_threads()) maybe_held_ = balance_.owed();
   NoteMaybeLost();
   if (!has_rested) return;
   for (const AssociationRef& association : read_since_rest_) association->is_read_since_rest = false;
@@ -75,7 +70,7 @@ void Unfinished::BeforeCommit(bool has_rested) {
     ReleaseAnswered();
   }
   for (const AssociationRef& association : read_since_rest_) {
-    if (association->reads.OnRest(balance_)) context_.uplink->Note(*association);
+    if (association->reads.OnRest(balance_, /*with_held=*/has_answered_earlier)) context_.uplink->Note(*association);
   }
   read_since_rest_.clear();
 }
@@ -133,9 +128,10 @@ bool Unfinished::ReviewBalance() {
 
 // A program holds no more messages than it owes answers.
 void Unfinished::NoteMaybeLost() {
-  maybe_held_ = std::min(maybe_held_, balance_.owed());
+  if (!balance_.is_count_void()) maybe_held_ = std::min(maybe_held_, balance_.owed());
   const uint64_t unproven = context_.counters.reads_written_off + maybe_held_for_good_ + maybe_held_;
   context_.uplink->checkpoint().maybe_lost = std::min<uint64_t>(unproven, UINT32_MAX);
+  context_.uplink->checkpoint().counts_answers = has_had_traffic_;
 }
 
 bool Unfinished::Review(Association& association, Instant now, bool is_at_work) {
@@ -149,7 +145,7 @@ bool Unfinished::Review(Association& association, Instant now, bool is_at_work) 
 }
 
 void Unfinished::Park(const Association& association, const Reads::Entry& entry) {
-  const Parked parked{entry.message.name, entry.ordinal, entry.message.payload.size(), association.shared_from_this()};
+  const Parked parked{entry.message.name, entry.ordinal, entry.message.payload.size()};
   context_.aside.Park(association, entry.message);
   parked_bytes_ += parked.size;
   if (entry.ordinal != 0) return parked_.push_back(parked);
@@ -163,8 +159,7 @@ void Unfinished::Release(const Parked& parked) {
 
 void Unfinished::ReleaseAnswered() {
   std::erase_if(parked_, [&](const Parked& parked) {
-    if (parked.association->reads.StandingOf(parked.ordinal, balance_, threads_) == Balance::Standing::kOwed)
-      return false;
+    if (balance_.Of(parked.ordinal, threads_) == Balance::Standing::kOwed) return false;
     Release(parked);
     return true;
   });

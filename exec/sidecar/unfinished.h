@@ -18,10 +18,10 @@ class Unfinished {
 
   void BeforeTraffic();  // It is about to be given a message that may need an answer.
   bool has_had_traffic() const { return has_had_traffic_; }
-  Balance::Ordinal OnRead(Association& association, uint64_t serial);
+  Balance::Ordinal OnRead(Association& association, const Pairing::Read& read);
   void OnWritten() { balance_.OnWritten(); }  // too late for its association
-  void OnWritten(Association& association, const Write& write);
-  void OnFailedAnswer(const Turn& turn) { balance_.OnTurnEnded(turn); }
+  void OnWritten(const Association& association, const Write& write, uint64_t content);
+  void OnFailedAnswer(const Turn& turn) { balance_.OnFailedAnswer(turn); }
   void OnDiameterAnswer(Association& association, const Write& answer);
 
   bool ConfirmRest();  // False if a thread has woken since the program was found at rest.
@@ -36,6 +36,7 @@ class Unfinished {
   // The program has exited, which speaks only for the thread that did so.
   bool CanExitFinish() const;
   void FinishAll();
+  void OnDrained() { balance_.TrustCount(); }
   const Balance& balance() const { return balance_; }
 
  private:
@@ -43,7 +44,6 @@ class Unfinished {
     client::MessageName name;
     Balance::Ordinal ordinal = 0;
     size_t size = 0;
-    std::shared_ptr<const Association> association;
   };
   using RequestId = std::pair<client::Association, uint32_t>;  // with the hop-by-hop identifier
 
@@ -59,7 +59,6 @@ class Unfinished {
   Context& context_;
   Balance balance_;
   Sleepers sleepers_;
-  bool answers_by_link_ = true;  // Each write so far has gone to a peer that was owed one, so it is no relay.
   bool has_had_traffic_ = false;
   Balance::Rest rest_ = Balance::Rest::kWhole;
   Instant idle_at_ = kLongAgo;
@@ -69,7 +68,8 @@ class Unfinished {
   std::deque<Parked> parked_;
   std::multimap<RequestId, Parked> parked_requests_;
   size_t parked_bytes_ = 0;
-  // Of the reads that were presumed answered, the program may still hold so many. Its answers can lower the first.
+  // Of the reads that were finished while it owed answers, the program may still hold so many. Its answers can lower
+  // the first.
   uint64_t maybe_held_ = 0;
   uint64_t maybe_held_for_good_ = 0;
 };

@@ -71,7 +71,8 @@ Uplink::Outcome Uplink::Commit(const Terms& terms) {
   if (borrows) client_->OpenReserve();
   const bool is_clean = terms.is_clean && full_.empty();
   const Attempt attempt = Submit(parts, is_clean ? Stage::kLastClean : Stage::kLastDoubtful);
-  const Outcome outcome = attempt != Attempt::kDone    ? CommitInParts(due, terms)
+  const Outcome outcome = attempt == Attempt::kJammed  ? Outcome::kJammed
+                          : attempt != Attempt::kDone  ? CommitInParts(due, terms)
                           : is_clean == terms.is_clean ? Outcome::kAsAsked
                                                        : Outcome::kDoubtful;
   if (borrows) client_->CloseReserve();
@@ -223,7 +224,9 @@ Uplink::Attempt Uplink::Submit(std::span<const Part> parts, Stage stage) {
   if (committed_checkpoint_ != checkpoint_) Encoder{checkpoint.emplace()}(checkpoint_);
   if (!progress.empty() || !sends.empty() || checkpoint || has_answers_) {
     const client::Result result = client_->CommitProgress(progress, sends, checkpoint);
-    if (result.status == client::Status::kQueueFull && !sends.empty()) {
+    // An overloaded gateway will take the step whole, once it has taken the earlier ones. A peer may never make room.
+    const bool waits_for_peers = result.full != 0 || unaccepted_.empty();
+    if (result.status == client::Status::kQueueFull && !sends.empty() && waits_for_peers) {
       for (const Part& part : parts) {
         const bool is_meant = result.full == 0 || result.full == part.association->up.association;
         if (is_meant && part.writes != 0) full_.insert(part.association->shared_from_this());

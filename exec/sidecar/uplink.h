@@ -15,10 +15,11 @@ struct ApplicationCheckpoint {
   uint32_t maybe_lost = 0;      // reads that were taken as finished with no sign of an answer
   std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
   bool marks_reads = false;     // so no unmarked one has had an effect. A sidecar of 1.0.0 does not.
+  bool counts_answers = false;  // since the program has had messages whose answers do not name them
 
   friend bool operator==(const ApplicationCheckpoint&, const ApplicationCheckpoint&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.settled, self.maybe_lost, self.ports, Appended(self.marks_reads));
+    visit(self.settled, self.maybe_lost, self.ports, Appended(self.marks_reads), Appended(self.counts_answers));
   }
 };
 
@@ -34,8 +35,8 @@ class Uplink {
   };
   enum class Outcome {
     kAsAsked,
-    kDoubtful,  // The gateway has no room for some writes, so no read counts as finished.
-    kJammed,    // The library takes nothing at present.
+    kDoubtful,  // Some send queue has no room for its writes, so no read counts as finished.
+    kJammed,    // The library takes nothing at present, as behind an overloaded gateway.
   };
 
   // `on_consumed` is called for an association that has ended, when it has no unconsumed reads left.

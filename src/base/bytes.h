@@ -30,6 +30,12 @@ inline void PrefetchForWriting(const void* address) {
 #endif
 }
 
+// Returns the end of the copy. std::ranges::copy would go byte by byte.
+inline uint8_t* CopyBytes(ByteView from, uint8_t* to) {
+  if (!from.empty()) __builtin_memcpy(to, from.data(), from.size());
+  return to + from.size();
+}
+
 inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
 
 // Makes `bytes` longer, and returns where the new ones are.

@@ -66,8 +66,8 @@ Payload Payload::Join(std::vector<Payload> pieces) {
 
 Payload Payload::CopyTogether() const {
   return Build(size(), [&](std::span<uint8_t> whole) {
-    auto to = whole.begin();
-    for (const Payload& piece : pieces()) to = std::ranges::copy(piece.view(), to).out;
+    uint8_t* to = whole.data();
+    for (const Payload& piece : pieces()) to = CopyBytes(piece.view(), to);
   });
 }
 

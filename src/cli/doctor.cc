@@ -230,12 +230,14 @@ class Examination {
       });
       Expect("application", connected, application.name + " is connected", Verdict::kWarning,
              application.name +
-                 " is not connected to this machine; give it both machines' endpoints, and a `user` if it is local");
+                 " is not connected to this machine; if it runs, give it both machines' endpoints, and a `user` if it "
+                 "is local");
     }
     for (const Json& application : status.at("applications")) {
       if (!application.value("stalled", false)) continue;
       Note("application", Verdict::kWarning,
-           fmt::format("{} has left a message unconsumed for {}; if it hangs, restart it or use `hitless hand-over`",
+           fmt::format("{} has left a message unconsumed for {}; if it hangs, restart it or use `hitless hand-over`; "
+                       "if it crashes over that message, use `hitless mailbox skip`",
                        Text(application.at("name")),
                        TimeText(application.value("oldest_unconsumed_ms", int64_t{0}) * 1ms)));
     }

@@ -53,9 +53,10 @@ Json Warnings(const InitOptions& options) {
       options.steering.empty() ? ", because adoption needs --interface" : "")});
 }
 
-// An instance has the folders that hitless@.service makes for it, and ten ports of its own.
+constexpr int kPortsPerInstance = 10;
+
+// An instance has the folders that hitless@.service makes for it, and ports of its own.
 std::string FoldersAndPorts(const InitOptions& options) {
-  constexpr int kPortsPerInstance = 10;
   const host::Config usual;
   std::string text;
   for (const auto& [key, given, parent] :
@@ -180,9 +181,10 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
   }
   fmt::print(
       "2. Copy a/* to /etc/hitless on {}, and b/* on {}, readable by the gateway's user.\n"
-      "3. On both, start `hitless run`, then try `hitless doctor` and `hitless status`.\n"
-      "4. Give application/{}.key to your application, with both machines' endpoints.\n",
-      options.management[0], options.management[1], options.application);
+      "3. On both, start the unit hitless, or `hitless run`. Then try `hitless doctor` and `hitless status`.\n"
+      "4. Give application/{}.key to your application, with port {} of both machines as its endpoints.\n",
+      options.management[0], options.management[1], options.application,
+      host::Config().ports.application + kPortsPerInstance * options.instance);
   if (options.instance != 0) {
     fmt::print(
         "For this instance, that folder is /etc/hitless/{0} and the unit hitless@{0}. Give commands its file with "

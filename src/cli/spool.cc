@@ -140,6 +140,11 @@ Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, For
     if (format != Format::kText) continue;
     std::string_view outcome = "No application will get what it held.";
     if (!config.node.pair.single && !tells_pair) outcome = "Any copy that another machine has of it stays.";
+    if (tells_pair) {
+      outcome =
+          "Its copies go too. A spool with another id may have the same messages, even on a machine that is away, and "
+          "goes to the application.";
+    }
     if (tells_pair && index.is_damaged())
       outcome = "It was damaged. Another machine's copy that has more of it stays, and goes to the application.";
     fmt::print("Removed spool {}. {}\n", spool::ToString(id), outcome);

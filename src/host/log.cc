@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
@@ -21,6 +22,22 @@ spdlog::level::level_enum LevelOf(Severity severity) {
   return severity == Severity::kWarning ? spdlog::level::warn : spdlog::level::err;
 }
 
+// As systemd.exec(5) says to find out. The variable alone may have been inherited.
+bool IsStderrTheJournal() {
+  const char* const stream = std::getenv("JOURNAL_STREAM");
+  struct stat file {};
+  return stream && fstat(STDERR_FILENO, &file) == 0 && stream == fmt::format("{}:{}", file.st_dev, file.st_ino);
+}
+
+std::string_view JournalPrefixOf(Severity severity) {
+  if (severity == Severity::kInfo) return "<6>";
+  return severity == Severity::kWarning ? "<4>" : "<3>";
+}
+
+std::string_view PatternOf(LogFormat format) {
+  return format == LogFormat::kJson ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})" : "%Y-%m-%dT%T.%fZ %-7l %v";
+}
+
 // A message may quote a stranger, who must not be able to forge a line or to steer a terminal.
 std::string Printable(std::string_view text) {
   std::string printable(text);
@@ -34,16 +51,13 @@ std::string Printable(std::string_view text) {
 Log::Log(LogFormat format, std::string source)
     : format_(format),
       source_(std::move(source)),
+      is_to_journal_(IsStderrTheJournal()),
       logger_(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_st>())),
       printer_("log", [this](std::span<Line> lines) {
         for (const Line& line : lines) {
           if (AwaitRoom()) Print(line);
         }
-      }) {
-  logger_->set_pattern(
-      format == LogFormat::kJson ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})" : "%Y-%m-%dT%T.%fZ %-7l %v",
-      spdlog::pattern_time_type::utc);
-}
+      }) {}
 
 Log::~Log() { give_up_at_ = Now() + kLastLinesWait; }
 
@@ -83,6 +97,8 @@ void Log::Print(const Line& line) {
     text = fmt::format("{} {}: {}", source_, line.event, message);
     if (line.suppressed > 0) text += fmt::format(" (and {} more)", line.suppressed);
   }
+  logger_->set_pattern(fmt::format("{}{}", is_to_journal_ ? JournalPrefixOf(line.severity) : "", PatternOf(format_)),
+                       spdlog::pattern_time_type::utc);
   logger_->log(line.at, {}, LevelOf(line.severity), text);
 }
 

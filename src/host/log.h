@@ -47,6 +47,7 @@ class Log : public EventLog {
 
   const LogFormat format_;
   const std::string source_;
+  const bool is_to_journal_;  // It takes a line's priority from a prefix.
   const std::shared_ptr<spdlog::logger> logger_;
   std::atomic<Severity> level_ = Severity::kInfo;
   std::atomic<Instant> give_up_at_ = kNever;

@@ -234,13 +234,12 @@ size_t Attachment::AddSome(DeliveryFrames& frames) {
   size_t count = 0;
   size_t looks = 0;
   const auto fetch = [&](DeliveryNumber number, const Delivery& delivery) {
-    if (!share_.is_workers() || mailbox_.position().Gives(share_, delivery)) {
-      delivery.Prefetch();
-      ours[count++] = {number, &delivery};
-    }
+    ours[count] = {number, &delivery};  // No branch could predict whose it is.
+    count += !share_.is_workers() || mailbox_.position().Gives(share_, delivery);
     return ++looks < kLooksAtOnce && count < ours.size();
   };
   const DeliveryNumber reached = mailbox_.Walk(delivered_, deliverable_, fetch);
+  for (const auto& [number, delivery] : std::span(ours).first(count)) delivery->Prefetch();
   for (const auto& [number, delivery] : std::span(ours).first(count)) {
     const size_t before = frames.size();
     if (credit_ <= 0 || before >= kOutputAtOnce) return looks;

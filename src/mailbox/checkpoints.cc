@@ -7,7 +7,7 @@ namespace hitless::mailbox {
 void Checkpoints::Set(const AssociationCheckpoint& checkpoint) {
   Value* const value = Find(checkpoint.association);
   if (!value || value->size() != checkpoint.bytes.size()) return Resize(checkpoint);
-  std::ranges::copy(checkpoint.bytes, value->begin());
+  CopyBytes(checkpoint.bytes, value->data());
 }
 
 void Checkpoints::Resize(const AssociationCheckpoint& checkpoint) {

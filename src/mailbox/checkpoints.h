@@ -24,7 +24,7 @@ class Checkpoints {
     const Value* const value = Find(id);
     return value ? ByteView(*value) : ByteView();
   }
-  void Expect(AssociationId id) const { PrefetchLine(Find(id)); }
+  void Expect(AssociationId id) const { PrefetchForWriting(Find(id)); }
   const absl::btree_set<AssociationId>& ids() const { return ids_; }
   size_t size() const { return ids_.size(); }
   bool empty() const { return ids_.empty(); }

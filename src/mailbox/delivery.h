@@ -111,6 +111,7 @@ class Delivery {
 
   // Zero if it concerns none.
   AssociationId association() const {
+    if (received()) return received()->association;
     AssociationId id;
     Visit([&](const auto& content) {
       if constexpr (requires { content.info; }) id = content.info.id;

@@ -30,7 +30,7 @@ void DeliveryFrames::Add(DeliveryNumber number, const Delivery& delivery) {
     const auto length = static_cast<uint32_t>(EncodedSize(kType, messages_[index]));
     EncodeAt(std::exchange(to, to + kRecordLengthSize + length), length, kType, messages_[index]);
   }
-  std::ranges::copy(rest_, to);
+  CopyBytes(rest_, to);
 }
 
 }  // namespace hitless::mailbox

@@ -43,6 +43,15 @@ Requests::Outcome Requests::Execute(const frame::Send& send, std::span<Payload> 
 }
 
 Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Payload> payloads) {
+  const RequestNumber before = last_;
+  Outcome refusal = Begin(commit, payloads);
+  if (last_ == before) return refusal;
+  if (commit.selection) ExpectFinish(commit);
+  Finish(commit);
+  return {};
+}
+
+Requests::Outcome Requests::Begin(const frame::Commit& commit, std::span<Payload> payloads) {
   if (IsSpent(commit.first + commit.sends.size())) return {};
   if (Outcome refusal = CheckNext(commit.first)) return refusal;
   if (Outcome refusal = share_.is_workers() ? CheckShare(commit) : CheckSelection(commit)) return refusal;
@@ -62,6 +71,32 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Paylo
     }
     Queue(commit.sends[index], std::move(payloads[index]));
   }
+  if (share_.is_workers() && !commit.selection->released.empty())
+    highest_named_ = std::max(highest_named_, commit.selection->released.back());
+  last_ = last_.next();
+  return {};
+}
+
+bool Requests::IsIndependent(const frame::Commit& commit) const {
+  return share_.is_workers() && commit.selection &&
+         (commit.selection->released.empty() || commit.selection->released.front() > highest_named_);
+}
+
+bool Requests::FinishesWithinMailbox(const frame::Commit& commit) const {
+  const auto replaces_one = [&](const AssociationCheckpoint& each) {
+    return mailbox_.checkpoints().contains(each.association);
+  };
+  return service_.engine.deals() && std::ranges::all_of(commit.selection->checkpoints, replaces_one);
+}
+
+void Requests::ExpectFinish(const frame::Commit& commit) const {
+  for (const AssociationCheckpoint& each : commit.selection->checkpoints) {
+    mailbox_.checkpoints().Expect(each.association);
+    sctp::PrefetchAll(each.bytes.first(std::min(each.bytes.size(), kCacheLine)));
+  }
+}
+
+void Requests::Finish(const frame::Commit& commit) {
   if (share_.is_workers()) {
     const std::vector<DeliveryNumber>& consumed = commit.selection->released;
     const DeliveryNumber through = consumed.empty() ? DeliveryNumber{} : consumed.back();
@@ -71,8 +106,6 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit, std::span<Paylo
   } else {
     Consume(commit.through, commit.checkpoint, commit.selection ? *commit.selection : AllAsideThrough(commit.through));
   }
-  last_ = last_.next();
-  return {};
 }
 
 Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, std::span<Payload> payloads) {
@@ -229,8 +262,6 @@ Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
     return delivery && number <= mailbox_.position().offered && mailbox_.position().Gives(share_, *delivery);
   };
   const auto fits = [&](const AssociationCheckpoint& each) {
-    mailbox_.checkpoints().Expect(each.association);
-    PrefetchLine(each.bytes.data());
     return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;
   };
   const bool ascends = std::ranges::adjacent_find(consumed, std::greater_equal()) == consumed.end();

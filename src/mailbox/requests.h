@@ -25,6 +25,17 @@ class Requests {
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
   Outcome Execute(const frame::Order& request);
+
+  // A commit in two halves; see Server::FinishCommitsBesideShards. The first decides on it, and queues its sends. If
+  // that has moved last(), the second must follow in the same turn, and consumes.
+  Outcome Begin(const frame::Commit& commit, std::span<Payload> payloads);
+  void Finish(const frame::Commit& commit);
+  void ExpectFinish(const frame::Commit& commit) const;  // of one with a selection
+  // Whether it may begin before earlier ones have finished: it is a worker's, and can name none of their deliveries.
+  bool IsIndependent(const frame::Commit& commit) const;
+  // Whether Finish would read no association.
+  bool FinishesWithinMailbox(const frame::Commit& commit) const;
+
   // Records how far the requests have got. It must come in the turn that executed them.
   void Settle();
   RequestNumber last() const { return last_; }
@@ -55,6 +66,7 @@ class Requests {
   Share share_;
   Counters& counters_;
   RequestNumber last_;
+  DeliveryNumber highest_named_;  // by a worker's commits
   uint64_t consumed_ = 0;
   bool relays_ = false;  // the request in hand
   std::vector<AssociationId> reopened_;

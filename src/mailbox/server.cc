@@ -8,7 +8,6 @@
 #include "mailbox/connection.h"
 #include "mailbox/inspection.h"
 #include "mailbox/vouchers.h"
-#include "sctp/engine.h"
 #include "sctp/state/store.h"
 
 namespace hitless::mailbox {
@@ -23,18 +22,16 @@ Bytes Encode(const auto& frame) {
   return bytes;
 }
 
-std::set<std::string> ApplicationsOf(const sctp::Config& config) {
-  std::set<std::string> names;
-  for (const sctp::Listener& listener : config.listeners) names.insert(listener.application);
-  for (const sctp::Dial& dial : config.dials) names.insert(dial.application);
-  for (const sctp::Permit& permit : config.permits) names.insert(permit.application);
-  return names;
-}
-
 // No name owns a mailbox twice, and generations only grow.
 bool HasForgotten(const Position& position, const frame::Attach& attach) {
   return position.generation < attach.generation ||
          (position.generation == attach.generation && position.owner == attach.predecessor);
+}
+
+// They neither look at what has been consumed, nor end an attachment. OnCommit decides for itself.
+bool MayPassUnfinishedCommits(const frame::FromLibrary& frame) {
+  return std::holds_alternative<frame::Commit>(frame) || std::holds_alternative<frame::Send>(frame) ||
+         std::holds_alternative<frame::Credit>(frame) || std::holds_alternative<frame::Ping>(frame);
 }
 
 void Detach(Connection& connection) {
@@ -63,19 +60,8 @@ void Server::OnOpened(ConnectionId id, std::string application) {
   connection->application = std::move(application);
 }
 
-Duration Server::DeliveriesWait() const {
-  constexpr Duration kPerMessage = 2us;
-  Duration longest{};
-  for (const auto& [id, connection] : connections_) {
-    if (!connection->attachment) continue;
-    const Position& position = service_->store.Find(connection->application)->position();
-    const Duration to_work_off = kPerMessage * (position.last - position.offered);
-    longest = std::max(longest, std::min(connection->delay.At(connection->last_heard), to_work_off));
-  }
-  return longest;
-}
-
 void Server::OnClosed(ConnectionId id) {
+  FinishCommits();
   if (const auto closed = connections_.extract(id)) succession_.OnDeparted(closed.mapped()->instance);
 }
 
@@ -119,6 +105,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
   if (connection.greeted == std::holds_alternative<frame::Hello>(*decoded)) {
     return Refusal{Fault::kMalformed, "Hello must be the first frame, and only the first"};
   }
+  if (!MayPassUnfinishedCommits(*decoded)) FinishCommits();
   // The library does not wait for the answer to Attach, so what follows one that failed is dropped, not refused.
   using Outcome = std::optional<Refusal>;
   std::optional<Attachment>& attachment = connection.attachment;
@@ -141,6 +128,9 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
                  },
                  [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
                  [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
+                 [&](const frame::Commit& commit) {
+                   return attachment ? OnCommit(attachment->requests(), commit, read) : Outcome();
+                 },
                  [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
                  [&](const frame::Yield&) {
                    if (attachment) Depose(connection);
@@ -181,7 +171,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   const bool has_mailbox =
       (service_ && service_->store.Find(hello.application)) || spools_.List(hello.application).waits;
-  const bool is_known = authenticated || has_mailbox || ApplicationsOf(config_).contains(hello.application);
+  const bool is_known = authenticated || has_mailbox || ConfiguredApplications().contains(hello.application);
   if (!is_known || AsideQueue::IsMailboxOfOne(hello.application)) {
     return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
@@ -259,143 +249,6 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   outbox_.SendNow(id, frame);
 }
 
-void Server::OnLineageEnded(Connection& connection, const frame::LineageEnded& ended) {
-  const bool proven = Proves(ended);
-  if (const Lineage& later = ended.successor.lineage; proven && later.cluster_id == service_->lineage.cluster_id)
-    later_lineage_began_ = std::max(later_lineage_began_, later.first_epoch);
-  OnDispute(connection, "the end of this node's lineage", proven);
-}
-
-bool Server::Proves(const frame::LineageEnded& ended) const {
-  const auto has_sealed_it = [&](const sctp::Secret& key) {
-    return SealsMatch(ended.successor.seal, SealOf(ended.successor, key, pair_));
-  };
-  return ended.successor.ShowsEndOf(service_->lineage) && std::ranges::any_of(keys_, has_sealed_it);
-}
-
-// A voucher has passed the gate, so every sound copy of the mailbox has got as far.
-bool Server::Proves(const frame::Attach& attach, const std::string& application) const {
-  const Position& position = service_->store.PositionOf(application);
-  const frame::MailboxVoucher& voucher = attach.voucher;
-  const RequestNumber last_request = position.LastRequestOf(attach.worker, attach.instance, voucher.generation);
-  const bool ahead = voucher.offered > position.offered || voucher.maybe_seen > position.maybe_seen ||
-                     voucher.accepted > last_request || voucher.generation > position.generation;
-  const sctp::Secret& secret = service_->associations.secret();
-  return ahead && SealsMatch(voucher.seal, SealOf(voucher, secret, application, attach.instance, attach.worker));
-}
-
-// An application may be lying. Its word ends the lineage only if a voucher bears it out, or if no application is left
-// that it could wrong. Otherwise it ends only that application's associations, and is not served on that connection.
-void Server::OnDispute(Connection& connection, std::string_view what, bool proven) {
-  connection.disputes = true;
-  if (proven) saw_later_state_ = true;
-  if (!disputers_.try_emplace(connection.application, AssociationId{}).second) return;
-  log_.Write(Severity::kAlarm, "stale_state",
-             fmt::format("Application '{}' {} that it has seen {}.", connection.application, proven ? "proves" : "says",
-                         what));
-}
-
-bool Server::DoAllDispute() const {
-  std::set<std::string_view> disputing;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->disputes) disputing.insert(connection->application);
-  }
-  const auto disputes = [&](const std::string& application) { return disputing.contains(application); };
-  const auto its_owner_disputes = [&](const auto& named_mailbox) {
-    return disputes(named_mailbox.first) || AsideQueue::IsMailboxOfOne(named_mailbox.first);
-  };
-  return !disputing.empty() && std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
-         std::ranges::all_of(ApplicationsOf(config_), disputes);
-}
-
-// It may be right, so its next instance must hear that messages may be missing. Returns whether more are left.
-bool Server::EndDisputersAssociations() {
-  constexpr int kStepsPerTurn = 128;
-  for (auto& [application, last] : disputers_) {
-    for (int step = 0; last; ++step) {
-      if (step == kStepsPerTurn) return true;
-      last = service_->associations.NextAfter(*last);
-      if (last && service_->associations.SendingOf(*last).value().application == application) {
-        service_->engine.AbortInDoubt(*last);
-      }
-    }
-  }
-  return false;
-}
-
-Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
-  const Position& position = service_->store.PositionOf(candidate.application);
-  const bool is_worker = candidate.candidacy->worker != WorkerId{};
-  const bool has_seat = position.ShareOf(candidate.candidacy->worker).is_workers();
-  // While there are workers, ReviewWorkers seats the newcomers.
-  if (!position.seats.empty() && (!has_seat || IsAskingWorkers(candidate.application))) return kNever;
-  const InstanceId holder = position.HolderOf(candidate.candidacy->worker);
-  if (IsEarlierTry(candidate.candidacy->instance, holder)) {  // It was held up on a connection that has been given up.
-    candidate.candidacy.reset();
-    return kNever;
-  }
-  // An incumbent goes first, because it knows what it has had of the earlier lineage's spool.
-  const bool goes_first = position.owner == InstanceId{} && (candidate.candidacy->incumbent || position.generation > 0);
-  // It may have become the owner by a bid on a connection that it had already given up.
-  if (!IsEarlierTry(position.owner, candidate.instance) && position.owner != candidate.instance && !goes_first) {
-    const OwnerSigns signs = SignsOf(candidate.application, position.owner);
-    if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
-    if (!succession_.IsWitnessed(signs, candidate.heard_before)) return kNever;
-  }
-  is_worker ? AdmitWorker(candidate, *candidate.candidacy) : Admit(candidate, *candidate.candidacy);
-  return candidate.attachment ? now : kNever;
-}
-
-OwnerSigns Server::SignsOf(const std::string& application, InstanceId owner) const {
-  OwnerSigns signs{.owner = owner};
-  for (const auto& [id, connection] : connections_) {
-    if (owner == InstanceId{} || connection->instance != owner || connection->application != application) continue;
-    signs.connected = true;
-    signs.attached = signs.attached || connection->attachment;
-    signs.last_heard = std::max(signs.last_heard, connection->last_heard);
-  }
-  return signs;
-}
-
-void Server::Admit(Connection& connection, frame::Attach attach) {
-  const std::string& application = connection.application;
-  if (Connection* previous = FindAttached(application); previous && previous->instance != attach.instance) {
-    Depose(*previous);
-  } else if (previous) {
-    // The same instance, on a connection that it has given up.
-    outbox_.Close(previous->id);
-    connections_.erase(ConnectionId(previous->id));
-  }
-  const InstanceId former_owner = service_->store.PositionOf(application).owner;
-  if (former_owner != attach.instance) {
-    BeforeOwnerChanges(application);
-    service_->recorder.Record(Claimed{application, attach.instance});
-    log_.Write(Severity::kInfo, "application_owner_changed",
-               fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));
-  }
-  Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
-}
-
-// A WAL may have forgotten what was offered to the last owner.
-void Server::BeforeOwnerChanges(const std::string& application) {
-  ++counters_.owner_changes;
-  const DeliveryNumber inherited = last_inherited_[application];
-  if (service_->from_wal && inherited > service_->store.PositionOf(application).offered) {
-    service_->recorder.Record(Offered{application, inherited});
-  }
-  CountDelivery(application);
-}
-
-void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
-                   std::optional<InstanceId> predecessor) {
-  ++counters_.attachments;
-  send_memory_.Divide(config_.send_memory, service_->associations.outbound_bytes(),
-                      std::max<size_t>(ApplicationsOf(config_).size(), 1));
-  connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory_,
-                                Line{outbox_, connection.id}, counters_);
-}
-
 void Server::Depose(Connection& connection, bool until_it_receives) {
   frame::Deposed deposed{.term = term_, .until_it_receives = until_it_receives};
   if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
@@ -423,6 +276,7 @@ void Server::Withdraw(Instant now) {
 }
 
 void Server::ChangeTerm(Instant now) {
+  HITLESS_ASSERT(unfinished_commits_.empty());
   ++term_;
   disputers_.clear();
   regroupings_.clear();
@@ -473,6 +327,7 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
+  FinishCommits();
   is_relaying_barred_ = service_ && !MayRelay();
   if (now >= looked_at_ + frame::kRoleInterval) {
     looked_at_ = now;
@@ -549,6 +404,14 @@ bool Server::Deliver() {
   return more;
 }
 
+std::set<std::string> Server::ConfiguredApplications() const {
+  std::set<std::string> names;
+  for (const sctp::Listener& listener : config_.listeners) names.insert(listener.application);
+  for (const sctp::Dial& dial : config_.dials) names.insert(dial.application);
+  for (const sctp::Permit& permit : config_.permits) names.insert(permit.application);
+  return names;
+}
+
 Connection* Server::FindAttached(std::string_view application, AssociationId association) const {
   for (const auto& [id, connection] : connections_) {
     if (connection->attachment && connection->attachment->share().Has(association) &&
@@ -557,56 +420,6 @@ Connection* Server::FindAttached(std::string_view application, AssociationId ass
     }
   }
   return nullptr;
-}
-
-uint64_t Server::HeardSince(Instant since) const {
-  uint64_t bits = 0;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->last_heard >= since) bits |= connection->application_bits;
-  }
-  return bits;
-}
-
-std::set<std::string> Server::NamesHeardSince(Instant since) const {
-  std::set<std::string> names;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->greeted && connection->last_heard >= since) names.insert(connection->application);
-  }
-  return names;
-}
-
-std::vector<ApplicationStatus> Server::Describe() const {
-  std::map<std::string, ApplicationStatus> by_name;
-  for (const std::string& name : ApplicationsOf(config_)) by_name[name] = {};
-  for (const auto& [id, connection] : connections_) {
-    if (!connection->greeted) continue;
-    ApplicationStatus& status = by_name[connection->application];
-    ++status.connections;
-    status.attached = status.attached || connection->attachment;
-    status.candidates += connection->candidacy ? 1 : 0;
-  }
-  if (service_) {
-    for (const auto& [name, mailbox] : service_->store.mailboxes()) {
-      if (AsideQueue::IsMailboxOfOne(name)) {
-        const std::string application = name.substr(0, name.size() - AsideQueue::kSuffix.size());
-        by_name[application].set_aside = AsideOf(application)->size();
-        continue;
-      }
-      ApplicationStatus& status = by_name[name];
-      status.uncommitted = mailbox.size() + mailbox.aside().size();
-      status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
-      if (const auto age = ages_.find(name); age != ages_.end()) status.oldest_unconsumed = age->second.age();
-      status.checkpoint_size = mailbox.position().checkpoint.size();
-      if (const Table* const table = service_->store.FindTable(name))
-        std::tie(status.table_entries, status.table_bytes) = std::pair(table->entries(), table->charge());
-    }
-  }
-  std::vector<ApplicationStatus> statuses;
-  for (auto& [name, status] : by_name) {
-    status.name = name;
-    statuses.push_back(std::move(status));
-  }
-  return statuses;
 }
 
 }  // namespace hitless::mailbox

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -24,6 +25,7 @@
 
 namespace hitless::mailbox {
 
+class Requests;
 struct Connection;
 
 // The gateway's end of the applications' connections. It lives as long as the process: a connection outlives changes
@@ -64,6 +66,12 @@ class Server {
   void OnSpoolsChanged() { AnnounceToAll(); }
   void OnSpoolAnswer(ConnectionId id, ByteView frame);
 
+  // While the engine deals, a worker's commit is decided on as it is read, and its sends are dealt. What it does to the
+  // mailbox is left for later in the turn, so that the loop can do that while the shards work. This is for that moment:
+  // it touches no association. Whatever else may depend on those commits finishes them first, as Flush does.
+  void FinishCommitsBesideShards();
+  bool has_unfinished_commits() const { return !unfinished_commits_.empty(); }
+
   // At the end of every turn, in any role, and before Engine::Flush. Returns the next deadline.
   Instant Flush(Instant now);
   // After the gate has released what it can. Returns whether another turn would deliver more.
@@ -98,6 +106,16 @@ class Server {
   };
   using Regrouping = std::variant<Asking, Postponed>;
 
+  struct UnfinishedCommit {
+    const frame::Commit& commit() const { return std::get<frame::Commit>(std::get<frame::FromLibrary>(read.content)); }
+
+    Requests* requests;
+    ReadFrame read;
+  };
+
+  std::optional<frame::Refusal> OnCommit(Requests& requests, const frame::Commit& commit, ReadFrame& read);
+  void FinishCommits();
+  void FinishCommitsWhile(const auto& may_finish);
   std::optional<frame::Refusal> Handle(Connection& connection, ReadFrame& read);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
@@ -146,6 +164,7 @@ class Server {
   void FreeReplicatedCommits();
   Instant KeepOrdersFair(Instant now);
   void ChangeTerm(Instant now);
+  std::set<std::string> ConfiguredApplications() const;
   Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
 
   const sctp::Config& config_;
@@ -158,6 +177,8 @@ class Server {
   Counters& counters_;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::optional<Service> service_;
+  std::deque<UnfinishedCommit> unfinished_commits_;  // in order
+  size_t unfinished_bytes_ = 0;                      // of their frames
   uint32_t term_ = 1;
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant asked_at_ = kLongAgo;

@@ -41,6 +41,7 @@ std::optional<frame::Refusal> Server::OnSetAside(const Connection& connection, c
 // An instance may have the message already, so every ownership ends first.
 std::optional<std::string> Server::Skip(const std::string& application, DeliveryNumber number, const std::string& name,
                                         int64_t time) {
+  FinishCommits();
   AsideQueue* const queue = AsideOf(application);
   std::optional<AsideQueue::Entry> waiting = queue ? queue->FindWaiting(number) : std::nullopt;
   if (!waiting || waiting->item.name != name) return fmt::format("{} no longer waits", name);

@@ -28,6 +28,7 @@ void Server::WatchConsumption(Instant now) {
 
 std::optional<std::string> Server::HandOver(Instant now, const std::string& application) {
   if (!service_) return "this node is not the primary";
+  FinishCommits();
   if (!service_->store.PositionOf(application).seats.empty()) {
     return fmt::format("'{}' has workers and no single owner; stop the worker that is to give up its share",
                        application);

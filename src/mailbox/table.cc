@@ -97,7 +97,7 @@ void Table::Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_r
     const TableEntry entry = EntryAt(packed.data());
     Row row{std::make_unique_for_overwrite<uint8_t[]>(packed.size()), entry.association,
             static_cast<uint32_t>(packed.size()), writer};
-    std::ranges::copy(packed, row.packed.get());
+    CopyBytes(packed, row.packed.get());
     key.packed = rows_.emplace_hint(place, version, std::move(row))->second.packed.get();
     charge_ += entry.charge();
     if (!entry.value) tombstones_.insert(version);

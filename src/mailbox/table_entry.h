@@ -32,7 +32,7 @@ struct TableEntry {
   void PackAt(uint8_t* to) const {
     EncodeAt(to, association, value ? static_cast<uint32_t>(value->size()) : kDeleted,
              static_cast<uint16_t>(key.size()));
-    std::ranges::copy(value.value_or(ByteView()), std::ranges::copy(key, to + kHeaderSize).out);
+    CopyBytes(value.value_or(ByteView()), CopyBytes(key, to + kHeaderSize));
   }
   void AppendTo(Bytes& packed) const { PackAt(Extend(packed, packed_size())); }
 };

@@ -19,7 +19,25 @@ void Follower::BeginSnapshot(std::unique_ptr<Holdings> holdings) {
   holdings_ = std::move(holdings);
   const bool first = snapshot_end_ == replication::Position{};
   if (first) lacks_ = Log::kInherited;
-  snapshot_.emplace(*this, log_.replica());
+  snapshot_ = std::make_unique<Snapshot>(*this, log_.replica());
+}
+
+// Images and checkpoints are about twice as large as the estimate has them.
+void Follower::SpreadSnapshot(AwakeTime from, Duration length) {
+  snapshot_->spread = Spread{from, length, 2 * snapshot_size()};
+}
+
+void Follower::ShardsImages::Record(const sctp::Fact& fact) { AppendRecord(encoded, fact); }
+
+void Follower::JoinImages() {
+  if (!snapshot_) return;
+  for (ShardsImages& images : snapshot_->shards) {
+    if (images.encoded.empty()) continue;
+    log_.HandOut();
+    restated_ += images.encoded.size();
+    Append(feed_.open(), images.encoded.Take());
+    snapshot_->associations.Join(images.part);
+  }
 }
 
 void Follower::RestateFirst(Unreplicated unreplicated) {
@@ -94,8 +112,20 @@ bool Follower::StepUrgent() {
   return true;
 }
 
-void Follower::AdvanceSnapshot() {
+// The bytes that the snapshot should have beyond those of earlier turns. A small one is not worth spreading.
+size_t Follower::DueBy(AwakeTime awake) const {
+  constexpr size_t kAtOnce = 32 * kKiB;
+  const std::optional<Spread>& spread = snapshot_->spread;
+  if (!spread || awake >= spread->from + spread->length) return SIZE_MAX;
+  const double share = Milliseconds(awake - spread->from) / Milliseconds(spread->length);
+  const size_t due = kAtOnce + static_cast<size_t>(share * static_cast<double>(spread->size));
+  return due - std::min(due, snapshot_->sealed_bytes);
+}
+
+void Follower::AdvanceSnapshot(size_t due) {
   for (int step = 0; step < steps_per_turn_ && restated_ < feed_.pacer().allowance_for_images(); ++step) {
+    snapshot_->is_on_time = restated_ >= due;
+    if (snapshot_->is_on_time) return;
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
@@ -116,7 +146,8 @@ const replication::Batch* Follower::Seal(AwakeTime awake) {
   if (urgent_) AdvanceUrgent();
   if (snapshot_) snapshot_->associations.CompleteMessages();
   if (paused_until_ <= awake) paused_until_.reset();
-  if (snapshot_ && !urgent_ && !paused_until_) AdvanceSnapshot();
+  if (snapshot_ && !urgent_ && !paused_until_) AdvanceSnapshot(DueBy(awake));
+  if (snapshot_) snapshot_->sealed_bytes += restated_;
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
   return feed_.Seal(lacks, std::exchange(restated_, 0), awake, log_.latest());
 }

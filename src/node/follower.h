@@ -6,6 +6,7 @@
 #include "node/log.h"
 #include "node/unreplicated.h"
 #include "replication/feed.h"
+#include "sctp/shards/shard_host.h"
 #include "sctp/state/snapshot.h"
 
 namespace hitless::node {
@@ -27,6 +28,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void RestateFirst(Unreplicated unreplicated);
   // Meanwhile it restates only what a live fact needs.
   void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
+  // For a snapshot that nothing waits for. It then takes about so long, where it would take all that the pacer allows.
+  void SpreadSnapshot(AwakeTime from, Duration length);
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   // Called before a live fact is logged and applied.
@@ -39,8 +42,18 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
     if (!lacks_) lacks_ = log_.latest();
     feed_.AskForReceipt();
   }
-  bool is_restating() const { return snapshot_.has_value(); }
-  bool Awaits(const sctp::Tcb& tcb) const { return snapshot_ && snapshot_->associations.Awaits(tcb); }
+  bool is_restating() const { return snapshot_ != nullptr; }
+  // In place of Before, for a fact that needs nothing but its association's image.
+  void HurryImage(AssociationId id) {
+    if (snapshot_) snapshot_->associations.HurryImage(id);
+  }
+  // See sctp::Snapshot.
+  bool TakeImageInShard(size_t shard, const sctp::Tcb& tcb) {
+    if (!snapshot_) return false;
+    ShardsImages& images = snapshot_->shards[shard];
+    return snapshot_->associations.TakeImageInShard(tcb, images.part, images);
+  }
+  void JoinImages();
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(AwakeTime awake);
 
@@ -53,7 +66,9 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   // Of one that began now, roughly.
   size_t snapshot_size() const;
   bool wants_turn() const {
-    return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
+    if (urgent_) return true;
+    return snapshot_ && !paused_until_ && !snapshot_->is_on_time && !awaits_holdings() &&
+           feed_.snapshot_allowance() > 0;
   }
   // These three include the facts of this turn, which the feed may have yet to be given.
   size_t backlog() const { return feed_.backlog() + feed_.open().size() + log_.encoded_.size(); }
@@ -63,11 +78,28 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   const replication::Feed& feed() const { return feed_; }
 
  private:
+  struct alignas(kCacheLine) ShardsImages final : sctp::Recorder {
+    void Record(const sctp::Fact& fact) override;
+
+    sctp::Snapshot::Part part;
+    SharedBytes encoded;
+  };
+
+  struct Spread {
+    AwakeTime from;
+    Duration length;
+    size_t size;
+  };
+
   struct Snapshot {
     Snapshot(Follower& follower, const Replica& replica);
 
     sctp::Snapshot associations;
     mailbox::Snapshot mailboxes;
+    std::array<ShardsImages, sctp::ShardHost::kMostShards> shards;
+    std::optional<Spread> spread;
+    size_t sealed_bytes = 0;
+    bool is_on_time = false;  // by that spread
   };
 
   // The snapshot's way in.
@@ -79,7 +111,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void Restate(const auto& fact);
   void AdvanceUrgent();
   bool StepUrgent();
-  void AdvanceSnapshot();
+  size_t DueBy(AwakeTime awake) const;
+  void AdvanceSnapshot(size_t due);
   bool awaits_holdings() const { return holdings_ && !holdings_->complete(); }
 
   Log& log_;
@@ -88,7 +121,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   std::optional<Unreplicated> urgent_;
   replication::Position urgent_end_;
   std::unique_ptr<Holdings> holdings_;
-  std::optional<Snapshot> snapshot_;
+  std::unique_ptr<Snapshot> snapshot_;
   std::optional<AwakeTime> paused_until_;
   replication::Position snapshot_end_;
   size_t restated_ = 0;                         // bytes, in this turn

@@ -79,6 +79,8 @@ void Ingress::ReceiveRelayed() {
   for (Decoder decoder(relayed_); relayed_count_ > 0; --relayed_count_) {
     link::Relay relay;
     decoder(relay);
+    // A standby has verified all but those that it kept before it was one.
+    relay.datagram.checksum_verified = !relay.late && context_.load.pace().heavy;
     datagrams.push_back(relay.datagram);
     // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
     const bool may_have_heard =

@@ -6,6 +6,7 @@
 #include "node/environment.h"
 #include "node/range.h"
 #include "replication/feed.h"
+#include "spool/wal_reach.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.
 namespace hitless::node {
@@ -25,8 +26,13 @@ struct Hello {
   pair::Network network = pair::Network::kLink;
   bool empty = true;
   replication::Position position;
+  spool::WalReach wal_synced;  // Only version 1 fills it, or heeds it.
+  // The follower goes on acknowledging over its former connection until the primary takes this one, so `position` may
+  // have been overtaken. Not for a primary of version 1.
+  bool moves = false;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position);
+    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position,
+          Appended(self.wal_synced), Appended(self.moves));
   }
 };
 
@@ -155,6 +161,7 @@ class Link {
   }
 
   bool IsOpen(ConnectionId id) const { return streams_.contains(id); }
+  bool has_connection() const { return !streams_.empty(); }
   void Send(ConnectionId id, const link::Message& message);
   // As link::Facts, without a copy of them.
   void SendFacts(ConnectionId id, Epoch epoch, const replication::Batch& batch);

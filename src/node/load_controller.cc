@@ -37,10 +37,17 @@ constexpr double kMostRequestBytesPerPacketByte = 2;
 constexpr double kSendsPerMessage = 1;
 constexpr Duration kPeersAreAtRiskIfAnswersWait = 400ms;
 constexpr Duration kLongestLinger = 25ms;
+// Most messages of a crowd of associations need a packet each, and a packet costs more than all else that they do. So
+// sends that would wait anyway wait in the engine, where they can join a SACK. No timer runs for them meanwhile.
+constexpr Duration kSendsLingerIfInputWaits = 15ms;
+constexpr int kSendLingerPerWait = 4;
+constexpr Duration kLongestSendLinger = 120ms;
+constexpr int kTimePerShorterSendLinger = 16;  // What it holds is added to the load as it shrinks.
 // What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
 constexpr int kTakeoverPerLinger = 16;
 
 // By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending.
+// The first three hold up to the heavy rate; see Scale.
 constexpr size_t kDeferInitsAt = 512;
 constexpr size_t kPauseEngineAt = 1024;
 constexpr size_t kRationHandshakesAt = 2048;
@@ -67,7 +74,7 @@ Instant LoadController::BeginTurn(Instant now) {
   linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
   pace_.uses_threads = !is_starved();
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
-  const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;
+  const bool sending_is_behind = host_.unsent_packets >= Scale() * kPauseEngineAt;
   engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && host_.unsent_packets < kStopEngineAt;
   if (!sending_is_behind || engine_is_owed_a_turn_) engine_ran_at_ = now;
   Decide();
@@ -88,6 +95,7 @@ Bottleneck LoadController::bottleneck() const {
 
 void LoadController::MeasureRate(Instant now) {
   if (now - sampled_at_ < kSampleEvery) return;
+  AdjustSendLinger(now - sampled_at_);
   const double passed_ms = Milliseconds(now - std::exchange(sampled_at_, now));
   const double received = host_.packets_received - std::exchange(received_by_then_, host_.packets_received);
   const double sent = host_.packets_sent - std::exchange(sent_by_then_, host_.packets_sent);
@@ -96,6 +104,16 @@ void LoadController::MeasureRate(Instant now) {
   if (1000 * received / passed_ms >= kHeavyRate) burst_at_ = now;
   rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
 }
+
+// Below the heavy rate, packets are not what the input waits for.
+void LoadController::AdjustSendLinger(Duration passed) {
+  const Duration excess = pace_.heavy ? std::max(input_wait(), AnswersWait()) - kSendsLingerIfInputWaits : 0s;
+  const Duration wanted = std::clamp<Duration>(kSendLingerPerWait * excess, 0s, kLongestSendLinger);
+  pace_.send_linger = std::max(wanted, pace_.send_linger - passed / kTimePerShorterSendLinger);
+}
+
+// A turn makes more packets at a higher rate, and they are sent in the same time.
+double LoadController::Scale() const { return std::clamp(rate_ / kHeavyRate, 1.0, 3.0); }
 
 Duration LoadController::GrowWithRate(double from_rate, Duration longest) const {
   const double share = std::clamp((rate_ - from_rate) / (kRateOfLongestWaits - from_rate), 0.0, 1.0);
@@ -124,7 +142,9 @@ void LoadController::Decide() {
       std::min(GrowWithRate(kVeryHeavyRate, kExtraSackDelayAtHighRates), kLongestLinger - pace_.linger);
 
   using enum Pace::Requests;
-  const Duration against_requests = HaveRequestsHadTheirShare() ? AnswersWait() : 0s;
+  // A backlog that the throttle bears is shared by both directions.
+  const int patience = pace_.heavy && !throttles_ ? 3 : 1;
+  const Duration against_requests = HaveRequestsHadTheirShare() ? AnswersWait() / patience : 0s;
   const bool log_is_full = commit_.wal_bytes >= kWalLimit || commit_.gate_bytes >= kGateLimit;
   pace_.requests = commit_.link_holds_requests || log_is_full || against_requests >= kRequestsStopIfAnswersWait
                        ? kOneReadNowAndThen
@@ -132,17 +152,22 @@ void LoadController::Decide() {
                                                                      : kAll;
 
   pace_.request_ration = commit_.link_holds_requests ? kRationOnFullLink : SIZE_MAX;
+  pace_.processes_packets = !commit_.link_full && !log_is_full;
+  DecideByUnsentPackets();
+  if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;
+}
 
-  const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
+void LoadController::DecideByUnsentPackets() {
+  const double unsent = static_cast<double>(host_.unsent_packets) / Scale();
+  const bool pauses_engine = unsent >= kPauseEngineAt && !engine_is_owed_a_turn_;
   pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
-  pace_.defers_inits = host_.unsent_packets >= kDeferInitsAt || pace_.congested || work_wait() >= kLate;
-  pace_.rations_handshakes = host_.unsent_packets >= kRationHandshakesAt;
+  pace_.defers_inits = unsent >= kDeferInitsAt || pace_.congested || work_wait() >= kLate;
+  pace_.rations_handshakes = unsent >= kRationHandshakesAt;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
-  pace_.processes_packets = !commit_.link_full && !log_is_full;
-  pace_.reads_input =
-      host_.unsent_packets < (host_.threads_wait >= kPauseInputIfSendingWaits ? kPauseEngineAt : kPauseInputAt);
-  if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;
+  // At high rates the engine pauses well before the input does, since what waits in the engine comes to share packets.
+  const bool sends_first = host_.threads_wait >= kPauseInputIfSendingWaits && unsent >= Scale() * kPauseEngineAt;
+  pace_.reads_input = !sends_first && host_.unsent_packets < kPauseInputAt;
 }
 
 }  // namespace hitless::node

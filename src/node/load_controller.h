@@ -62,6 +62,7 @@ struct Pace {
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
   Duration linger{};                // An association's output waits so long, to share packets.
   Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual.
+  Duration send_linger{};           // A lone send waits so much longer still, for a SACK or more sends.
   Requests requests = Requests::kAll;
   size_t request_ration = SIZE_MAX;  // The most bytes in one of those reads now and then.
   bool congested = false;            // A peer that causes more than its share of work is held to it.
@@ -89,6 +90,7 @@ class LoadController {
   void OnDeliveriesWait(Duration wait) { deliveries_wait_ = wait; }
   void OnApplicationsWait(Duration wait) { applications_wait_ = wait; }
   void OnEngineWait(Duration wait) { engine_wait_ = wait; }
+  void OnThrottling(bool throttles) { throttles_ = throttles; }
   void OnRequestsRead(size_t bytes) { request_bytes_ += bytes; }
   void OnPacketProcessed(size_t bytes) { packet_bytes_ += bytes; }
   // So far.
@@ -114,6 +116,8 @@ class LoadController {
   Duration applications_wait() const { return applications_wait_; }
   // If peers or applications are being held back, this is the reason.
   Bottleneck bottleneck() const;
+  // Whether narrow windows would save the bottleneck bytes. At a heavy rate the packets that they add cost more.
+  bool pays_by_the_byte() const { return bottleneck() != Bottleneck::kProcessor && !pace_.heavy; }
   const HostLoad& host() const { return host_; }
   // How long packets have been waiting inside this machine, to be read or to be sent. An answer that has not come may
   // be among them, so while the node is late, silence and delay are no evidence against its mate, its port or a peer.
@@ -135,9 +139,12 @@ class LoadController {
   // What this node adds to a peer's round trip by being behind: on the way in, in the engine, and on the way out.
   Duration AnswersWait() const { return packets_wait() + engine_wait_ + host_.threads_wait; }
   void MeasureRate(Instant now);
+  double Scale() const;
   Duration GrowWithRate(double from_rate, Duration longest) const;
   bool HaveRequestsHadTheirShare() const;
+  void AdjustSendLinger(Duration passed);
   void Decide();
+  void DecideByUnsentPackets();
 
   HostLoad host_;
   CommitLoad commit_;
@@ -150,6 +157,7 @@ class LoadController {
   uint64_t sends_so_far_ = 0;
   uint64_t messages_so_far_ = 0;
   Duration applications_wait_{};
+  bool throttles_ = false;
   bool saving_ = false;
   Pace pace_;
 

@@ -3,7 +3,6 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "node/follower.h"
-#include "sctp/containers/prefetch.h"
 
 namespace hitless::node {
 
@@ -22,30 +21,49 @@ void Log::RecordNoOp() {
   for (Follower* follower : followers_) follower->DemandBatch();
 }
 
-// A snapshot must see each fact before it is applied. Otherwise the batch is passed on as it came.
 bool Log::Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier) {
   latest_ = index;
   turn_has_facts_ = true;
   const bool restates = std::ranges::any_of(followers_, &Follower::is_restating);
   for (Follower* follower : followers_) follower->DemandBatch();
-  if (!restates && !followers_.empty()) Append(encoded_, facts);
-  const bool fits = restates ? TakeEach(facts) : replica_.Apply(facts, earlier);
+  const bool fits = restates ? FollowBesideSnapshot(facts) : PassOn(facts, earlier);
   EndTurn();
   return fits;
 }
 
-bool Log::TakeEach(ByteView facts) {
-  for (size_t count = 0; !facts.empty(); ++count) {
-    if (count % sctp::kLookAhead == 0) replica_.ExpectNext(facts);
-    const auto raw = TakeRecord(facts);
-    if (!raw) return false;
-    if (const auto fact = DecodeRecord<sctp::Fact>(*raw)) {
-      if (!Take(*fact)) return false;
-    } else if (const auto other = DecodeRecord<mailbox::Fact>(*raw); !other || !Take(*other)) {
-      return false;
+bool Log::PassOn(ByteView facts, EarlierCopies earlier) {
+  if (!followers_.empty()) Append(encoded_, facts);
+  return replica_.Apply(facts, earlier);
+}
+
+// A snapshot must see a fact before it is applied, unless that needs no more than its association's image.
+bool Log::FollowBesideSnapshot(ByteView facts) {
+  while (!facts.empty()) {
+    if (const ByteView routine = TakeRoutineFacts(facts); !routine.empty()) {
+      if (!PassOn(routine)) return false;
+      continue;
     }
+    const auto raw = TakeRecord(facts);
+    const auto fact = raw ? DecodeRecord<sctp::Fact>(*raw) : std::nullopt;
+    if (!fact || !Take(*fact)) return false;
   }
   return true;
+}
+
+// Restates the images that they need. They are so few that those TCBs stay in the cache until they are applied.
+ByteView Log::TakeRoutineFacts(ByteView& facts) {
+  constexpr size_t kMostAtOnce = 32 * kKiB;
+  const ByteView all = facts;
+  for (ByteView rest = facts; all.size() - facts.size() < kMostAtOnce; facts = rest) {
+    const auto raw = TakeRecord(rest);
+    const std::optional<AssociationId> id = raw ? SubjectOfRoutineFact(*raw) : std::nullopt;
+    if (id) {
+      for (Follower* follower : followers_) follower->HurryImage(*id);
+    } else if (!raw || !IsMailboxFact(*raw)) {
+      break;
+    }
+  }
+  return all.first(all.size() - facts.size());
 }
 
 bool Log::Take(const sctp::Fact& fact) {
@@ -67,8 +85,12 @@ void Log::HandOut() {
   encoded_.Pop(encoded_.size());
 }
 
-bool Log::IsAwaitedBySnapshot(const sctp::Tcb& tcb) const {
-  return std::ranges::any_of(followers_, [&](const Follower* follower) { return follower->Awaits(tcb); });
+bool Log::TakeImagesInShard(size_t shard, const sctp::Tcb& tcb) {
+  return std::ranges::any_of(followers_, [&](Follower* follower) { return follower->TakeImageInShard(shard, tcb); });
+}
+
+void Log::JoinImages() {
+  for (Follower* follower : followers_) follower->JoinImages();
 }
 
 void Log::OnReleased(replication::LogIndex index) {

@@ -29,8 +29,10 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void RecordNoOp();
   // A batch of another node's log, which ends at `index`. False means that a fact was malformed or did not fit.
   [[nodiscard]] bool Follow(ByteView facts, replication::LogIndex index, EarlierCopies earlier);
-  // Whether some follower must be given the association's next fact through Record.
-  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const;
+  // For the shard that has the association. Returns whether its next fact must go through Record all the same.
+  bool TakeImagesInShard(size_t shard, const sctp::Tcb& tcb);
+  // Once the shards stand still, and before their facts.
+  void JoinImages();
   // What another primary has said of later indexes no longer holds.
   void BeginEpoch() { released_ = std::min(released_, latest_); }
 
@@ -58,7 +60,9 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   void NoteFact();
   // Gives every follower the facts so far, which it needs before it adds any of its own or ends a batch.
   void HandOut();
-  bool TakeEach(ByteView facts);
+  bool PassOn(ByteView facts, EarlierCopies earlier = {});
+  bool FollowBesideSnapshot(ByteView facts);
+  ByteView TakeRoutineFacts(ByteView& facts);
   bool Take(const sctp::Fact& fact);
   bool Take(const mailbox::Fact& fact);
 

@@ -31,8 +31,10 @@ MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Se
   ++context_.counters.catch_ups;
 }
 
-bool MateFeed::Resume(Session session, replication::Position position) {
-  if (position < follower_.feed().acknowledged() || !OnAcknowledged(position)) return false;
+bool MateFeed::Resume(Session session, const link::Hello& hello) {
+  const replication::Position acknowledged = follower_.feed().acknowledged();
+  const replication::Position position = hello.moves ? std::max(hello.position, acknowledged) : hello.position;
+  if (position < acknowledged || !OnAcknowledged(position)) return false;
   session_ = session;
   sent_ = position;
   told_report_.reset();

@@ -14,8 +14,8 @@ class MateFeed {
   // `in_sync` after a switchover; otherwise the mate is empty and gets a snapshot.
   MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync);
 
-  // Goes on over a new connection. Returns false if we no longer have what follows `position`.
-  bool Resume(Session session, replication::Position position);
+  // Goes on over a new connection. Returns false if we no longer have what the mate asks for.
+  bool Resume(Session session, const link::Hello& hello);
   bool OnAcknowledged(replication::Position position);
   void OnHoldings(const link::Holdings& piece);
   // What the mate is to hear of the primary's disk. `whole` if that WAL stands alone.

@@ -126,7 +126,7 @@ void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
 void Node::OnLinkClosed(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnClosed(id);
-  context_.mate.OnHungUp();
+  if (!context_.link.has_connection()) context_.mate.OnHungUp();
   if (standby()) standby()->OnLinkClosed(id);
 }
 

@@ -86,6 +86,7 @@ void Node::BecomePrimary(Role former) {
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
   if (resuming) kept_.ReplaceWith(*replica_);
   server_.Serve(context_.watch.now(), primary()->service());
+  primary()->shards().WorkBeside(server_);
 }
 
 void Node::BecomeStandby() {

@@ -77,7 +77,7 @@ void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
   auto& rows = sample.way == 0 ? peer.any.rows : way->rows;
   Row &row = rows[sample.stateless ? 1 : 0], &twin = rows[sample.stateless ? 0 : 1];
   if (row.latest(side) != outcome || side != self_) peer.disputed_until = now + kLongestDispute;
-  if (outcome == Outcome::kAnswered) peer.answered_at = now;
+  if (outcome == Outcome::kAnswered) peer.answered_at = peer.answered_side_at[Index(side)] = now;
   // An answer on an association shows all that a stateless one could. A stateless one is small, and may pass a filter.
   // So it shows only that a fault is over which stateless probes had found too.
   if (outcome == Outcome::kAnswered && (!sample.stateless || row.Doubts(side, now))) twin.Clear(side);
@@ -125,6 +125,9 @@ void PeerTable::Step(bool knows_all_peers) {
     return anybody.Blames(side, watch_.awake()) || found_.machines[Index(side)].misses_peers;
   };
   loss.Step(std::ranges::any_of(kSides, is_cut));
+  for (const Side side : kSides) {
+    if (anybody.Blames(side, watch_.awake())) cut_off_at_[Index(side)] = watch_.awake();
+  }
   if (survey_.last == 0) survey_.is_whole = knows_all_peers;
   auto next = peers.upper_bound(survey_.last);
   for (size_t judged = 0; judged < kPeersPerStep && next != peers.end(); ++judged, ++next) {
@@ -191,6 +194,9 @@ void PeerTable::Judge(Peer& peer, const Row& row, bool is_required) {
     const bool failed_before = stateless.failures(side) > 1 && stateless.failures(Other(side)) == 0;
     const AwakeTime proven_at = std::min(row.proven_at(side), failed_before ? stateless.proven_at(side) : kNeverAwake);
     machine.is_in_doubt |= is_doubted && (had_flaw || now >= proven_at + kDoubtCountsAfter * slowdown());
+    // One that was cut off may have lost only those peers that were there just then, and any other answer ends that.
+    machine.is_in_doubt |= had_flaw && peer.answered_side_at[Index(side)] < cut_off_at_[Index(side)] &&
+                           now < peer.answered_side_at[Index(Other(side))] + pair::kPeerIsDeadAfter * slowdown();
     if (is_required) machine.proven_at = std::min(machine.proven_at, row.proven_at(side));
     const bool votes = takes_only_small || (is_required && latest != Outcome::kSilent);
     if (votes && found_.machines[Index(side)].misses_peers) machine.takes_only_small[peer.voter] |= takes_only_small;

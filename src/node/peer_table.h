@@ -73,6 +73,7 @@ class PeerTable {
     AwakeTime probed_at = kLongAgoAwake;
     AwakeTime answered_at = kLongAgoAwake;  // to either machine
     AwakeTime blamed_at = kLongAgoAwake;    // when either last was
+    std::array<AwakeTime, 2> answered_side_at{kLongAgoAwake, kLongAgoAwake};
     AwakeTime disputed_until = kLongAgoAwake;
     AwakeTime relied_on_until = kLongAgoAwake;
     std::optional<Duration> pause;  // if it wants rounds more often than once a second
@@ -153,7 +154,8 @@ class PeerTable {
   const Side self_;
   const pair::Watch& watch_;
   Survey survey_, found_;
-  std::array<uint32_t, 2> rounds_missed_{};  // ever, of peers that answered the other machine
+  std::array<uint32_t, 2> rounds_missed_{};                            // ever, of peers that answered the other machine
+  std::array<AwakeTime, 2> cut_off_at_{kLongAgoAwake, kLongAgoAwake};  // by Side: when it was last blamed for all peers
   AwakeTime paired_at_ = kLongAgoAwake;
 };
 

@@ -129,7 +129,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
   HITLESS_RULE(PlaceIsGoodOnlyInItsEpoch, hello.epoch == term_.epoch);
   const Session offered{id, hello.network};
   if (mate_ && mate_->incarnation() == hello.follower) {
-    if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
+    if (!mate_->Resume(offered, hello)) return Dismiss(id, "The log no longer reaches back that far.");
   } else if (!hello.empty || rules().Dismisses(hello.follower)) {
     return Dismiss(id, "The primary has gone on without this node.");
   } else if (rules().accepts_follower()) {
@@ -157,7 +157,8 @@ Instant Primary::FlushEngine() {
   engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   context_.load.OnEngineWait(engine_->output_wait());
   engine_->SetWastedMemory(context_.load.host().wasted_memory);
-  engine_->OnInputWait(context_.watch.now(), InputWait(), context_.load.bottleneck() != Bottleneck::kProcessor);
+  engine_->OnInputWait(context_.watch.now(), InputWait(), context_.load.pays_by_the_byte());
+  context_.load.OnThrottling(engine_->throttles());
   engine_->SetDealing(shards_.ShouldFork());
   const Pace& pace = context_.load.pace();
   dealt_request_bytes_ = 0;
@@ -168,10 +169,24 @@ Instant Primary::FlushEngine() {
   overload_.Note(context_.watch.awake(), holds_back ? std::optional(context_.load.bottleneck()) : std::nullopt,
                  context_.environment);
   engine_->ExtendSackDelay(pace.extra_sack_delay);
+  engine_->SetSendLinger(pace.send_linger);
   if (!pace.runs_engine) return kNever;
-  if (engine_->deals() && !engine_->has_dealt() && context_.watch.now() < shards_.next_flush())
-    return shards_.next_flush();
+  if (const Instant due = FlushDueAt(); context_.watch.now() < due) {
+    if (engine_->has_dealt()) engine_->Settle();
+    return due;
+  }
+  flushed_at_ = context_.watch.now();
   return engine_->Flush(context_.watch.now(), pace.linger);
+}
+
+// Shards are flushed along with the input that is worth their threads. Otherwise what falls due would come in small
+// portions, each with a fork of its own. Output that lingers anyway can wait as long again for that.
+Instant Primary::FlushDueAt() const {
+  constexpr Duration kWaitWithoutInput = 1ms;
+  constexpr Duration kLongestWait = 4ms;
+  if (!engine_->deals() || engine_->has_dealt_enough_for_threads()) return kLongAgo;
+  return flushed_at_ +
+         std::clamp(context_.load.pace().linger, engine_->has_dealt() ? 0ns : kWaitWithoutInput, kLongestWait);
 }
 
 Instant Primary::EndTurn() {
@@ -274,7 +289,10 @@ void Primary::NoteCatchUp() {
 void Primary::HandOverIfStarved() {
   const pair::NodeStatus& mate = context_.mate.node_status();
   if (!context_.load.ShouldHandOverTo(mate.processor) || mate.in_maintenance) return;
-  if (!context_.verdict.is_protected() || rules().RequestSwitchover()) return;
+  // Only the standby's flaws count. Starvation gives the primary flaws of its own, as when messages wait.
+  const pair::Verdict& verdict = context_.verdict;
+  if (!verdict.in_sync() || verdict.LackOf(verdict.standby()) != pair::Lack::kNothing) return;
+  if (rules().RequestSwitchover()) return;
   if (!context_.load.OnHandingOver(context_.watch.now())) return;
   context_.environment.Write(Severity::kAlarm, "starved",
                              "Other programs fill this machine's cores, and the standby's are free. Switching over.");

@@ -28,6 +28,7 @@ class Primary final : private sctp::PacketSink {
   replication::OutputGate& gate() { return gate_; }
 
   Ingress& ingress() { return *ingress_; }
+  Shards& shards() { return shards_; }
   const Durability& durability() const { return durability_; }
 
   // After they have been carried out.
@@ -83,6 +84,7 @@ class Primary final : private sctp::PacketSink {
 
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
+  Instant FlushDueAt() const;
   void NoteCatchUp();
   bool YieldsToMate() const {
     return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
@@ -116,6 +118,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<Ingress> ingress_;
   OverloadLog overload_;
   size_t dealt_request_bytes_ = 0;  // in this turn
+  Instant flushed_at_ = kLongAgo;   // the engine
   bool leased_ = false;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output

@@ -7,8 +7,6 @@
 namespace hitless::node {
 namespace {
 
-constexpr uint8_t kFirstMailboxType = 64;
-
 template <typename Fact>
 bool DecodeAndApply(const RawRecord& raw, auto& store) {
   return VisitRecord<Fact>(raw, [&]<typename T>(T&& fact) { return store.Apply(std::forward<T>(fact)); });
@@ -46,8 +44,8 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);
       if (!reused || reused->range.copy >= earlier.size()) return false;
       if (!MoveRange(*reused, *earlier[reused->range.copy], *this)) return false;
-    } else if (!(raw->type < kFirstMailboxType ? DecodeAndApply<sctp::Fact>(*raw, associations)
-                                               : DecodeAndApply<mailbox::Fact>(*raw, mailboxes))) {
+    } else if (!(IsMailboxFact(*raw) ? DecodeAndApply<mailbox::Fact>(*raw, mailboxes)
+                                     : DecodeAndApply<sctp::Fact>(*raw, associations))) {
       return false;
     }
   }

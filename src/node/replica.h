@@ -27,6 +27,18 @@ struct ReleasesRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.releases, Appended(self.releases.pieces)); }
 };
 
+inline bool IsMailboxFact(const RawRecord& raw) { return raw.type >= 64 && raw.type < SnapshotEnded::kType; }
+
+// Nearly all of SCTP's facts are of four types, which begin with their association's id.
+inline std::optional<AssociationId> SubjectOfRoutineFact(const RawRecord& raw) {
+  if (raw.type != sctp::MessageReceived::kType && raw.type != sctp::SendQueued::kType &&
+      raw.type != sctp::HorizonMoved::kType && raw.type != sctp::SendsAcknowledged::kType)
+    return std::nullopt;
+  AssociationId id;
+  Decoder{raw.fields}(id);
+  return id;
+}
+
 struct Replica;
 using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
 

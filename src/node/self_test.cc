@@ -7,8 +7,13 @@
 #include "wire/packet.h"
 
 namespace hitless::node {
+namespace {
 
 using pair::Check;
+
+constexpr Duration kFewRounds = 100ms;  // of small probes that are overdue
+
+}  // namespace
 
 bool SelfTest::Takes(const sctp::Store& store, const sctp::Datagram& datagram) {
   using enum sctp::Prober::Answer::Kind;
@@ -77,7 +82,9 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
-  way_in_.Step(state == PeerProbes::State::kProbing && context_.verdict.ReachesAllPeers(self()), probes_.round_trip());
+  way_in_.Step(state == PeerProbes::State::kProbing && !host_.steers_late && context_.verdict.ReachesAllPeers(self()),
+               probes_.round_trip());
+  if (!context_.peers.MayBeWalledOff(self())) unwalled_at_ = context_.watch.awake();
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
   const bool mate_can_probe = context_.MateIsCurrent() && mate.speaks && mate.holds_own_address;
   port_.Step(store, prober_,
@@ -174,7 +181,7 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
   // Behind such walls the standby has no answers to compare ours with. But it no longer finds us on the segment.
   if (side == self() && paired_as_ == pair::Role::kPrimary && context_.peers.MayBeWalledOff(Other(side)) &&
       !mate.hears_segment && context_.steering.adopting() &&
-      probes_.unanswered_for() >= 100ms + 2 * probes_.round_trip())
+      probes_.unanswered_for() >= kFewRounds + 2 * probes_.round_trip())
     found.reach = pair::Reach::kCutOff;
   if (found.reach == pair::Reach::kCutOff && is_excused) found.reach = pair::Reach::kUntested;
   return found;
@@ -187,15 +194,17 @@ pair::Steering::Probed SelfTest::probed() const {
   const bool has_flaw = ours.misses_peers || ours.half_works || ours.loses_some ||
                         context_.verdict.Fails(self(), Check::kApplication) || table.loss.LosesMuch(self());
   // A primary that does not probe has no reason to doubt itself. Nor has one whose answers must all come through a mate
-  // that gets none.
-  const bool is_sure = !tests_peers() || (table.MayBeWalledOff(self()) && table.anybody.failures(Other(self())) > 4);
+  // that gets none. Those peers have been heard at the mate's address, so only its silence since then counts.
+  const bool relies_on_mate = context_.watch.AwakeSince(unwalled_at_) >= kFewRounds + 2 * probes_.round_trip();
+  const bool is_sure = !tests_peers() || (relies_on_mate && table.anybody.failures(Other(self())) > 4);
   return {.hears_peers = is_sure || context_.watch.AwakeSince(table.answered_at[Index(self())]) < 30ms,
           .unanswered = is_sure ? 0s : probes_.unanswered_for(),
           .has_flaw = has_flaw,
           .does_better = table.found().does_better || !context_.MateIsCurrent(),
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate = ReachOf(Other(self())),
-          .wants_loan = way_in_.wants_loan()};
+          .wants_loan = way_in_.wants_loan(),
+          .host_is_late = host_.steers_late};
 }
 
 pair::Fitness SelfTest::mate_fitness() const {

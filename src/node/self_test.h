@@ -23,6 +23,8 @@ struct HostFaults {
   bool bfd = false;      // with some router
   bool route = false;    // to the mate's address, in some router
   bool diverts = false;  // the packets for that address, while it tries the route
+  // It has yet to move an address or to probe the segment, as it was asked to. Any program can hold the kernel's locks.
+  bool steers_late = false;
   Instant route_proven_at = kLongAgo;
   Duration between_route_trials{};  // zero if it needs no such route
 };
@@ -104,6 +106,7 @@ class SelfTest {
   bool reads_packets_ = true;
   bool reads_requests_ = true;
   AwakeTime borrowed_at_ = kLongAgoAwake;  // the mate's address
+  AwakeTime unwalled_at_ = kLongAgoAwake;  // when there was last no sign that every peer takes only that
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
   bool gave_way_ = false;

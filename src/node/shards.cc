@@ -12,9 +12,19 @@ bool Shards::ShouldFork() const {
 }
 
 void Shards::Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) {
-  ran_at_ = context_.watch.now();
-  if (is_worth_threads || context_.config.always_forks) return context_.environment.RunTogether(shards(), step);
-  for (size_t shard = 0; shard < shards(); ++shard) step(shard);
+  // The loop begins with task 0. The other shards keep their numbers, and with them their threads.
+  const bool has_commits = server_ != nullptr && server_->has_unfinished_commits();
+  const size_t tasks = shards() + (has_commits ? 1 : 0);
+  const auto run = [&](size_t task) {
+    if (has_commits && task == 0) return server_->FinishCommitsBesideShards();
+    step(task % shards());
+  };
+  if (is_worth_threads || context_.config.always_forks) {
+    context_.environment.RunTogether(tasks, run);
+  } else {
+    for (size_t task = 0; task < tasks; ++task) run(task);
+  }
+  log_.JoinImages();
 }
 
 void Shards::Join(size_t shard, const SharedBytes& facts) {
@@ -27,7 +37,7 @@ void Shards::Sink::Send(const sctp::Datagram& datagram) {
     return AppendRecord(outputs_, replication::OutputOf(datagram, watch_.now()));
   sctp::Datagram listed = datagram;
   uint8_t* const copy = Extend(listed_bytes_, datagram.packet.size());
-  std::ranges::copy(datagram.packet, copy);
+  CopyBytes(datagram.packet, copy);
   listed.packet = {copy, datagram.packet.size()};
   ListFor(datagram.route).Add(listed);
 }

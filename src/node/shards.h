@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "mailbox/server.h"
 #include "node/context.h"
 #include "node/log.h"
 #include "replication/output_gate.h"
@@ -17,14 +18,13 @@ class Shards final : public sctp::ShardHost {
 
   // Whether the load is so heavy that the shards gain more than their threads cost.
   bool ShouldFork() const;
-  // Until then they are flushed only in a turn that brings them input. Otherwise what falls due would come in portions
-  // too small for threads, and be left to the loop.
-  Instant next_flush() const { return ran_at_ + 1ms; }
+  // From now on the loop finishes that server's commits while the shards work.
+  void WorkBeside(mailbox::Server& server) { server_ = &server; }
 
   size_t shards() const override { return sinks_.size(); }
   void Run(bool is_worth_threads, absl::FunctionRef<void(size_t)> step) override;
   sctp::PacketSink& SinkOf(size_t shard) override { return sinks_[shard]; }
-  bool IsAwaitedBySnapshot(const sctp::Tcb& tcb) const override { return log_.IsAwaitedBySnapshot(tcb); }
+  bool PrepareSnapshots(size_t shard, const sctp::Tcb& tcb) override { return !log_.TakeImagesInShard(shard, tcb); }
   void Join(size_t shard, const SharedBytes& facts) override;
 
  private:
@@ -54,7 +54,7 @@ class Shards final : public sctp::ShardHost {
   Context& context_;
   Log& log_;
   std::deque<Sink> sinks_;
-  Instant ran_at_ = kLongAgo;
+  mailbox::Server* server_ = nullptr;
 };
 
 }  // namespace hitless::node

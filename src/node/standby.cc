@@ -149,9 +149,10 @@ void Standby::Forward(const link::Emit& emit) {
 
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
-  tail_.Sift(awake - UsualLag());
-  if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   const bool shadowing = context_.steering.shadows();
+  const bool relays_many = context_.load.pace().heavy && linked() && !shadowing;
+  relays_many ? tail_.SiftBySamples(awake - kTailMargin) : tail_.Sift(awake - UsualLag());
+  if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
     if (!sctp::HasNewData(replica_.associations, datagram)) return;
     if (shadowing) Relay(datagram, /*answered=*/false);
@@ -211,14 +212,27 @@ bool Standby::linked() const {
 }
 
 void Standby::OnLinkOpened(ConnectionId id) {
+  if (move_ && move_->to.connection == id) {
+    move_->acknowledged = acknowledged_;
+    return SendHello(move_->to, acknowledged_, /*moves=*/true);
+  }
   if (!session_ || session_->connection != id) return context_.link.Close(id);
-  context_.link.Send(id, link::Hello{.follower = context_.membership.self().incarnation,
-                                     .lineage = term_.lineage,
-                                     .epoch = term_.epoch,
-                                     .network = session_->network,
-                                     .empty = empty_,
-                                     .position = applied_});
-  acknowledged_ = applied_;
+  SendHello(*session_, applied_, /*moves=*/false);
+  OnSessionBegan(applied_);
+}
+
+void Standby::SendHello(const Session& session, replication::Position position, bool moves) {
+  context_.link.Send(session.connection, link::Hello{.follower = context_.membership.self().incarnation,
+                                                     .lineage = term_.lineage,
+                                                     .epoch = term_.epoch,
+                                                     .network = session.network,
+                                                     .empty = empty_,
+                                                     .position = position,
+                                                     .moves = moves});
+}
+
+void Standby::OnSessionBegan(replication::Position acknowledged) {
+  acknowledged_ = acknowledged;
   disk_.OnConnected();
   owes_holdings_ = true;
   MissRelayed();
@@ -226,10 +240,16 @@ void Standby::OnLinkOpened(ConnectionId id) {
 }
 
 void Standby::OnLinkClosed(ConnectionId id) {
-  if (session_ && session_->connection == id) session_.reset();
+  if (move_ && move_->to.connection == id) return AbandonMove();
+  if (!session_ || session_->connection != id) return;
+  // The primary closes the old connection as it takes the new one, and either news may come first.
+  if (move_ && context_.link.IsOpen(move_->to.connection) && !handed_over_) return FinishMove();
+  AbandonMove();
+  session_.reset();
 }
 
 bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
+  if (move_ && move_->to.connection == id) FinishMove();
   if (!session_ || session_->connection != id) return false;
   bool sound = true;
   std::visit(Overloaded{
@@ -259,6 +279,8 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
 }
 
 bool Standby::Apply(const link::Facts& batch) {
+  const bool is_repeat = replication::Position{} < batch.position && batch.position <= repeated_through_;
+  if (is_repeat && batch.epoch == term_.epoch) return true;
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
   last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), UsualLag());
@@ -322,6 +344,9 @@ void Standby::TendSession() {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =
         best && best != session_->network && (bad || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
+    const bool moves = overtaken && linked() && !empty_ && context_.MateIsCurrent();
+    TendMove(moves ? best : std::nullopt);
+    if (moves) return;
     if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionTimeout) return;
     HangUp();
   }
@@ -331,7 +356,34 @@ void Standby::TendSession() {
   dialled_at_ = session_worked_at_ = watch.awake();
 }
 
-void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullopt)->connection); }
+void Standby::TendMove(std::optional<Network> to) {
+  const Duration since_dial = context_.watch.AwakeSince(dialled_at_);
+  if (move_ && (move_->to.network != to || since_dial >= kSessionTimeout)) return AbandonMove();
+  if (move_ || !to || since_dial < kRedialAfter) return;
+  move_ = Move{.to = {context_.environment.OpenLink(*to), *to}};
+  dialled_at_ = context_.watch.awake();
+}
+
+// What we have sent over the old connection since the Hello may be lost with it.
+void Standby::FinishMove() {
+  HITLESS_ASSERT(move_ && session_);
+  const Move move = *std::exchange(move_, std::nullopt);
+  HangUp();
+  session_ = move.to;
+  repeated_through_ = applied_;
+  OnSessionBegan(move.acknowledged);
+}
+
+void Standby::AbandonMove() {
+  if (!move_) return;
+  context_.link.Close(std::exchange(move_, std::nullopt)->to.connection);
+  link_failed_at_ = context_.watch.awake();
+}
+
+void Standby::HangUp() {
+  AbandonMove();
+  context_.link.Close(std::exchange(session_, std::nullopt)->connection);
+}
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();

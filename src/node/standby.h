@@ -84,7 +84,12 @@ class Standby {
   Duration UsualLag() const;
   // Returns whether there is more to send at once.
   bool SendHoldings();
+  void SendHello(const Session& session, replication::Position position, bool moves);
+  void OnSessionBegan(replication::Position acknowledged);
   void TendSession();
+  void TendMove(std::optional<pair::Network> to);
+  void FinishMove();
+  void AbandonMove();
   void HangUp();
 
   Context& context_;
@@ -94,6 +99,13 @@ class Standby {
   const Instant began_ = context_.watch.now();
 
   std::optional<Session> session_;
+  // A session that works is given up only once the primary has taken the next, so a move costs no protection.
+  struct Move {
+    Session to;
+    replication::Position acknowledged;  // by its Hello
+  };
+  std::optional<Move> move_;                // only beside a session
+  replication::Position repeated_through_;  // After a move, the batches up to here may come again.
   AwakeTime dialled_at_ = kLongAgoAwake;
   AwakeTime session_worked_at_;
   AwakeTime link_failed_at_;

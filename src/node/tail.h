@@ -18,9 +18,24 @@ class Tail {
   // Compares those that arrived before `time` with the store, once.
   void Sift(AwakeTime time) {
     for (size_t count = 0; !fresh_.empty() && fresh_.front().arrived_at < time; ++count) {
-      if (count % sctp::kLookAhead == 0) sctp::Expect(store_, fresh_.Upcoming());
+      if (count % sctp::kLookAhead == 0) sctp::ExpectComparison(store_, fresh_.Upcoming());
       IsLogged(fresh_.front()) ? fresh_.Pop() : fresh_.MoveFrontTo(unlogged_);
     }
+  }
+
+  // In place of Sift, if they are many and all are relayed. The primary takes them in order, so one whose DATA is in
+  // the log speaks for those before it. If that is wrong, a peer resends after a takeover, as it does whatever the
+  // primary had heard for itself. Those that arrived before `time`, and that none speaks for, are sifted.
+  void SiftBySamples(AwakeTime time) {
+    constexpr ptrdiff_t kPerSample = 32;
+    const auto has_data = [](const PacketQueue::Entry& entry) { return sctp::HasData({entry.route, entry.packet}); };
+    while (std::ssize(fresh_) >= 2 * kPerSample) {
+      const auto end = fresh_.begin() + 2 * kPerSample;
+      const auto sample = std::find_if(fresh_.begin() + kPerSample, end, has_data);
+      if (sample == end || !IsLogged(*sample)) break;
+      for (ptrdiff_t left = sample - fresh_.begin(); left >= 0; --left) fresh_.Pop();
+    }
+    Sift(time);
   }
 
   // Of those that have been sifted.

@@ -18,6 +18,9 @@ struct WalEnd {
   uint64_t sole = 0;  // as in its last batch
 };
 
+// What the WAL would grow to, if so many associations had their rated traffic.
+size_t ExpectedWalSize(const Config& config, size_t associations);
+
 // The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.
 //
 // It writes a *chain* of segments without a gap. A chain is whole once its first snapshot is on the disk, and earlier
@@ -117,6 +120,7 @@ class Wal {
 
   void BeginChain(uint64_t id, replication::Position after);
   void BeginSegment();
+  void Compact();
   void FollowHome();
   void Write(const replication::Batch& batch);
   void Submit(const Pending& pending, uint64_t segment, replication::WalAppend append);

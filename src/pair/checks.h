@@ -104,7 +104,7 @@ enum class Result : uint8_t {
 };
 inline constexpr std::array kResultNames = {"not-needed", "untested", "nothing-to-test", "passed", "failed"};
 
-// One check of one machine. Times are in tenths of a second, because any change in them costs a heartbeat.
+// One check of one machine. Times are in tenths of a second.
 class Finding {
  public:
   static constexpr Duration kLongest = UINT16_MAX * 100ms;  // also the age of a check that has never passed
@@ -123,7 +123,13 @@ class Finding {
     if (result_ == Result::kPassed && age_ > lasts_) result_ = Result::kUntested;
   }
 
-  friend bool operator==(const Finding&, const Finding&) = default;
+  // A node sends a heartbeat at once whenever its status differs from the last. Ages change all the time, so they make
+  // a difference only by ending a pass.
+  friend bool operator==(Finding one, Finding other) {
+    one.ExpireIfOld();
+    other.ExpireIfOld();
+    return one.result_ == other.result_ && one.lasts_ == other.lasts_;
+  }
   static void Fields(auto& self, auto&& visit) { visit(self.result_, self.age_, self.lasts_); }
 
  private:

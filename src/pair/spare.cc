@@ -5,6 +5,11 @@
 #include "base/assert.h"
 
 namespace hitless::pair {
+namespace {
+
+constexpr int kMostReadsAtOnce = 8;
+
+}  // namespace
 
 Spare::Spare(const std::vector<Candidate>& candidates, Prepare prepare, std::optional<Claim> earlier)
     : prepare_(std::move(prepare)), earlier_(earlier) {
@@ -15,18 +20,30 @@ std::optional<Spare::Request> Spare::PollRequest(Instant now) {
   if (place_) return std::nullopt;
   if (earlier_) RepeatEarlierClaim();
   if (!claim_ && !earlier_) ChooseClaim(now);
-  for (size_t pair = 0; pair < watched_.size(); ++pair) {
-    Watched& watched = watched_[pair];
-    if (now < watched.ask_at) continue;
-    const bool claiming = claim_ && claim_->pair == pair;
-    if (watched.awaited != 0) watched.sight = Sight::kLost;
-    Request request = claiming ? *claim_ : Request{pair};
-    watched.awaited = request.request.id = ++last_id_;
-    const Duration timeout = watched.candidate.timeout;  // An answer counts only until the next request.
-    watched.ask_at = now + (claiming ? timeout : std::max(timeout, watched.candidate.poll));
-    return request;
-  }
-  return std::nullopt;
+  polled_at_ = now;
+  const size_t pair = NextToAsk();
+  Watched& watched = watched_.at(pair);
+  if (now < watched.ask_at) return std::nullopt;
+  const bool claiming = claim_ && claim_->pair == pair;
+  if (watched.awaited != 0) watched.sight = Sight::kLost;
+  Request request = claiming ? *claim_ : Request{pair};
+  watched.awaited = request.request.id = ++last_id_;
+  const Duration timeout = watched.candidate.timeout;  // An answer counts only until the next request.
+  watched.ask_at = now + (claiming ? timeout : std::max(timeout, watched.candidate.poll));
+  return request;
+}
+
+// The pair that is due first, of those for which there is room. Pairs whose arbiter answers have room of their own, so
+// that no dead arbiter keeps them waiting. A claim needs none.
+size_t Spare::NextToAsk() const {
+  const auto is_under_way = [&](const Watched& each) { return each.awaited != 0 && polled_at_ < each.ask_at; };
+  std::array<int, 2> under_way{};
+  for (const Watched& each : watched_) under_way[each.sight == Sight::kAnswered] += is_under_way(each) ? 1 : 0;
+  const auto due_at = [&](const Watched& each) {
+    const bool has_room = is_under_way(each) || under_way[each.sight == Sight::kAnswered] < kMostReadsAtOnce;
+    return has_room || (claim_ && &each == &watched_[claim_->pair]) ? each.ask_at : kNever;
+  };
+  return std::ranges::min_element(watched_, {}, due_at) - watched_.begin();
 }
 
 // A lone primary renews its record at every poll. One that does not is dead, and a spare would be wasted on it.
@@ -80,13 +97,31 @@ void Spare::MakeClaim(size_t pair, Side side) {
 
 void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
   Watched& watched = watched_.at(pair);
-  if (reply.id == watched.awaited) {
+  const bool was_awaited = reply.id == watched.awaited;
+  const bool was_resting = MayRest(watched);
+  if (was_awaited) {
     watched.awaited = 0;
     watched.sight = reply.reading ? Sight::kAnswered : Sight::kLost;
   }
   if (!reply.reading || place_) return;
   Learn(now, pair, *reply.reading);
   ReturnIfForgotten(now, pair);
+  if (was_awaited && MayRest(watched)) Rest(now, pair, !was_resting);
+}
+
+// A machine's own side may be handed back to it at any time.
+bool Spare::MayRest(const Watched& watched) {
+  const std::optional<Record>& record = watched.reading.record;
+  const bool is_own_pair = std::ranges::count(watched.candidate.names, MachineName()) > 0;
+  return watched.sight == Sight::kAnswered && record && record->standby && !is_own_pair;
+}
+
+// Each pair's first rest has a length of its own, so that the later reads do not all come at once.
+void Spare::Rest(Instant now, size_t pair, bool is_first) {
+  Watched& watched = watched_[pair];
+  const Duration whole = watched.candidate.vacant_after - watched.candidate.poll;
+  const Duration rest = is_first ? whole * static_cast<int64_t>(pair + 1) / std::ssize(watched_) : whole;
+  watched.ask_at = std::max(watched.ask_at, now + rest);
 }
 
 // A primary that lives posts an offer in a store that has lost the record, every two `cold_start_after`. If nothing
@@ -119,11 +154,7 @@ void Spare::Learn(Instant now, size_t pair, Reading reading) {
   }
 }
 
-Instant Spare::deadline() const {
-  Instant next = kNever;
-  for (const Watched& watched : watched_) next = std::min(next, watched.ask_at);
-  return next;
-}
+Instant Spare::deadline() const { return watched_.at(NextToAsk()).ask_at; }
 
 size_t Spare::pairs_in_sight() const { return std::ranges::count(watched_, Sight::kAnswered, &Watched::sight); }
 

@@ -13,6 +13,11 @@ namespace hitless::pair {
 //
 // It claims one side at a time, and repeats that claim until the record has moved on, so it never wins two. Of several
 // spares, the arbiter lets one win.
+//
+// Every spare reads every pair's record, so a few spares can cost the arbiter more than the fleet does. But a primary
+// drops a silent standby at once, and offers its side only `vacant_after` later. So a record that names a standby is
+// left unread for nearly that long. And only a few reads are under way at once: each may need a handshake, and hundreds
+// of those keep an arbiter too busy to finish any.
 class Spare {
  public:
   struct Candidate {
@@ -20,10 +25,13 @@ class Spare {
     Duration poll;
     Duration timeout;
     Duration cold_start_after;
+    Duration vacant_after;
 
     static Candidate For(const Config& config) {
-      return {
-          .poll = config.arbiter_poll, .timeout = config.arbiter_timeout, .cold_start_after = config.cold_start_after};
+      return {.poll = config.arbiter_poll,
+              .timeout = config.arbiter_timeout,
+              .cold_start_after = config.cold_start_after,
+              .vacant_after = config.vacant_after};
     }
   };
   struct Request {
@@ -73,6 +81,9 @@ class Spare {
   };
 
   static std::optional<Side> SideOnOffer(const Watched& watched, Instant now);
+  size_t NextToAsk() const;
+  static bool MayRest(const Watched& watched);
+  void Rest(Instant now, size_t pair, bool is_first);
   void ChooseClaim(Instant now);
   void RepeatEarlierClaim();
   void MakeClaim(size_t pair, Side side);
@@ -84,6 +95,7 @@ class Spare {
   std::vector<Watched> watched_;
   std::optional<Request> claim_;  // it may have landed, or may yet
   std::optional<Place> place_;
+  Instant polled_at_ = kLongAgo;
   uint64_t last_id_ = 0;
 };
 

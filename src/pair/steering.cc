@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSegmentProbeInterval = 25ms;
 constexpr Duration kSegmentTimeout = 200ms;
+// A host that is later than this could not adopt an address in time either.
+constexpr Duration kLongestExcuse = 1500ms;
 constexpr Duration kPeersTimeout = 200ms;
 constexpr Duration kTrial = 2s;
 
@@ -24,12 +26,16 @@ void Steering::OnRoleChanged(Role role, Reason reason, bool standby_reaches_peer
   if (was_following && following()) return;
   lends_ = swapped_roles;
   segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgoAwake;
+  segment_unasked_for_ = 0s;
   changed_ = holds_;
   if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay && !is_well);
 }
 
 void Steering::Step(bool linked, const Probed& probed) {
   const bool serving = role_ == Role::kPrimary || following();
+  if (probed.host_is_late)
+    segment_unasked_for_ = std::min(segment_unasked_for_ + watch_.AwakeSince(stepped_at_), kLongestExcuse);
+  stepped_at_ = watch_.awake();
   StepLoan(linked, probed.wants_loan);
   if (!serving) {
     Hold(config_.side, false);
@@ -120,7 +126,8 @@ void Steering::FillIn(NodeStatus& node_status) const {
   node_status.lends_address = lends_ || !adopting();
   node_status.holds_own_address = Holds(config_.side);
   node_status.holds_mate_address = Holds(Other(config_.side));
-  node_status.hears_segment = following() && watch_.AwakeSince(segment_heard_at_) < kSegmentTimeout;
+  node_status.hears_segment =
+      following() && watch_.AwakeSince(segment_heard_at_) < kSegmentTimeout + segment_unasked_for_;
 }
 
 }  // namespace hitless::pair

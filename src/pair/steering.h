@@ -29,12 +29,17 @@ class Steering {
     bool does_better = false;  // It reaches a peer that the mate misses.
     bool borrows = false;      // It needs the mate's address for a moment, to probe from that.
     PeerReach mate;
-    bool wants_loan = false;  // A standby may too.
+    // These hold for a standby too.
+    bool wants_loan = false;
+    bool host_is_late = false;  // No probe of the segment is leaving.
   };
   // `linked`: relayed packets would reach the primary.
   void Step(bool linked, const Probed& probed);
   void TryStandby() { hold_down_.TryNow(); }
-  void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
+  void OnSegmentAnswered() {
+    segment_heard_at_ = watch_.awake();
+    segment_unasked_for_ = 0s;
+  }
 
   bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }
   bool is_plain() const { return mate_.shared().steering == SteeringMethod::kPlain; }
@@ -73,7 +78,9 @@ class Steering {
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;
   bool on_trial_ = false;  // the address is lent only to find out who has lost the segment
   AwakeTime segment_heard_at_ = kLongAgoAwake;
+  Duration segment_unasked_for_{};  // since then, while the host was late
   AwakeTime segment_probed_at_ = kLongAgoAwake;
+  AwakeTime stepped_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

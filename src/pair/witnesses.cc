@@ -7,6 +7,11 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   const Doubt doubt = FindDoubt();
   // What they said before matters got worse shows nothing.
   if (doubt > std::exchange(doubt_, doubt)) Call(testimony);
+  if (doubt_ == Doubt::kNone) owes_question_ = false;
+  if (owes_question_ && (accusing || !IsUsualStall())) {
+    owes_question_ = false;
+    question_ = context_.arbiter.AskNow();
+  }
   // Nor does an answer from before a pause. A node whose every turn is that long must still come to act.
   const Duration away = context_.watch.now() - std::exchange(stepped_at_, context_.watch.now());
   const bool has_asked_before = doubt_ != Doubt::kNone ? called_at_ < stepped_at_ : accusing_since_.has_value();
@@ -50,10 +55,16 @@ Duration Witnesses::UntilSilence() const {
   return std::clamp(until_lease_ends, interval * 5 / 4 - silence, interval * 5 / 2 - silence);
 }
 
+// A network that is known to stall does so many times a second, and a fleet that asked each time would swamp its
+// arbiter. Such a pair waits longer before it acts, so the question can wait for half of the extra time.
+bool Witnesses::IsUsualStall() const {
+  return doubt_ == Doubt::kSilence && -UntilSilence() < context_.mate.extra_timeout() / 2 && !context_.mate.has_died();
+}
+
 void Witnesses::Call(const Testimony& testimony) {
   called_at_ = context_.watch.now();
   if (!first_called_at_) first_called_at_ = called_at_;
-  question_ = context_.arbiter.AskNow();
+  owes_question_ = true;
   const Duration wait = kHandicapWithoutPeers * context_.mate.shared().suspect_after;
   awaits_peers_ = testimony.peers_answer_in < std::max(kFarthestPeers, wait / 2);
   peers_round_trip_ = awaits_peers_ ? std::min(testimony.peers_answer_in, kFarthestPeers) : 0s;

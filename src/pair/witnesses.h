@@ -32,7 +32,7 @@ class Witnesses {
   static constexpr int LongestHandicap() { return kHandicapWithoutPeers + kHandicapForLostApplication; }
 
   bool allow_acting() const;
-  bool heard_arbiter() const { return context_.arbiter.HasAnswered(question_); }
+  bool heard_arbiter() const { return !owes_question_ && context_.arbiter.HasAnswered(question_); }
   bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.
   bool fail_us() const;
@@ -60,6 +60,7 @@ class Witnesses {
   enum class Doubt { kNone, kNoLink, kSilence };
 
   Doubt FindDoubt() const;
+  bool IsUsualStall() const;
   void Call(const Testimony& testimony);
   Duration handicap() const;
   Duration UntilSilence() const;
@@ -71,6 +72,7 @@ class Witnesses {
   Instant called_at_ = kLongAgo;
   std::optional<Instant> first_called_at_;  // until the two are in touch again
   Instant stepped_at_ = kLongAgo;
+  bool owes_question_ = false;  // They have been called, and the arbiter has yet to be asked.
   Arbiter::Question question_;
   Arbiter::Question asked_again_;
   bool awaits_peers_ = false;

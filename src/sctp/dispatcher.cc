@@ -142,6 +142,8 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     if (!tcb->HasLocalAddress(incoming.route.local)) return;
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, Ending::ForgottenShutdown());
+    // It may be from before the path began to work. If it still holds, our own packets will draw another.
+    if (incoming.replayed() && tcb->is_up()) return;
     OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
     if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, Ending::ForgottenShutdown());

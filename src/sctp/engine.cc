@@ -37,7 +37,7 @@ struct Engine::Parts {
   OrderDesk orders{context, association_table, initiator, dialer};
   Dispatcher dispatcher{context, association_table, initiator};
   TakeoverSweep sweep{context, association_table, initiator};
-  InvitationSweep invitation_sweep{context, association_table};
+  InvitationSweep invitation_sweep{context, association_table, common.swept_since_move};
   PeerSweep peer_sweep{context, association_table};
 };
 
@@ -131,6 +131,8 @@ bool Engine::deals() const { return parts_->association_table.deals(); }
 
 bool Engine::has_dealt() const { return parts_->association_table.has_dealt(); }
 
+bool Engine::has_dealt_enough_for_threads() const { return parts_->association_table.has_dealt_enough_for_threads(); }
+
 size_t Engine::dealt_packet_bytes() const { return parts_->association_table.dealt_packet_bytes(); }
 
 void Engine::Settle() {
@@ -163,6 +165,8 @@ void Engine::SetWastedMemory(size_t bytes) { parts_->common.memory.SetWasted(byt
 bool Engine::throttles() const { return parts_->common.throttle.limits(); }
 
 void Engine::ExtendSackDelay(Duration extra) { parts_->common.extra_sack_delay = extra; }
+
+void Engine::SetSendLinger(Duration linger) { parts_->common.send_linger = linger; }
 
 void Engine::Reconfigure(Instant now) {
   parts_->common.now = now;

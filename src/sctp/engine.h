@@ -55,11 +55,12 @@ class Engine {
 
   // While it deals, OnPacket, Send and the store's RefundUnread only leave their work with the shards, which do it side
   // by side in the next Flush or Settle. Until then the store does not show it. A turn must not end before one of
-  // those.
-  // And it must stop dealing before the store is used without it.
+  // those. Only RefundUnread may be called while the shards work, and that may then wait for a later turn.
+  // It must stop dealing before the store is used without it.
   void SetDealing(bool deals);
   bool deals() const;  // never with one shard
   bool has_dealt() const;
+  bool has_dealt_enough_for_threads() const;
   size_t dealt_packet_bytes() const;
   void Settle();
 
@@ -83,6 +84,8 @@ class Engine {
   Duration output_wait() const;
   // A routine SACK may wait so much longer than usual, for DATA to share its packet.
   void ExtendSackDelay(Duration extra);
+  // A few sends may wait so long before they linger like all output, for a SACK or more sends to share their packet.
+  void SetSendLinger(Duration linger);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
   // Whether this machine can send from the mate's address itself.

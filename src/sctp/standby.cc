@@ -8,14 +8,30 @@
 
 namespace hitless::sctp {
 
-void Expect(const Store& store, std::span<const Datagram> datagrams) {
+namespace {
+
+LookAhead<const Tcb> FindAddressees(const Store& store, std::span<const Datagram> datagrams) {
+  absl::InlinedVector<uint64_t, kLookAhead> keys;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
     PrefetchPacket(datagram);
     const wire::CommonHeader header = wire::CommonHeader::Read(datagram.packet);
     const Identity identity{datagram.route.transport, header.destination_port, header.source_port, header.tag};
-    if (const Tcb* const tcb = store.table().FindByKey(identity.key())) tcb->PrefetchForPacket();
+    store.table().ExpectKey(keys.emplace_back(identity.key()));
   }
+  LookAhead<const Tcb> tcbs;
+  for (const uint64_t key : keys) tcbs.Add(store.table().FindByKey(key));
+  return tcbs;
+}
+
+}  // namespace
+
+void Expect(const Store& store, std::span<const Datagram> datagrams) {
+  for (const Tcb* tcb : FindAddressees(store, datagrams)) tcb->PrefetchForDealing();
+}
+
+void ExpectComparison(const Store& store, std::span<const Datagram> datagrams) {
+  for (const Tcb* tcb : FindAddressees(store, datagrams)) PrefetchMembers(&tcb->identity, tcb + 1);
 }
 
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram) {

@@ -7,6 +7,8 @@ namespace hitless::sctp {
 
 // Asks the cache for the associations of these packets.
 void Expect(const Store& store, std::span<const Datagram> datagrams);
+// The same for IsStale, which reads more.
+void ExpectComparison(const Store& store, std::span<const Datagram> datagrams);
 
 // What the packet proves; nothing if it is not even SCTP.
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram);

@@ -42,7 +42,16 @@ while message := ours.recv(2000):
     if int(message) < 40 or len(held) == 8:
         ours.send(held.pop(held.index(min(held, key=lambda each: int(each) * 37 % 100))))
 """
+# It answers at once, but for two messages. The answer to the first directly follows its read of the second.
+FIRST_LATE_ANSWER = """
+ours, held = listening().accept()[0], None
+while message := ours.recv(2000):
+    if int(message) in (280, 285): message, held = held, message
+    message and ours.send(message)
+"""
 PROGRAMS = {
+    "a first late answer": FIRST_LATE_ANSWER,
+    "a first late answer and no rest": SPINNER + FIRST_LATE_ANSWER,
     "sleeping workers": WORKERS % "ours.send(message)",
     "workers that write more than they read": WORKERS % "[ours.send(each) for each in [b'-1'] * 9 + [message]]",
     "a timer for each": TIMERS % "0.2",
@@ -71,24 +80,26 @@ def test_each_message_is_answered_once_or_set_aside(run, peer, port, aside, prog
     assert set(sent) - set(answers) <= set(listed)
 
 
-def test_a_server_has_nothing_set_aside_of_a_peer_that_it_owes_nothing(run, peer, port, aside):
+def test_a_write_to_a_peer_that_is_owed_one_may_pass_on_another_peers_message(run, peer, port, aside):
     text = """
 door = listening(kind=socket.SOCK_SEQPACKET)
 while True:
     message, sender = door.recvfrom(100)
-    select.select([door], [], [], 0.002)
-    message == b"held" or door.sendto(message, sender)
+    if message == b"held": owed = sender
+    else: door.sendto(message, owed if message == b"pass on" else sender)
 """
     first, owed, served = run(text), peer.connect(port), peer.connect(port)
-    peer.send(owed, b"held")
     for number in range(40):
         peer.send(served, b"%d" % number)
         peer.await_messages(number + 1)
+    for each in b"held", b"behind it":
+        peer.send(owed, each)
+    peer.await_last(b"behind it")
+    peer.send(served, b"pass on")
+    peer.await_last(b"pass on")
     first.stop()
     run(text).await_turn()
-    peer.send(served, b"the end")
-    peer.await_last(b"the end")
-    assert aside.payloads() == [b"held"]
+    eventually(lambda: b"held" in aside.payloads())
 
 
 def test_few_are_set_aside_of_threads_that_always_sleep_over_a_message(run, peer, port, aside):
@@ -112,32 +123,82 @@ while True: threading.Thread(target=serve, args=[door.accept()[0]]).start()
     assert len(aside.payloads()) < 50
 
 
-@pytest.mark.parametrize("target", ["ours", "links[links.index(ours) - 1]"], ids=["server", "relay"])
-def test_threads_that_never_rest_have_little_set_aside_but_what_they_passed_over(run, peer, port, aside, target):
-    text = f"""
+def m3ua_data(number):
+    return bytes.fromhex("01000101000000140210000c") + b"%8d" % number
+
+
+def test_an_m3ua_relay_that_never_rests_has_only_what_it_ignored_set_aside(run, peer, port, aside):
+    text = """
 def serve(ours):
     while message := ours.recv(100):
-        int(message) % 100 == 99 or {target}.send(message)
+        int(message[12:]) % 100 == 99 or links[links.index(ours) - 1].send(message)
 door = listening()
 links = [door.accept()[0] for _ in range(3)]
 for each in links: threading.Thread(target=serve, args=[each]).start()
 time.sleep(100)
 """
-    first, links = run(SPINNER + text), [peer.connect(port) for _ in range(3)]
-    sent = [b"%d" % number for number in range(1250)]
+    first, links = run(SPINNER + text, "--replay", "m3ua"), [peer.connect(port) for _ in range(3)]
+    sent = [m3ua_data(number) for number in range(1250)]
     for number, each in enumerate(sent):
         peer.send(links[number % 3], each)
-        if number == 50:
-            peer.await_messages(51)
-    passed_over = sent[99::100]
-    peer.await_messages(len(sent) - len(passed_over))
+    ignored = sent[99::100]
+    peer.await_messages(len(sent) - len(ignored))
     first.stop()
-    successor = run(text)
+    successor = run(text, "--replay", "m3ua")
     for each in links:
-        peer.send(each, b"-2")
-    eventually(lambda: peer.got().count(b"-2") == 3 and set(passed_over) <= set(aside.payloads()))
-    assert len(aside.payloads()) <= 2 * len(passed_over)
-    assert f": {len(passed_over)} of its predecessor's reads" in successor.log()
+        peer.send(each, m3ua_data(-2))
+    eventually(lambda: peer.got().count(m3ua_data(-2)) == 3 and set(ignored) <= set(aside.payloads()))
+    assert sorted(aside.payloads()) == ignored
+    assert "Any that it held are lost" not in successor.log()
+
+
+def test_a_message_that_threads_have_swapped_is_reported_as_maybe_lost(run, peer, port):
+    text = """
+door = listening()
+ours = door.accept()[0]
+for _ in range(20): ours.send(ours.recv(100))
+first = ours.recv(100)
+def swap():
+    held = ours.recv(100)
+    ours.send(first)
+    while True: ours.send(ours.recv(100))
+threading.Thread(target=swap).start()
+time.sleep(100)
+"""
+    first, association = run(text), peer.connect(port)
+    for number in range(30):
+        peer.send(association, b"%d" % number)
+    peer.await_messages(29)
+    first.crash()
+    successor = run(ECHO % "")
+    eventually(lambda: ": 1 of its predecessor's reads" in successor.log())
+
+
+def test_a_later_heartbeat_does_not_pass_for_the_answer_to_what_is_put_by(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]
+threading.Thread(target=lambda: [ours.recv(100), say("holds"), ours.recv(100)]).start()
+while True:
+    ours.send(b"heartbeat")
+    time.sleep(0.4)
+"""
+    first, association = run(text), peer.connect(port)
+    peer.await_messages(1)
+    peer.send(association, b"held")
+    first.await_saying("holds")
+    peer.await_messages(len(peer.got()) + 2)
+    first.crash()
+    run(ECHO % "").await_turn()
+    eventually(lambda: aside.payloads() == [b"held"])
+
+
+def test_a_successor_says_that_a_heartbeat_may_have_passed_for_an_answer(run, peer, port):
+    first, association = run(ECHO % "message = b'heartbeat'"), peer.connect(port)
+    peer.send(association, b"held")
+    peer.await_last(b"heartbeat")
+    first.crash()
+    successor = run(ECHO % "")
+    eventually(lambda: "showed no sign of holding a message" in successor.log())
 
 
 def test_what_was_put_by_for_long_and_then_answered_is_not_set_aside(run, peer, port, aside):

@@ -13,7 +13,7 @@ class BalanceTest : public testing::Test {
   using Rest = Balance::Rest;
 
   void Step(int reads, int writes, Rest rest = Rest::kWhole) {
-    for (; reads > 0; --reads) last = balance.OnRead(last + 1);
+    for (; reads > 0; --reads) last = balance.OnRead({.serial = last + 1});
     for (; writes > 0; --writes) balance.OnWritten();
     balance.Close(now, rest);
   }
@@ -41,7 +41,19 @@ TEST_F(BalanceTest, AWriteAnswersNoLaterRead) {
   Step(0, 5);
   Step(1, 0);
   EXPECT_THAT(Owed(), testing::ElementsAre(1));
+}
+
+TEST_F(BalanceTest, ALateWriteMayBeAnotherHeartbeat) {
   Step(0, 1);
+  Step(1, 1);
+  Step(1, 0);
+  Step(0, 1);
+  Step(1, 1);
+  Pass(29s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(2, 3));
+  EXPECT_FALSE(balance.has_owed());
+  balance.TrustCount();
+  Pass(1ms);
   EXPECT_THAT(Owed(), testing::IsEmpty());
 }
 
@@ -75,12 +87,28 @@ TEST_F(BalanceTest, AfterALateAnswerEveryReadIsOwedUntilTheProgramOwesNothing) {
   EXPECT_FALSE(balance.has_presumed());
 }
 
-TEST_F(BalanceTest, WithoutARestAWriteMayBeThatOfTheBatchBefore) {
-  Step(16, 16);
-  Step(1, 0, Rest::kNone);
+TEST_F(BalanceTest, AFirstLateAnswerFinishesNoReadOfAProgramThatHasAlwaysAnsweredAtOnce) {
+  for (int count = 0; count < 300; ++count) Step(1, 1);
+  Step(1, 0);
   for (int count = 0; count < 3; ++count) Step(1, 1);
-  Pass(1s);
-  EXPECT_THAT(Owed(), testing::ElementsAre(17, 18, 20));
+  Pass(29s);
+  EXPECT_THAT(Owed(), testing::ElementsAre(301, 302, 303, 304));
+}
+
+TEST_F(BalanceTest, OneIgnoredMessageHoldsOnlySoManyBehindIt) {
+  Step(1, 0);
+  for (int count = 0; count < 50000; ++count) Step(1, 1);
+  Pass(1ms);
+  EXPECT_EQ(Owed().size(), 1 + 16384U);
+  EXPECT_TRUE(balance.HasPresumed(2));
+}
+
+TEST_F(BalanceTest, AWriteAnswersTheReadWhoseContentItCarries) {
+  Step(16, 16);
+  for (const uint64_t content : {7, 8, 9, 7}) last = balance.OnRead({last + 1, content});
+  for (const uint64_t content : {7, 9}) balance.OnWritten({}, content);
+  Step(0, 0);
+  EXPECT_THAT(Owed(), testing::ElementsAre(17, 18));
 }
 
 TEST_F(BalanceTest, ATimerInStepWithTheReadsDoesNotPassForAnswersAtOnce) {
@@ -122,93 +150,90 @@ TEST_F(BalanceTest, AProgramThatLeavesManyUnansweredOwesNoneUntilItAnswersAgain)
 // A program that never rests, and always has its last read in hand.
 class TurnsTest : public BalanceTest {
  protected:
-  TurnsTest() { PassOver(); }
-  void Answer(int count, bool holds_others = false) {
+  TurnsTest() { Read(); }
+  void Read() {
+    last = balance.OnRead({.serial = last + 1});
+    Commit();
+  }
+  void Commit() { balance.Close(now, Rest::kNone, put_by_through); }
+  void Answer(int count, uint32_t others = 0) {
     for (; count > 0; --count) {
-      balance.OnTurnEnded({.serial = last, .holds_others = holds_others});
-      Step(1, 1, Rest::kNone);
+      balance.OnWritten({.serial = last, .others = others});
+      Read();
     }
     Pass(1ms);
   }
-  void PassOver() { Step(1, 0, Rest::kNone); }
+  void PutBy() {
+    put_by_through = last;
+    Read();
+  }
+
+  uint64_t put_by_through = 0;
 };
 
-TEST_F(TurnsTest, AMissingAnswerIsThatOfTheReadWhichWasPassedOverOrOfTheLast) {
-  Answer(16);
-  Step(0, 1, Rest::kNone);
-  PassOver();
-  Answer(2);
-  PassOver();
-  Answer(100, /*holds_others=*/true);
-  EXPECT_THAT(Owed(), testing::ElementsAre(20, 120, 121));
-  Pass(1h);
-  EXPECT_THAT(Owed(), testing::ElementsAre(20, 120, 121));
+TEST_F(TurnsTest, AThreadThatAnswersEverythingOwesOnlyItsLastRead) {
+  Answer(100);
+  EXPECT_THAT(Owed(), testing::ElementsAre(last));
+  EXPECT_TRUE(balance.HasHadItsOnlyAnswer(last - 1));
+  EXPECT_FALSE(balance.has_trusted_threads());
   EXPECT_FALSE(balance.has_presumed());
 }
 
-TEST_F(TurnsTest, AReadIsFinishedByItsAnswerHoweverManyThreadsThereAre) {
+TEST_F(TurnsTest, ASlowThreadHoldsOnlyItsOwnReadAndThatTrustIsNoted) {
   Answer(20);
-  PassOver();
-  balance.OnTurnEnded({.serial = last});
-  balance.OnTurnEnded({.serial = last - 1});
-  EXPECT_FALSE(balance.HasHadItsOnlyAnswer(last));
-  Step(0, 2, Rest::kNone);
-  EXPECT_TRUE(balance.HasHadItsOnlyAnswer(last));
+  Read();
+  Answer(100, /*others=*/1);
+  Pass(1h);
+  EXPECT_THAT(Owed(), testing::ElementsAre(21, last));
+  EXPECT_TRUE(balance.has_trusted_threads());
+}
+
+TEST_F(TurnsTest, AFirstLateAnswerFinishesNoReadThatItFollows) {
+  Answer(40);
+  PutBy();
+  Answer(4);
+  EXPECT_THAT(Owed(), testing::ElementsAre(41, 42, 43, 44, 45, 46));
+  EXPECT_FALSE(balance.HasHadItsOnlyAnswer(42));
+}
+
+TEST_F(TurnsTest, TurnsCountAgainOnceNothingIsPutBy) {
+  Answer(20);
+  PutBy();
+  Answer(5);
+  balance.OnWritten();
+  Commit();
+  Answer(2);
+  EXPECT_THAT(Owed(), testing::ElementsAre(last));
+}
+
+TEST_F(TurnsTest, AWorkersWriteMayAnswerWhatTheReaderStillHasInHand) {
+  Answer(20);
+  PutBy();
+  balance.OnWritten();
+  Commit();
+  Pass(1ms);
+  EXPECT_THAT(Owed(), testing::ElementsAre(21, 22));
 }
 
 TEST_F(TurnsTest, ASleeperThatNeverWritesDoesNotHoldTheFirstReadForEver) {
   balance.OnSleeper(now);
-  Answer(1000);
-  Step(0, 1, Rest::kNone);
-  Pass(1ms);
+  const auto answer_all = [&](int count) {
+    Answer(count);
+    balance.OnWritten({.serial = last});
+    Commit();
+    Pass(1ms);
+  };
+  answer_all(1000);
   EXPECT_THAT(Owed(), testing::ElementsAre(1));
-  PassOver();
+  Read();
+  answer_all(100);
+  EXPECT_THAT(Owed(), testing::IsEmpty());
+}
+
+TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenFinishesNone) {
+  PutBy();
   Answer(100);
-  EXPECT_THAT(Owed(), testing::ElementsAre(last));
-}
-
-TEST_F(TurnsTest, AWriteOfAThreadThatHasPassedAReadOverIsUnsure) {
-  Answer(20);
-  EXPECT_EQ(balance.unsure_turns(), 0U);
-  PassOver();
-  Answer(1, /*holds_others=*/true);
-  EXPECT_EQ(balance.unsure_turns(), 1U);
-}
-
-TEST_F(TurnsTest, AServersWriteToAnotherPeerIsOutOfTurn) {
-  Answer(20);
-  PassOver();
-  const Balance::Ordinal put_by = last;
-  balance.OnTurnEnded({.serial = put_by, .holds_others = 1}, /*is_relayed=*/true);
-  Step(1, 1, Rest::kNone);
-  Answer(5, /*holds_others=*/true);
-  EXPECT_THAT(Owed(), testing::Contains(put_by));
-}
-
-// Fails with: the request that is still held
-TEST_F(TurnsTest, KnownBugAFirstLateAnswerFinishesTheReadThatItFollows) {
-  Answer(40);
-  PassOver();
-  const Balance::Ordinal still_held = last;
-  Answer(4, /*holds_others=*/true);
-  EXPECT_THAT(Owed(), testing::Contains(still_held)) << "the request that is still held";
-}
-
-TEST_F(TurnsTest, AThreadThatAlwaysHasOtherRequestsOpenShowsNoHabit) {
-  PassOver();
-  Answer(100, /*holds_others=*/true);
   EXPECT_EQ(Owed().size(), last);
-}
-
-TEST_F(TurnsTest, OneWriteOutOfTurnEndsTheHabit) {
-  Answer(20);
-  PassOver();
-  PassOver();
-  balance.OnTurnEnded({});
-  Step(0, 1, Rest::kNone);
-  const Balance::Ordinal before = last;
-  Answer(100);
-  EXPECT_EQ(std::ranges::count_if(Owed(), [&](Balance::Ordinal read) { return read > before; }), 100);
 }
 
 TEST(SleepersTest, AWaitIsKnownByItsCallAndItsDeadline) {

@@ -196,6 +196,18 @@ TEST_F(CadenceTest, TheBatchGrowsWithCleanStepsAndShrinksWithEffects) {
   EXPECT_EQ(cadence.Allowance(now), Cadence::kSmallestBatch);
 }
 
+TEST_F(CadenceTest, ALargeBatchIsGivenLongerBeforeItIsPutInDoubt) {
+  for (int step = 0; step < 12; ++step) {
+    FeedBatch();
+    ASSERT_EQ(RunFor(1ms), Commit::kClean);
+  }
+  FeedBatch();
+  program.activity = Activity::kRunning;
+  pending.has_output = true;
+  EXPECT_EQ(RunFor(800ms), Commit::kNone);
+  EXPECT_EQ(RunFor(200ms), Commit::kDoubtful);
+}
+
 TEST_F(CadenceTest, ThreadsThatWaitForThePairTogetherAreEachGivenABatch) {
   constexpr size_t kThreads = 400;
   for (int step = 0; step < 7; ++step) StepWithWaits(kThreads);

@@ -14,6 +14,7 @@ struct RecordingClient final : client::Client {
   Result CommitProgress(std::span<const client::Progress> progress, std::span<const client::Outgoing> sends,
                         std::optional<ByteView>, Duration, const client::Entries&) override {
     if (is_jammed) return {Status::kNotOwner};
+    if (takes_no_sends && !sends.empty()) return {Status::kQueueFull};
     if (std::ranges::count(sends, full, &client::Outgoing::association) != 0) return {Status::kQueueFull, 0, full};
     std::string line;
     for (const client::Progress& each : progress) {
@@ -57,6 +58,7 @@ struct RecordingClient final : client::Client {
   client::Ticket accepted = 0;
   client::Association full = 0;
   bool is_jammed = false;
+  bool takes_no_sends = false;
 };
 
 // The program has read a message from the first peer. It has then written a and c to that one, and b to the second.
@@ -129,6 +131,24 @@ TEST_F(UplinkTest, AJammedCommitIsMadeAgainWhole) {
   gateway.is_jammed = false;
   CommitClean();
   EXPECT_EQ(gateway.requests, Requests{"consume1 acb"});
+}
+
+TEST_F(UplinkTest, AStepWaitsWholeForAnOverloadedGateway) {
+  CommitClean();
+  first->reads.OnRead(Instant(1h), 2, {.payload = {2}}, /*is_request=*/false);
+  WriteTo(*first, 'd');
+  gateway.takes_no_sends = true;
+  EXPECT_EQ(CommitClean(), Uplink::Outcome::kJammed);
+  gateway.takes_no_sends = false;
+  CommitClean();
+  EXPECT_EQ(gateway.requests, (Requests{"consume1 acb", "consume1 d"}));
+}
+
+TEST_F(UplinkTest, APeerThatHasFilledTheSendMemoryCanStillBeAborted) {
+  gateway.takes_no_sends = true;
+  second->dues.ending = Ending::kAbort;
+  EXPECT_EQ(CommitClean(), Uplink::Outcome::kDoubtful);
+  EXPECT_EQ(gateway.requests.back(), "abort");
 }
 
 TEST_F(UplinkTest, AnEndingFollowsTheWritesAndItsOwnCheckpoint) {

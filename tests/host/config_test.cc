@@ -41,6 +41,18 @@ TEST_F(ConfigTest, EmptyListOfThoseWhoMayIsNotTakenForEveryone) {
   EXPECT_FALSE(Load("monitors = []\n" + std::string(kPair)).ok());
 }
 
+TEST_F(ConfigTest, EachPairPollsAtAPaceOfItsOwnAndNeverMoreSlowlyThanItsFileSays) {
+  Config config = Load(std::string(kPair)).value();
+  std::set<int64_t> milliseconds;
+  for (int pair = 0; pair < 300; ++pair) {
+    config.pair = "pair" + std::to_string(pair);
+    milliseconds.insert(NodePart(config).pair.arbiter_poll / 1ms);
+  }
+  EXPECT_GT(milliseconds.size(), 80);
+  EXPECT_GE(*milliseconds.begin(), 900);
+  EXPECT_LE(*milliseconds.rbegin(), 1000);
+}
+
 TEST_F(ConfigTest, KeysAndPasswordsAreTheSameAfterAVisitToWindows) {
   const std::string text = "arbiter.user = 'u'\narbiter.password_file = 'password'\n" + std::string(kPair);
   folder_.Write("password", "secret\n");

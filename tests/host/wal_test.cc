@@ -505,6 +505,21 @@ TEST_F(WalOnAFullDisk, LeavesItsReserveToTheSpoolsOfANodeThatStops) {
   });
 }
 
+TEST_F(WalTest, HasTheFilesForItsExpectedSizeBeforeItNeedsThem) {
+  if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
+  constexpr size_t kExpected = 7 * WalFile::kSize;
+  const std::string bytes = Noise(5 * kMiB, 1);
+  Live([&](Wal& wal) {
+    wal.Restock(/*stopping=*/false, kExpected);
+    for (int tries = 0; tries < 6000 && wal.reserve() < kExpected; ++tries) std::this_thread::sleep_for(10ms);
+    ASSERT_EQ(wal.reserve(), kExpected);
+    AppendAndWait(wal, 1, bytes);
+    wal.Restock(/*stopping=*/false, kExpected);
+  });
+  EXPECT_EQ(WalBytesIn(folder_.path()), kExpected);
+  EXPECT_TRUE(Live() == (Contents{{1, bytes}}));
+}
+
 TEST_F(WalTest, SegmentMovesToAFileOfTheStockEvenIfSomebodyHasRemovedOne) {
   if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "There is no stock in memory.";
   Live([&](Wal& wal) {

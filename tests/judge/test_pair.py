@@ -142,6 +142,8 @@ def test_a_standby_that_is_dropped_without_a_fault_fails_the_run_however_soon_it
     pair.manifest["arbiter"].append({"at_ns": dropped_ns + MS, "record": last["record"]})
     pair.manifest["end_ns"] = pair.capture[-1]["time_ns"] = dropped_ns + 10 * MS
     pair.assert_fails("dropped its standby")
+    pair.manifest["faults"].append({"do": "stop-reading", "begin_ns": dropped_ns - 200 * MS, "end_ns": dropped_ns})
+    pair.assert_fails("dropped its standby")
     pair.manifest["faults"].append({"do": "cut-link", "begin_ns": dropped_ns - 200 * MS, "end_ns": dropped_ns - MS})
     pair.assert_passes()
 

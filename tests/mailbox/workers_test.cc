@@ -85,6 +85,85 @@ TEST_F(Workers, ShareTheAssociationsAndTakeOverThoseOfOneThatDies) {
   EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
 }
 
+// One worker has been given one message, and the server has read the commit that answers it.
+class UnfinishedCommit : public Workers {
+ protected:
+  UnfinishedCommit() {
+    a().deals = true;
+    a().Serve(now, kFirst, {1});
+    Staff(1, 1);
+    a().replica->Arrive(ids[0], "question");
+    Run();
+    message = mailbox().position().last;
+    Commit();
+  }
+
+  const Mailbox& mailbox() { return *a().replica->mailboxes.Find("app"); }
+  void Write(const auto& frame) {
+    Bytes bytes;
+    AppendRecord(bytes, frame);
+    a().server.OnBytes(now, connection, bytes);
+  }
+  void Commit() {
+    Write(frame::Commit{.first = mailbox().position().seats[0].last_request.next(),
+                        .sends = {{ids[0], 0, AsBytes("answer")}},
+                        .selection = Selection{.released = {message}, .checkpoints = {{ids[0], AsBytes("1")}}}});
+  }
+  void ExpectItWholeInTheLog() {
+    a().Turn(now);
+    Replica follower;
+    follower.Replay(a().replicated());
+    EXPECT_EQ(follower.mailboxes.Find("app")->Find(message), nullptr);
+    EXPECT_EQ(Text(follower.mailboxes.Find("app")->CheckpointOf(ids[0])), "1");
+    EXPECT_THAT(follower.Confirm(ids[0]), ElementsAre("answer"));
+  }
+
+  const ConnectionId connection{1};
+  DeliveryNumber message;
+};
+
+TEST_F(UnfinishedCommit, IsFinishedBesideTheShardsAndRefundedByTheirNextRun) {
+  EXPECT_NE(mailbox().Find(message), nullptr);
+  a().RunShards();
+  EXPECT_EQ(mailbox().Find(message), nullptr);
+  ExpectItWholeInTheLog();
+  EXPECT_EQ(a().replica->associations.inbound_bytes(), 0);
+}
+
+TEST_F(UnfinishedCommit, WaitsForTheShardsIfItHasAFirstCheckpoint) {
+  const AssociationId newcomer = a().replica->Open();
+  Write(frame::Commit{.first = mailbox().position().seats[0].last_request.next(),
+                      .selection = Selection{.checkpoints = {{newcomer, AsBytes("first")}}}});
+  a().RunShards();
+  EXPECT_TRUE(a().server.has_unfinished_commits());
+  ExpectItWholeInTheLog();
+  EXPECT_EQ(Text(mailbox().CheckpointOf(newcomer)), "first");
+}
+
+TEST_F(UnfinishedCommit, IsFinishedThoughItsWorkerDies) {
+  Fire(workers.front());
+  ASSERT_FALSE(a().server.has_unfinished_commits());
+  ExpectItWholeInTheLog();
+}
+
+TEST_F(UnfinishedCommit, IsFinishedThoughItsWorkerYields) {
+  Write(frame::Yield{});
+  ASSERT_FALSE(a().server.has_unfinished_commits());
+  ExpectItWholeInTheLog();
+}
+
+TEST_F(UnfinishedCommit, KeepsAnotherFromConsumingTheSameMessage) {
+  Commit();
+  EXPECT_TRUE(a().pipes[connection].closed);
+  ExpectItWholeInTheLog();
+}
+
+TEST_F(UnfinishedCommit, KeepsTheOperatorFromSettingItsMessageAside) {
+  const std::string name = a().server.AsideOf("app")->FindWaiting(message)->item.name;
+  EXPECT_EQ(a().server.Skip("app", message, name, 0), name + " no longer waits");
+  ExpectItWholeInTheLog();
+}
+
 TEST_F(Workers, LateBidDoesNotReviveTheShareOfOneThatMissedItsDeposition) {
   Staff(1, 2);
   Application& sleeper = *Hire().application;

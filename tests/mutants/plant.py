@@ -49,10 +49,11 @@ class Copy:
         self._must("cmake", "--preset", "release", "-DHITLESS_WHOLE_PROGRAM=OFF")
 
     def passes(self, test):
-        chosen = f"^{test}(/|$)"  # A pytest suite has a test for each of its files.
+        chosen = f"^{test}(/|$)"  # A suite may have a test for each of its files or parts.
         self._must("cmake", "--build", "build", "-j", str(2 * _CORES_PER_COPY), "--target", _target_of(test))
         self._must("ctest", "--test-dir", "build", "--no-tests=error", "-N", "-R", chosen)
-        return self._run("ctest", "--test-dir", "build", "--output-on-failure", "--timeout", "300", "-R", chosen)
+        options = ("--output-on-failure", "--stop-on-failure", "--timeout", "300", "-j", str(_CORES_PER_COPY))
+        return self._run("ctest", "--test-dir", "build", *options, "-R", chosen)
 
     def tests_that_miss(self, mutant):
         path = self._tree / mutant.file

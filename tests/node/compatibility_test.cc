@@ -51,6 +51,38 @@ TEST(Compatibility, MessagesOnTheLinkNeedNoMoreThanEarlierBuildsWrite) {
       (LeastSizes{{1, 34}, {2, 16}, {3, 12}, {4, 42}, {5, 44}, {6, 25}, {7, 4}, {8, 5}, {9, 9}, {10, 16}, {11, 30}}));
 }
 
+// As d15bcc54 has it.
+struct HelloOfVersionOne {
+  static constexpr uint8_t kType = 1;
+  struct WalSynced {
+    uint32_t epoch = 0;
+    uint64_t wal = 0;
+    uint64_t position = 0;
+    static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.wal, self.position); }
+  };
+  std::array<uint8_t, 34> first_fields{};
+  WalSynced wal_synced;
+  static void Fields(auto& self, auto&& visit) { visit(self.first_fields, Appended(self.wal_synced)); }
+};
+
+template <typename Read>
+std::optional<Read> ReadAs(const auto& written) {
+  Bytes bytes;
+  AppendRecord(bytes, written);
+  ByteView rest = bytes;
+  return DecodeRecordAs<Read>(TakeRecord(rest).value());
+}
+
+TEST(Compatibility, HelloMeansTheSameToVersionOneAndFromIt) {
+  const auto there = ReadAs<HelloOfVersionOne>(link::Hello{});
+  ASSERT_TRUE(there);
+  EXPECT_EQ(there->wal_synced.epoch, 0u);
+
+  const auto here = ReadAs<link::Hello>(HelloOfVersionOne{.wal_synced = {UINT32_MAX, UINT64_MAX, UINT64_MAX}});
+  ASSERT_TRUE(here);
+  EXPECT_FALSE(here->moves);
+}
+
 TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromLibrary>, (LeastSizes{{1, 10},
                                                                   {2, 17},

@@ -99,6 +99,27 @@ TEST_F(Load, OutputLingersWhileInputIsBehindButNotForLong) {
   EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
 }
 
+TEST_F(Load, SendsLingerOnlyBehindAHeavyLoadAndCeaseToGradually) {
+  host_.requests_wait = 1s;
+  Run(1s, 45);
+  EXPECT_EQ(pace_.send_linger, 0s);
+  Run(1s, 300);
+  EXPECT_EQ(pace_.send_linger, 120ms);
+  host_.requests_wait = 10ms;
+  Run(100ms, 300);
+  EXPECT_GT(pace_.send_linger, 110ms);
+  Run(2s, 300);
+  EXPECT_EQ(pace_.send_linger, 0s);
+}
+
+TEST_F(Load, OneTurnsPacketsPauseNothingAtTheHighestRates) {
+  host_.threads_wait = 6ms;
+  host_.unsent_packets = 2500;
+  Run(1s, 300);
+  EXPECT_EQ(Run(100ms, 300), 100);
+  EXPECT_TRUE(pace_.reads_input && !pace_.congested);
+}
+
 TEST_F(Load, RequestsYieldToWaitingPacketsButKeepTheirShare) {
   host_.packets_wait = 30ms;
   Run(1ms);

@@ -178,6 +178,18 @@ TEST_F(LossyPort, KnownBugIsNeverConvictedLate) {
   }
 }
 
+// It loses its address before enough rounds have counted against it with that peer.
+TEST(MachineThatWasCutOff, IsNotClearedByAnotherPeerWhileTheOneThatItMissesIsBetweenAssociations) {
+  ProbedPair site(2, /*adoption=*/true);
+  site.on_tick = [&] { site.SendHeartbeat(); };
+  site.is_answered = [](const Probe& probe) { return probe.peer == 0 && probe.from == Side::kB; };
+  ASSERT_TRUE(site.Ever([&] { return site.pair.announced_by[Index(Side::kA)] == Side::kB; }, 1s));
+  site.is_answered = [](const Probe& probe) { return probe.peer == 1 || probe.from == Side::kB; };
+  ASSERT_TRUE(site.Ever([&] { return site.pair.announced_by[Index(Side::kA)] == Side::kA; }, 5s));
+  site.AbortFirstPeer();
+  EXPECT_FALSE(site.Ever([&] { return site.verdict().is_protected(); }, 1s));
+}
+
 TEST_F(Probes, LightLossIsReportedSteadilyAndMovesNoRole) {
   Form(1);
   Lose(12, 0);

@@ -41,6 +41,14 @@ class ProbedPair {
     peers_[pair.peer].number = number;
     peers_[pair.peer].tag = pair.Open(dialled).value();
   }
+  void RestartPeer(Side dialled) {
+    pair.peer = peers_.begin()->first;
+    peers_[pair.peer].tag = pair.Open(dialled).value();
+  }
+  void AbortFirstPeer() {
+    pair.peer = peers_.begin()->first;
+    pair.FromPeer(primary(), peers_[pair.peer].tag, {sim::ChunkType::kAbort, 0, {}});
+  }
   // With the peer that was added last.
   void AddAssociation(Side dialled) {
     pair.peer = peers_.rbegin()->first;

@@ -42,6 +42,18 @@ TEST_F(Overheard, HeartbeatIsReplayedOnlyIfThePrimaryMayNotHaveAnsweredIt) {
   EXPECT_EQ(replay.front().arrived_at, AwakeTime(9ms));
 }
 
+TEST_F(Overheard, SamplesFreeMostOfWhatIsLoggedAndNothingThatCameAfterIt) {
+  for (uint32_t tsn = 1; tsn <= 300; ++tsn) Hear(tsn, tsn * 1us);
+  for (uint32_t tsn = 1; tsn <= 150; ++tsn) Log(tsn);
+  tail.SiftBySamples(kLongAgoAwake);
+  int kept = 0;
+  tail.ForEachUntil(AwakeTime(1s), [&](const sctp::Datagram&) { ++kept; });
+  EXPECT_LT(kept, 200);
+  const PacketQueue replay = tail.Take(AwakeTime(1s), kLongAgoAwake);
+  ASSERT_EQ(replay.size(), 150u);
+  EXPECT_EQ(replay.front().arrived_at, AwakeTime(151us));
+}
+
 TEST_F(Overheard, OnlyWhatTheLogLackedIsLeftToExpire) {
   for (const uint32_t tsn : {1, 2}) Hear(tsn, tsn * 1ms);
   Log(2);

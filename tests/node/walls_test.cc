@@ -183,6 +183,46 @@ TEST_P(BehindAWall, LenderTakesItsAddressBackFromABorrowerThatFreezes) {
   EXPECT_TRUE(site_->Ever([&] { return !IsLent(); }, 500ms));
 }
 
+// Any program can hold a lock of the kernel's, for which the host's probes of the segment then wait.
+TEST_P(BehindAWall, StandbyWhoseHostIsLateToProbeTheSegmentKeepsItsAddress) {
+  Form(1);
+  ExpectSteadily(true);
+  site_->on_tick = [&] { ASSERT_EQ(site_->pair.announced_by, kSides); };
+  for (const Duration late_for : {250ms, 600ms, 1400ms}) {
+    site_->pair.segment_is_silent = true;
+    site_->Run(50ms);
+    site_->pair.OnHostFaults(Side::kB, {.steers_late = true});
+    ASSERT_FALSE(IsEver(false, late_for)) << site_->verdict().WhyUnprotected();
+    site_->pair.OnHostFaults(Side::kB, {});
+    site_->pair.segment_is_silent = false;
+    ASSERT_FALSE(IsEver(false, 2s)) << site_->verdict().WhyUnprotected();
+  }
+}
+
+TEST_P(BehindAWall, StandbyWhoseHostStaysLateIsReported) {
+  Form(1);
+  ExpectSteadily(true);
+  site_->pair.segment_is_silent = true;
+  site_->pair.OnHostFaults(Side::kB, {.steers_late = true});
+  site_->Run(1800ms);
+  EXPECT_EQ(site_->pair.announced_by[Index(Side::kB)], Side::kA);
+  ExpectSteadily(false);
+}
+
+TEST_P(BehindAWall, TrialDoesNotFailWhileTheHostIsLateToMoveTheAddress) {
+  Form(1);
+  ExpectSteadily(true);
+  site_->on_tick = [&] { ASSERT_FALSE(site_->verdict().Fails(GetParam(), pair::Check::kWayIn)); };
+  site_->all_routes_lead_to = Other(GetParam());
+  site_->pair.AskForTrials(GetParam());
+  site_->Run(60ms);
+  site_->pair.OnHostFaults(GetParam(), {.steers_late = true});
+  site_->Run(1s);
+  site_->pair.OnHostFaults(GetParam(), {});
+  site_->all_routes_lead_to.reset();
+  EXPECT_TRUE(IsEver(true, 1s));
+}
+
 // Its probes from the primary's address would all be answered, and passed on.
 TEST(Wall, IsNotMistakenForAFilterOnTheStandbyThatDropsWhatOnePeerSends) {
   ProbedPair site(1, /*adoption=*/true);
@@ -193,6 +233,21 @@ TEST(Wall, IsNotMistakenForAFilterOnTheStandbyThatDropsWhatOnePeerSends) {
   site.AddPeer(Side::kA);
   site.Run(2s);
   EXPECT_FALSE(site.Ever([&] { return site.verdict().ReachesAllPeers(Side::kB); }, 15s));
+}
+
+// Without its address, the standby could never show that the fault is the primary's.
+TEST(Wall, IsNoReasonForAMutePrimaryToTakeTheAddressAtWhichAPeerHasJustReturned) {
+  ProbedPair site(1, /*adoption=*/true);
+  site.follows_announcements = true;
+  site.round_trip = {20ms, 20ms};
+  site.pair.segment_is_silent = true;
+  site.is_answered = [](const ProbedPair::Probe&) { return false; };
+  site.Run(350ms);
+  ASSERT_EQ(site.pair.announced_by, kSides);
+  site.is_answered = [](const ProbedPair::Probe& probe) { return probe.from == Side::kB; };
+  site.RestartPeer(Side::kB);
+  site.on_tick = [&] { ASSERT_EQ(site.pair.announced_by[Index(Side::kB)], Side::kB); };
+  EXPECT_TRUE(site.Ever([&] { return site.primary() == Side::kB; }, 2500ms));
 }
 
 class PairWithoutAssociations : public testing::Test {

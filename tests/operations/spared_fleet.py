@@ -96,9 +96,9 @@ class SparedFleet:
             (copy / "hitless.toml").write_text(text)
         host.start("hitless", "spare", "--name", name, self.folder / name / "pairs")
 
-    def ask(self, *arguments):
+    def ask(self, *arguments, command="status"):
         login = ("--endpoints", ETCD, "--user", "root", "--password-file", "root.password", "--etcd-in-clear")
-        return self.office.ask("fleet", "status", *arguments, *login, expect=None)
+        return self.office.ask("fleet", command, *arguments, *login, expect=None)
 
     def spare_states(self):
         return {each["spare"]: each["serves"] or each["state"] for each in self.ask("--spares")}

@@ -42,6 +42,7 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
 
 def test_idle_spare_tells_prometheus_of_its_spool(fleet):
     address = f"{fleet.spares['spare0']}:7415"
+    assert fleet.ask("--spares", command="targets") == [{"targets": [address]}]
     assert fleet.metric(address, "hitless_spools") == 0
     for state in "state", "state/spare/pair1":
         spools = fleet.folder / "spare0" / state / "spool"

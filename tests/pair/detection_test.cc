@@ -63,6 +63,18 @@ TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanTheMaxTimeout) {
   EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.max_timeout), 5);
 }
 
+TEST_F(Pair, StallsThatTheNetworkIsKnownForCostTheArbiterNothing) {
+  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
+  const int before = a_->requests + b_->requests;
+  for (int stall = 0; stall < 20; ++stall) {
+    a_->held_up = true;
+    Run(25ms);
+    a_->held_up = false;
+    Run(25ms);
+  }
+  EXPECT_LE(a_->requests + b_->requests - before, 4);
+}
+
 TEST_F(Pair, MateThatHasHungUpGetsNoExtraTimeout) {
   for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
   b_->mate.OnHungUp();

@@ -11,12 +11,14 @@ constexpr uint64_t kStore = 7;
 class SpareSearch : public testing::Test {
  protected:
   static Reading Offer() { return {kStore, 1, Record{.arbiter = kStore, .holders = {.vacant = true}}}; }
+  static Reading Protected() { return {kStore, 1, Record{.arbiter = kStore, .standby = Member{}}}; }
 
   // A poll's time passes, in which the arbiter answers every request but swaps that are `lost`.
   void Poll(bool lost = false) {
     now_ += 1s;
     while (const auto asked = spare_.PollRequest(now_)) {
       Reading& held = arbiter_[asked->pair];
+      ++requests_.at(asked->pair);
       if (const auto& replacement = asked->request.replacement) {
         claims_.push_back(asked->pair);
         if (lost) continue;
@@ -27,10 +29,11 @@ class SpareSearch : public testing::Test {
   }
   void Renew(size_t pair) { ++arbiter_.at(pair).revision; }
 
-  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms, 15s};
+  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms, 15s, 5s};
   Spare spare_{{candidate_, candidate_}};
   std::array<Reading, 2> arbiter_ = {Offer(), Offer()};
   std::vector<size_t> claims_;
+  std::array<int, 2> requests_{};
   Instant now_;
 };
 
@@ -43,6 +46,56 @@ TEST_F(SpareSearch, IsNotWastedOnAPrimaryThatHasDied) {
   ASSERT_TRUE(spare_.place());
   EXPECT_EQ(spare_.place()->pair, 1);
   EXPECT_EQ(arbiter_[1].record->holders, (Holders{{"", "spare"}}));
+}
+
+TEST_F(SpareSearch, ReadsAProtectedPairsRecordRarelyUnlessThePairIsItsOwn) {
+  spare_ = Spare({{{"", "spare"}, 1s, 250ms, 15s, 5s}, candidate_});
+  arbiter_.fill(Protected());
+  arbiter_[0].record->holders = {{"rival", ""}};
+  for (int second = 0; second < 40; ++second) Poll();
+  EXPECT_EQ(requests_, (std::array{40, 10}));
+}
+
+TEST_F(SpareSearch, ReadsProtectedPairsAtDifferentTimes) {
+  arbiter_.fill(Protected());
+  Poll();
+  for (int second = 0; second < 20; ++second) {
+    requests_ = {};
+    Poll();
+    EXPECT_LE(requests_[0] + requests_[1], 1);
+  }
+}
+
+TEST_F(SpareSearch, AsksASilentArbiterLittleAndInTurnAndGoesOnReadingOneThatAnswers) {
+  spare_ = Spare(std::vector(301, candidate_));
+  std::vector<int> asked(301);
+  for (int second = 0; second < 40; ++second) {
+    now_ += 1s;
+    int unanswered = 0;
+    while (const auto request = spare_.PollRequest(now_)) {
+      ++asked[request->pair];
+      request->pair == 0 ? spare_.OnReply(now_, 0, {request->request.id, Offer()}) : void(++unanswered);
+    }
+    EXPECT_EQ(unanswered, 8);
+    EXPECT_EQ(spare_.deadline(), now_ + 1s);
+  }
+  EXPECT_EQ(asked[0], 40);
+  EXPECT_EQ(std::ranges::count(asked, 0), 0);
+}
+
+TEST_F(SpareSearch, ClaimsWithinOnePollOfTheOfferWheneverTheStandbyDies) {
+  for (int calm_seconds = 1; calm_seconds < 10; ++calm_seconds) {
+    spare_ = Spare({candidate_, candidate_});
+    arbiter_.fill(Protected());
+    for (int second = 0; second < calm_seconds; ++second) Poll();
+    arbiter_[1].record->standby.reset();
+    for (int second = 1; second <= 5; ++second) {
+      arbiter_[1].record->holders.vacant = second == 5;
+      Renew(1);
+      Poll();
+    }
+    EXPECT_TRUE(spare_.place()) << calm_seconds;
+  }
 }
 
 TEST_F(SpareSearch, ClaimsNothingElseUntilALostClaimCanNoLongerLand) {

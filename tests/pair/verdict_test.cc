@@ -116,5 +116,12 @@ TEST_F(TheRole, WaitsTwiceAsLongForSomePeersEachTime) {
   for (const int minutes : {0, 10, 20, 40, 80, 160}) EXPECT_EQ(MinutesToMove(Check::kSomePeers, 0), minutes);
 }
 
+TEST(Finding, AgesWithoutBeingNewsUntilItsPassEnds) {
+  const auto passed = [](Duration ago) { return Finding(Result::kPassed, ago, 1s); };
+  EXPECT_EQ(passed(0s), passed(1s));
+  EXPECT_NE(passed(1s), passed(1100ms));
+  EXPECT_NE(passed(0s), Finding(Result::kFailed, 0s, 1s));
+}
+
 }  // namespace
 }  // namespace hitless::pair

@@ -4,7 +4,7 @@
 // With relays=1 a worker also keeps a table (see relay.h), and sends on the other workers' associations.
 // In every mode it reads and releases spools, and logs each message's name.
 //   app log= control= key= a= b= rate= seed= mode=plain|twin|worker [buffer=] [size=] [unordered=] [connects=PER_SECOND
-//   peers=]
+//   peers=] [shared_address=]
 #include <hitless/hitless.h>
 
 #include <algorithm>
@@ -59,6 +59,7 @@ bool Planted(Plant what) { return control->plant == what && (control->plant = 0,
 bool IsOrdered(const Record& r) { return !(r.stream & kUnordered); }
 
 uint32_t ConnOf(const hitless_association& a) {
+  if (PeersShareAnAddress() && a.peer_port) return (a.local_port - kSharedAddressPorts) << 16 | a.peer_port;
   const std::string first(a.peer_addresses, strcspn(a.peer_addresses, " "));
   return first.empty()
              ? 0
@@ -81,6 +82,9 @@ Record Described(const hitless_event& e, uint32_t conn) {
   Record r = Describe(e.type == HITLESS_MESSAGE ? kReceive : kSendFailed, conn,
                       m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, m.payload, m.size);
   r.flags = e.flags, r.name = NameOf(e.name);
+#ifdef HAS_TABLE  // An earlier version has no names for sends either.
+  if (e.type == HITLESS_SEND_FAILED) r.name = e.send_name;
+#endif
   return r;
 }
 
@@ -246,6 +250,12 @@ void Handle(const hitless_event& e) {
     printf("%.3f %s\n", Now() / 1e9, e.type == HITLESS_LOST ? "lost" : "deposed"), fflush(stdout);
 }
 
+hitless_status ReleaseSpool() {
+  const hitless_status status = hitless_release_spool(client, 0);
+  if (status == HITLESS_OK || status == HITLESS_TIMED_OUT) out->Add({.type = kReleased});
+  return status;
+}
+
 // One batch, between batches of live events. The log is its database, so it may release whatever it has read.
 void ReadSpool(size_t limit) {
   size_t count = 0;
@@ -257,6 +267,7 @@ void ReadSpool(size_t limit) {
         spooled_conns[e.association] = ConnOf(e.associations[0]);
         continue;
       }
+      if (e.type != HITLESS_MESSAGE && e.type != HITLESS_SEND_FAILED) continue;  // the table
       Record r = Described(e, spooled_conns[e.association]);
       if (r.conn >> 16 == kHostile) continue;
       r.flags |= spool_flags;
@@ -272,9 +283,9 @@ void ReadSpool(size_t limit) {
     spool_open = spool_ended || status == HITLESS_OK || status == HITLESS_TIMED_OUT;
   }
   if (spool_ended)
-    spool_open = hitless_release_spool(client, 0) == HITLESS_TIMED_OUT;
+    spool_open = ReleaseSpool() == HITLESS_TIMED_OUT;
   else if (count && drand48() < .2)
-    hitless_release_spool(client, 0);
+    ReleaseSpool();
 }
 
 void Connect() {

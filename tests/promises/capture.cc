@@ -1,5 +1,5 @@
 // Logs every SCTP chunk on the cables between the gateways' switches and the peers': one for each signaling network.
-//   capture log= interface= [second=]
+//   capture log= interface= [second= | shared_address= a= b=]
 #include <arpa/inet.h>
 #include <linux/filter.h>
 #include <linux/if_ether.h>
@@ -13,23 +13,7 @@ namespace {
 uint32_t Get16(const uint8_t* p) { return p[0] << 8 | p[1]; }
 uint32_t Get32(const uint8_t* p) { return Get16(p) << 16 | Get16(p + 2); }
 
-void Parse(Log& out, const uint8_t* frame, size_t size, uint64_t time) {
-  const uint8_t *ip = frame + 14, *end = ip + Get16(ip + 2), *sctp = ip + (ip[0] & 15) * 4;
-  if (size < 50 || Get16(frame + 12) != 0x800) return;
-  if (ip[9] == IPPROTO_UDP)
-    sctp += 8;
-  else if (ip[9] != 132)
-    return;
-  if (end > frame + size || Get16(ip + 6) & 0x3fff) return void(++out.records[0].aux);  // cut short, or a fragment
-  const bool from_gateway = ip[14] == 0;                                                // gateways are 10.N.0.x
-  if (from_gateway && ip[18] == 0) return;  // They probe each other, and a switch may flood that.
-  const uint32_t peers_port = Get16(sctp + 2 * from_gateway), gateways_port = Get16(sctp + 2 * !from_gateway);
-  if (gateways_port == 9 && sctp[12] == (from_gateway ? 8 : 14)) return;  // the stateless probe, and its answer
-  const uint32_t conn = ip[from_gateway ? 19 : 15] << 16 | (peers_port == kSctpPort ? gateways_port : peers_port);
-  if (conn >> 16 == kHostile) return;
-  const bool forwarded = ip[8] >= 135;  // by the standby, for the primary
-  const uint8_t machine = from_gateway ? kFromGateway | ((frame[11] == 2) != forwarded ? kFromB : 0) : 0;  // by its MAC
-  const uint8_t source = machine | (ip[from_gateway ? 15 : 19] == 2 ? kAddressB : 0);
+void AddChunks(Log& out, const uint8_t* sctp, const uint8_t* end, uint32_t conn, uint8_t source, uint64_t time) {
   for (const uint8_t* c = sctp + 12; c + 4 <= end && Get16(c + 2) >= 4; c += (Get16(c + 2) + 3) & ~3) {
     const uint32_t length = Get16(c + 2);
     Record r{.time = time,
@@ -56,6 +40,43 @@ void Parse(Log& out, const uint8_t* frame, size_t size, uint64_t time) {
       out.Add(r);
     }
   }
+}
+
+void Parse(Log& out, const uint8_t* frame, size_t size, uint64_t time) {
+  const uint8_t *ip = frame + 14, *end = ip + Get16(ip + 2), *sctp = ip + (ip[0] & 15) * 4;
+  if (size < 50 || Get16(frame + 12) != 0x800) return;
+  if (ip[9] == IPPROTO_UDP)
+    sctp += 8;
+  else if (ip[9] != 132)
+    return;
+  if (end > frame + size || Get16(ip + 6) & 0x3fff) return void(++out.records[0].aux);  // cut short, or a fragment
+  const bool from_gateway = ip[14] == 0;                                                // gateways are 10.N.0.x
+  if (from_gateway && ip[18] == 0) return;  // They probe each other, and a switch may flood that.
+  const uint32_t peers_port = Get16(sctp + 2 * from_gateway), gateways_port = Get16(sctp + 2 * !from_gateway);
+  if (gateways_port == 9 && sctp[12] == (from_gateway ? 8 : 14)) return;  // the stateless probe, and its answer
+  const uint32_t conn = ip[from_gateway ? 19 : 15] << 16 | (peers_port == kSctpPort ? gateways_port : peers_port);
+  if (conn >> 16 == kHostile) return;
+  const bool forwarded = ip[8] >= 135;  // by the standby, for the primary
+  const uint8_t machine = from_gateway ? kFromGateway | ((frame[11] == 2) != forwarded ? kFromB : 0) : 0;  // by its MAC
+  const uint8_t source = machine | (ip[from_gateway ? 15 : 19] == 2 ? kAddressB : 0);
+  AddChunks(out, sctp, end, conn, source, time);
+}
+
+// On the peers' own machine, whose interface carries other traffic too, and need not be an Ethernet.
+void ParseAtPeers(Log& out, const uint8_t* ip, size_t size, uint64_t time) {
+  static const uint32_t a = ntohl(inet_addr(Option("a").c_str())), b = ntohl(inet_addr(Option("b").c_str()));
+  if (size < 44 || ip[0] >> 4 != 4 || ip[9] != IPPROTO_UDP || Get16(ip + 6) & 0x1fff) return;
+  const uint8_t *udp = ip + (ip[0] & 15) * 4, *sctp = udp + 8, *end = ip + Get16(ip + 2);
+  const bool from_gateway = Get32(ip + 12) == a || Get32(ip + 12) == b;
+  const uint32_t gateway = Get32(ip + (from_gateway ? 12 : 16));
+  if ((gateway != a && gateway != b) || Get16(udp + 2 * !from_gateway) != kUdpPort) return;
+  // It is cut short, a fragment, or several packets that the interface has joined.
+  if (end > ip + size || Get16(ip + 6) & 0x2000 || (from_gateway && size > ETH_DATA_LEN))
+    return void(++out.records[0].aux);
+  const int peer = Get16(sctp + 2 * !from_gateway) - kSharedAddressPorts;
+  if (peer < 0) return;  // the stateless probe, and its answer
+  const uint8_t source = (from_gateway ? kFromGateway : 0) | (gateway == b ? kAddressB : 0);
+  AddChunks(out, sctp, end, peer << 16 | Get16(sctp + 2 * from_gateway), source, time);
 }
 
 }  // namespace
@@ -95,7 +116,11 @@ int main(int, char** argv) {
     uint8_t* at = block + header.offset_to_first_pkt;
     for (uint32_t i = 0; i < header.num_pkts; ++i) {
       const auto* packet = reinterpret_cast<tpacket3_hdr*>(at);
-      Parse(out, at + packet->tp_mac, packet->tp_snaplen, packet->tp_sec * 1000000000ull + packet->tp_nsec - offset);
+      const uint64_t time = packet->tp_sec * 1000000000ull + packet->tp_nsec - offset;
+      if (PeersShareAnAddress())
+        ParseAtPeers(out, at + packet->tp_net, packet->tp_snaplen - (packet->tp_net - packet->tp_mac), time);
+      else
+        Parse(out, at + packet->tp_mac, packet->tp_snaplen, time);
       at += packet->tp_next_offset;
     }
     __atomic_store_n(&header.block_status, TP_STATUS_KERNEL, __ATOMIC_RELEASE);

@@ -1,8 +1,10 @@
 // Compares the peers' logs, the application's and the capture. It knows nothing of the faults: run.py decides what is
 // excused.
-//   check DIR mode=plain|twin|worker|socket [style=]  prints "count NAME N", "finding NAME N TIME CONN DETAIL" and
-//                                                     "stall DIRECTION PEER TIME MS"
-//   check DIR dump=CONN                               prints every record of one association instead
+//   check DIR mode=plain|twin|worker|socket [style=] [relays=1] [waits=1]
+//       prints "count NAME N", "finding NAME N TIME CONN DETAIL", and "stall" or "gap" with "DIRECTION PEER TIME MS"
+//       With waits=1 the counts include the quantiles of the messages' waits.
+//   check DIR dump=CONN
+//       prints every record of one association instead
 #include <algorithm>
 #include <charconv>
 #include <filesystem>
@@ -27,7 +29,7 @@ struct Tenure {  // one spell of one process as the owner
   const Record* resumed = nullptr;
   const Log* process = nullptr;
   std::vector<std::pair<uint64_t, const Record*>> committed;
-  uint64_t accepted = 0, kept = 0, spooled = 0;
+  uint64_t accepted = 0, kept = 0, spooled = 0, lost_at = UINT64_MAX;
   bool lost = false, deposed = false, last = false;
   std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
   int lineage = 0;              // a worker's, counted from the start of the run
@@ -42,8 +44,10 @@ struct Message {
   uint32_t position;  // among the association's sends in this direction
   bool accepted = false, on_wire = false, acked = false, cumulatively = false, never_sent = false;
   bool abandoned = false;  // never accepted, and its sender was killed or deposed
-  const Record* received = nullptr;
+  const Record *received = nullptr, *notice = nullptr;
   const Tenure *tenure = nullptr, *listed = nullptr;
+  bool listed_to_two = false;
+  bool may_be_listed = false;  // The history has reached its send, or any worker may get its notice.
 };
 struct Chunk {
   uint64_t id = 0;
@@ -56,6 +60,7 @@ struct Flow {  // one direction of one association
   int64_t cumulative = -1;
   std::vector<Chunk> chunks;  // by TSN - base
   uint32_t window = 0;        // the last that was advertised
+  uint64_t last_delivery = 0;
   bool drained() const {
     return cumulative + 1 == int64_t(chunks.size()) && window > kMaxSize;
   }  // so nothing holds the sender back
@@ -77,7 +82,8 @@ struct Reign {  // a time throughout which this machine was certainly the primar
 
 std::map<std::string, uint64_t> counts;
 std::map<std::tuple<std::string, uint64_t, uint32_t>, std::tuple<uint64_t, uint64_t, uint32_t, std::string>> findings;
-std::map<std::tuple<int, int, uint64_t>, uint64_t> stalls;
+// A stall is one message's wait. A gap is the part of it in which its association delivered nothing that way.
+std::map<std::tuple<int, int, uint64_t>, uint64_t> stalls, gaps;
 std::unordered_map<uint32_t, Association> associations;
 std::unordered_map<uint64_t, Message> messages[2];
 std::vector<uint64_t> losses;  // when the application got Lost, or a fresh Resumed
@@ -86,8 +92,22 @@ std::map<uint16_t, const Record*> exact_spools;  // by lineage
 // Only a lineage's last owner is told that a spool is exact. Any other reader's is known by its lineage and its number
 // of messages, which a gateway has listed, and is held to the same.
 std::set<std::pair<uint16_t, uint32_t>> listed_as_exact;
-std::unordered_set<const Record*> from_exact_spools;
+std::unordered_set<const Record*> from_exact_spools, unreleased_repeats;
 std::vector<std::pair<uint64_t, const Record*>> names;
+std::map<std::string, std::vector<uint32_t>> waits_us;
+
+void NoteWait(const std::string& way, uint64_t from, uint64_t to) {
+  static const bool wanted = Number("waits");
+  if (wanted) waits_us[way].push_back((std::max(from, to) - from) / 1000);
+}
+
+void CountWaits() {
+  for (auto& [way, us] : waits_us) {
+    std::ranges::sort(us);
+    for (auto [name, share] : {std::pair{"p50", .5}, {"p99", .99}, {"worst", 1}})
+      counts[way + "_" + name + "_us"] = us[(us.size() - 1) * share];
+  }
+}
 
 // Findings of one kind are gathered by the peer, and by the tenth of a second.
 void Find(const std::string& name, const Record& r, const std::string& detail = "") {
@@ -115,14 +135,29 @@ void SortByGeneration(std::vector<Tenure*>& order) {
   std::ranges::stable_sort(order, {}, &Tenure::generation);
 }
 
+// What a process has read from a spool, and has not released by the next Spooled, may come to it once more, flagged.
+void NoteUnreleasedRepeats(const Log& process) {
+  std::vector<uint64_t> unreleased;
+  std::unordered_set<uint64_t> may_come_again;
+  for (const Record& r : process) {
+    if (r.type == kSpooled) may_come_again.insert(unreleased.begin(), unreleased.end());
+    if (r.type == kSpooled || r.type == kReleased) unreleased.clear();
+    if ((r.type != kReceive && r.type != kSendFailed) || !(r.flags & kFromSpool)) continue;
+    if (may_come_again.erase(r.id) && r.flags & kMaybeSeen) unreleased_repeats.insert(&r);
+    unreleased.push_back(r.id);
+  }
+}
+
 // What the application did in the end. Where it commits, only the commits count that are shown to have taken effect.
 std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::string& mode, const Log& wire) {
   const bool commits = mode != "plain";
   for (const Log& log : logs) {
+    NoteUnreleasedRepeats(log);
     Tenure* tenure = nullptr;
     std::vector<const Record*> open;
     bool reads_exact = false;
     for (const Record* r = log.begin(); r != log.end(); ++r) {
+      if (r->type == kReleased) continue;
       const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
       if (r->type == kReceive && !(r->flags & kFromSpool)) tenure->tag = r->name >> 48;
       if (r->type == kResumed) {
@@ -141,7 +176,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
       } else if (r->type == kTableWrong) {
         Find("table_wrong", *r, "commit " + std::to_string(r->aux));
       } else if (r->type == kLost) {
-        losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
+        losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true, tenure->lost_at = r->time;
       } else if (r->type == kDeposed) {
         ++counts["deposed"], tenure->deposed = true;
         if (!commits) Find("deposed_without_rival", *r);
@@ -205,6 +240,8 @@ void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool comm
   const bool exact = r.flags & kExact || (from_exact_spools.contains(&r) && !m.tenure->lost);
   if (r.name != m.received->name)
     Find("name_changed", r);
+  else if (&tenure == m.tenure && spooled_before && unreleased_repeats.contains(&r))
+    ++counts["in_repeated_unreleased"];
   else if (&tenure == m.tenure)
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r);
   else if (spooled && !spooled_before && tenure.process == m.tenure->process && (commits || m.tenure->lost))
@@ -241,6 +278,36 @@ void Received(Direction d, const Record& r, const Tenure* tenure = nullptr, bool
   if (spooled) return void(++counts["in_from_spool"]);
   uint64_t& worst = stalls[{d, r.conn >> 16, r.aux / 20000000}];
   worst = std::max(worst, r.time - r.aux);
+  uint64_t& last_delivery = associations[r.conn].flow[d].last_delivery;
+  if (const uint64_t since = std::max(last_delivery, r.aux); since < r.time) {
+    uint64_t& gap = gaps[{d, r.conn >> 16, since / 20000000}];
+    gap = std::max(gap, r.time - since), last_delivery = r.time;
+  }
+  NoteWait(kNames[d], r.aux, r.time);
+}
+
+void Listed(const Record& r, const Tenure& tenure, bool may_repeat) {
+  const auto found = messages[kOut].find(r.id);
+  if (found == messages[kOut].end() || !found->second.may_be_listed || found->second.sent->hash != r.hash)
+    return Find("notice_for_unknown_send", r);
+  Message& m = found->second;
+  m.never_sent |= bool(r.flags & kNeverSent);
+  if (!m.listed) {
+    m.listed = &tenure, m.notice = &r, ++counts[r.flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
+    return;
+  }
+  // After Lost a worker gets its unconfirmed sends back, though the association's worker may have had a relayed one.
+  static const bool relays = Number("relays");
+  const bool is_relayed_and_lost = relays && r.name && tenure.process != m.listed->process &&
+                                   (r.time > tenure.lost_at || m.notice->time > m.listed->lost_at);
+  if (r.name != m.notice->name)
+    Find("send_name_changed", r);
+  else if (unreleased_repeats.contains(&r))
+    ++counts["out_listed_again_unreleased"];
+  else if (is_relayed_and_lost && !std::exchange(m.listed_to_two, true))
+    ++counts["out_listed_to_two_workers"];
+  else if (m.listed == &tenure || !(may_repeat || r.flags & kFromSpool))
+    Find("send_listed_twice", r, "flags " + std::to_string(r.flags));
 }
 
 void CheckTag(Association& a, Direction d, const Record& r) {
@@ -301,6 +368,8 @@ void ReadWire(const Log& wire, const std::vector<Reign>& reigns) {
         ++counts[kNames[d] + "_retransmitted"];
       else
         news = true, chunk = {r.id, r.hash, r.flags, true};
+      // From the call to the wire, no polling of the players' own is in the way.
+      if (news && d == kOut && messages[d].contains(r.id)) NoteWait("to_wire", messages[d][r.id].sent->time, r.time);
     } else if (r.type == kWireAck) {
       if (d == kOut && size && i >= size) Find("sack_of_unsent_tsn", r);
       if (r.stream == 3) flow.window = r.len;
@@ -577,15 +646,18 @@ int main(int, char** argv) {
     }
   if (mode == "socket") FollowSocketProgram(applications, peers, folder);
   // The notice of a relayed send goes to another worker, which may come earlier in the history.
+  const bool relays = Number("relays");
   for (const auto [r, tenure] : history) {
     if (r->type != kSend) continue;
     Sent(kOut, *r);
     Message& m = messages[kOut][r->id];
     m.accepted = commits || r->id <= tenure->accepted, m.abandoned = !m.accepted && !tenure->last && !tenure->lost;
+    m.may_be_listed = relays;
   }
   for (const auto [r, tenure] : history) {
     Association& a = associations[r->conn];
     const bool may_repeat = !commits && r->flags & kMaybeSeen;
+    if (r->type == kSend) messages[kOut][r->id].may_be_listed = true;
     if (r->type == kReceive) Received(kIn, *r, tenure, commits);
     if (r->type == kDial) a.dial = r;
     if (r->type == kDialFailed) a.dial_failed = r;
@@ -594,21 +666,14 @@ int main(int, char** argv) {
     if (r->type == kDown && (a.app_down || !r->conn) && !may_repeat)
       Find(r->conn ? "down_reported_twice" : "down_without_up", *r);
     if (r->type == kDown) a.app_down = a.app_down ? a.app_down : r, a.told |= r->flags;
-    if (r->type != kSendFailed) continue;
-    const auto found = messages[kOut].find(r->id);
-    if (found == messages[kOut].end() || found->second.sent->hash != r->hash)
-      Find("notice_for_unknown_send", *r);
-    else if (!found->second.listed)
-      found->second.listed = tenure, found->second.never_sent = r->flags & kNeverSent,
-      ++counts[r->flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
-    else if (found->second.listed == tenure || !(may_repeat || r->flags & kFromSpool))
-      Find("send_listed_twice", *r, "flags " + std::to_string(r->flags));
+    if (r->type == kSendFailed) Listed(*r, *tenure, may_repeat);
   }
   for (const Log& log : peers)
     for (const Record& r : log)
       if (r.type == kReceive) Received(kOut, r);
   ReadWire(wire, reigns);
   Account();
+  CountWaits();
   if (uint64_t drained; std::ifstream(folder / "drained.txt") >> drained) {
     for (const Log& log : peers) CheckLingering(log, true, drained);
     for (const Log& log : applications) CheckLingering(log, false, drained);
@@ -619,8 +684,9 @@ int main(int, char** argv) {
   for (auto& [key, f] : findings)
     printf("finding %s %lu %.6f %u %s\n", get<0>(key).c_str(), get<0>(f), get<1>(f) / 1e9, get<2>(f),
            get<3>(f).c_str());
-  for (auto& [key, ns] : stalls)
-    if (ns > 20000000)
-      printf("stall %s %d %.2f %lu\n", kNames[get<0>(key)].c_str(), get<1>(key), get<2>(key) * .02, ns / 1000000);
+  for (const auto& [kind, waits] : {std::pair{"stall", &stalls}, std::pair{"gap", &gaps}})
+    for (auto& [key, ns] : *waits)
+      if (ns > 20000000)
+        printf("%s %s %d %.2f %lu\n", kind, kNames[get<0>(key)].c_str(), get<1>(key), get<2>(key) * .02, ns / 1000000);
   fflush(stdout), _exit(0);
 }

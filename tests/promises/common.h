@@ -36,6 +36,7 @@ enum Type : uint8_t {
   kOpening,        // an ASP Up or its answer has come
   kEffect,         // a socket program has written to a file; time = when it began to
   kTableWrong,     // a relay's copy of the table; id and aux = the tenure and commit of the stamp
+  kReleased,       // the library has taken a release of all that was read from the spool
 };
 enum Ending { kVanished, kCrashed, kStopped };  // of a socket program
 // The flags of its kSend, whose name is what it answers, and whose aux is when it returned.
@@ -74,6 +75,8 @@ struct Control {
 constexpr uint32_t kHostile = 200;
 constexpr int kStreams = 16, kSctpPort = 2905, kUdpPort = 9899, kChurnPorts = 30000, kConnectPorts = 50000,
               kMaxSize = 64000;
+// Peers that share one address are told apart by ports. Peer N has this UDP port plus N, and dials that SCTP port.
+constexpr int kSharedAddressPorts = 3000;
 
 inline uint64_t Now() {
   timespec t;
@@ -88,6 +91,11 @@ inline std::string Option(const std::string& key, const char* otherwise = "") {
   return otherwise;
 }
 inline double Number(const std::string& key) { return atof(Option(key, "0").c_str()); }
+
+inline bool PeersShareAnAddress() {
+  static const bool share = !Option("shared_address").empty();
+  return share;
+}
 
 inline void* Map(const std::string& path, size_t size) {
   int fd = open(path.c_str(), O_RDWR | O_CREAT, 0644);

@@ -1,5 +1,5 @@
 // Preloaded into the gateways, to give their disks a latency and a speed. A sync waits before it begins, so that a
-// power cut meanwhile loses what it was to save.
+// power cut meanwhile loses what it was to save. With DISK_LIES it saves nothing, which a check must notice.
 #include <dlfcn.h>
 
 #include "common.h"
@@ -25,6 +25,7 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 
 extern "C" int fdatasync(int fd) {
   static const auto real = reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "fdatasync"));
+  if (getenv("DISK_LIES")) return 0;
   static const double ms = atof(getenv("DISK_MS")), mb_per_s = atof(getenv("DISK_MB_PER_S"));
   thread_local uint64_t synced;
   const uint64_t written = Written();

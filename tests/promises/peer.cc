@@ -1,6 +1,6 @@
 // A peer switch on libusrsctp: open-loop Poisson traffic over many associations, which it dials again when they end.
 //   peer log= control= number= associations= churners= rate= profile= seed= [raw=1] [multihomed=1 | two_networks=1]
-//   [size=] [unordered=] [listens=1] [opens=1] [even=1]
+//   [size=] [unordered=] [listens=1] [opens=1] [even=1] [shared_address= a= b=]
 #include <arpa/inet.h>
 #include <sched.h>
 #include <usrsctp.h>
@@ -36,6 +36,9 @@ void Set(struct socket* s, int level, int name, T value) {
 sockaddr_in Address(int subnet, int host, int port, int network = 1) {
   return {AF_INET, htons(port), {htonl(10 << 24 | network << 16 | subnet << 8 | host)}, {}};
 }
+sockaddr_in Given(const char* option, int port) {
+  return {AF_INET, htons(port), {inet_addr(Option(option).c_str())}, {}};
+}
 
 // The project's published profiles.
 void UseProfile(const std::string& p) {
@@ -64,7 +67,7 @@ struct socket* Open(int port) {
   Set(s, SOL_SOCKET, SO_RCVBUF, 2 << 20);
   Set(s, SOL_SOCKET, SO_SNDBUF, 2 << 20);
   usrsctp_set_non_blocking(s, 1);
-  sockaddr_in me = Address(1, number, port),
+  sockaddr_in me = PeersShareAnAddress() ? Given("shared_address", port) : Address(1, number, port),
               also = Number("two_networks") ? Address(1, number, port, 4) : Address(2, number, port);
   if (usrsctp_bind(s, (sockaddr*)&me, sizeof me)) perror("bind"), exit(2);
   if ((Number("multihomed") || Number("two_networks")) && usrsctp_bindx(s, (sockaddr*)&also, 1, SCTP_BINDX_ADD_ADDR))
@@ -76,7 +79,8 @@ void Dial(Slot& slot) {
   static int steady_port = 10000, churn_port = kChurnPorts;
   const int port = slot.churns ? churn_port++ : steady_port++;
   struct socket* s = Open(port);
-  sockaddr_in to = Address(0, 1 + slot.gateway, kSctpPort);
+  sockaddr_in to = PeersShareAnAddress() ? Given(slot.gateway ? "b" : "a", kSharedAddressPorts + number)
+                                         : Address(0, 1 + slot.gateway, kSctpPort);
   slot.socket = s, slot.conn = number << 16 | port;
   out->Add({.conn = slot.conn, .type = kDial});
   if (usrsctp_connect(s, (sockaddr*)&to, sizeof to) && errno != EINPROGRESS) perror("connect"), exit(2);
@@ -180,7 +184,8 @@ int main(int, char** argv) {
   number = Number("number");
   srand48(Number("seed") * 1000 + number);
   KeepThreadsApart();
-  usrsctp_init(Number("raw") ? 0 : kUdpPort, nullptr, nullptr);
+  const int udp_port = PeersShareAnAddress() ? kSharedAddressPorts + number : kUdpPort;
+  usrsctp_init(Number("raw") ? 0 : udp_port, nullptr, nullptr);
   UseProfile(Option("profile"));
   for (int fd = 3, size = 16 << 20; fd < 16; ++fd)  // the library has no call for its kernel buffers
     for (int name : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) setsockopt(fd, SOL_SOCKET, name, &size, sizeof size);

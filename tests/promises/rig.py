@@ -426,8 +426,12 @@ class Site:
         self.make_disks()
         self.configure()
         self.tool("wire", None, "capture", interface="trunk", second="trunk2" * self.s.two_networks)
+        self.start_all(["arbiter", "a", "b"] + self.applications())
+
+    def start_all(self, names):
+        """Starts these once the capture listens, and the peers once the pair is protected."""
         self.wait(lambda: "listening" in open(f"{self.dir}/wire.log").read(), 10)
-        for name in ["arbiter", "a", "b"] + self.applications():
+        for name in names:
             self.start(name)
         for node in self.boots:
             threading.Thread(target=self.watch, args=[node], daemon=True).start()
@@ -462,16 +466,22 @@ class Site:
 
     # What an operator's monitoring would see. It times the faults; only `reigns` goes into the check.
 
+    def admin(self, node):
+        return UnixConnection(f"run/{node}/admin.sock")
+
+    def note_status(self, node, status, asked_at):
+        self.status[node] = status
+
     def watch(self, node):
         while True:
             began = now()
             try:
-                connection = UnixConnection(f"run/{node}/admin.sock")
+                connection = self.admin(node)
                 connection.request("GET", "/status", headers={"Connection": "close"})
                 status = json.load(connection.getresponse())
             except (OSError, ValueError, http.client.HTTPException):
                 status = {}
-            self.status[node] = status
+            self.note_status(node, status, began)
             self.exact_spools.update(
                 (s["id"], s["lineage"], s["messages"]) for s in status.get("spools", ()) if s["exact"]
             )

@@ -110,6 +110,9 @@ def play(site, scenario, rng):
             faults.wrong("healthy_standby_dropped", f"{len(drops)} times: {drops[0]}")
         site.reap()
         entry["epochs"] = site.epoch() - entry["epoch"]
+        if entry["epochs"] and faults.health.must_keep_roles:
+            faults.wrong("healthy_primary_replaced")
+        faults.health.must_keep_roles = faults.health.is_unharmed
         entry["stolen_s"], entry["clock_step_s"] = (round(b - a, 2) for a, b in zip(before, disturbance()))
         entry["wall_clock"] = round(before[1], 3)
         entry["rss_mb"] = {
@@ -118,6 +121,11 @@ def play(site, scenario, rng):
         print(json.dumps(entry), file=open(f"{site.dir}/faults.jsonl", "a"))
         if entry.get("whole_after", 0) is None:
             break
+    finish(site, scenario)
+
+
+def finish(site, scenario):
+    """Stops the load, lets it drain, and leaves what the checker needs."""
     site.knob("load", 0)
     seen, since, limit = None, now(), now() + 120
     while now() - since < scenario.quiet and now() < limit:
@@ -217,7 +225,11 @@ def forge_wire(path):
     """The self-test's errors on the wire: copies of a real DATA chunk of the primary's, each spoilt in one way."""
     with open(path, "r+b") as f:
         header = list(RECORD.unpack(f.read(RECORD.size)))
-        data = [r for r in RECORD.iter_unpack(f.read(header[1] * RECORD.size)) if r[8] == 13 and r[7] & 64][-1]
+        records = enumerate(RECORD.iter_unpack(f.read(header[1] * RECORD.size)), 1)
+        place, data = max((place, r) for place, r in records if r[8] == 13 and r[7] & 64)
+        f.seek((place + 1) * RECORD.size)
+        later = f.read((header[1] - place) * RECORD.size)  # The checker needs the records in the order of time.
+        f.seek((place + 1) * RECORD.size)
         spoilt = [
             {8: 16, 6: 6, 7: 64},
             {8: 16, 6: 1},
@@ -226,6 +238,7 @@ def forge_wire(path):
             {2: data[2] + 1, 7: data[7] & ~3 ^ 128},
         ]
         f.writelines(RECORD.pack(*(changes.get(i, v) for i, v in enumerate(data))) for changes in spoilt)
+        f.write(later)
         header[1] += len(spoilt)
         f.seek(0)
         f.write(RECORD.pack(*header))
@@ -259,6 +272,9 @@ def judge(name, scenario, folder):
             f["examples"].setdefault(
                 what, f"at {float(rest[1]) - f['start']:+.3f} s, conn={rest[2]} {' '.join(rest[3:])}"
             )
+        elif kind == "gap":
+            f = at(float(rest[1]))
+            f["gap"] = max(f.get("gap", 0), int(rest[2]))
         else:
             peer, due, ms = int(rest[0]), float(rest[1]), int(rest[2])
             f = at(due + min(ms / 1000, 0.1))
@@ -277,6 +293,8 @@ def judge(name, scenario, folder):
         f["stall"] = max(f["stalls"].values(), default=0)
         if f["stall"] > STALL_LIMIT_MS:
             f["found"]["stall"], f["examples"]["stall"] = 1, str(dict(f["stalls"]))
+        if f.get("beyond_capacity") and f.get("gap", 0) > STALL_LIMIT_MS:
+            f["found"]["association_starved"], f["examples"]["association_starved"] = 1, f"for {f['gap']} ms"
         if f.get("whole_after", 0) is None:
             f["found"]["never_whole_again"] = 1
         if "blocked" in f:
@@ -375,7 +393,7 @@ def run(args, name, settings, cores):
     write_reigns(folder, scenario)
     subprocess.run(
         [*pinned, "prlimit", f"--data={8 << 30}", f"{args.out}/bin/check", folder]
-        + [f"mode={scenario.mode}", f"style={scenario.sockets}"],
+        + [f"mode={scenario.mode}", f"style={scenario.sockets}", f"relays={int(scenario.application == 'relays')}"],
         stdout=open(f"{folder}/check.txt", "w"),
         check=True,
     )

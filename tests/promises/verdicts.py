@@ -26,6 +26,7 @@ class Check:
         self.faults = names(where.partition(" in `")[0]) if " in `" in where else []
         self.findings = names(findings) or ["*"]
         self.only_single = "that is single" in where
+        self.only_within_capacity = "within the capacity" in where
         self.scenarios = set(SCENARIOS) if "every run" in where else set(names(where)) & set(SCENARIOS)
         self.scenarios |= {f"{name}-{variant}" for name in self.scenarios for variant in ("memory", "shards")}
         self.scenarios -= {"selftest"}
@@ -36,6 +37,7 @@ class Check:
             run["scenario"] in self.scenarios
             and named
             and not (self.only_single and (fault["double"] or fault.get("may_stall")))
+            and not (self.only_within_capacity and fault.get("beyond_capacity"))
         )
 
     def is_broken_by(self, fault):

@@ -15,7 +15,7 @@ class LateNode : public ::testing::Test, protected GatewayAndPeer {
   // Returns the last window that the peer was offered.
   uint32_t SendWhileInputWaits(int messages) {
     for (int count = 0; count < messages; ++count) {
-      gateway.engine().OnInputWait(gateway.now(), 50ms);
+      gateway.engine().OnInputWait(gateway.now(), 150ms);
       peer.Send(peer.Data(++last_number_, std::string(100, 'x')));
       gateway.Advance(70ms);
     }
@@ -71,6 +71,36 @@ TEST_F(LateNode, AnnouncesATakeoverToQuietAssociationsSlowlyButToAll) {
   EXPECT_LT(gateway.counters.associations_resumed, kAssociations * 3 / 4);
   RunLate(50ms, 1s);
   EXPECT_EQ(gateway.counters.associations_resumed, kAssociations);
+}
+
+TEST_F(LateNode, AnswersNoDuplicateThatMayHaveCrossedItsSack) {
+  Connect();
+  RunLate(150ms, 10ms);
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(peer.Take(kSack).size(), 1U);
+  for (const size_t sacks : {0, 1}) {
+    RunLate(150ms, 100ms);
+    peer.Send(peer.Data(1, "x"));
+    EXPECT_EQ(peer.Take(kSack).size(), sacks);
+  }
+  EXPECT_EQ(gateway.counters.duplicate_chunks, 2U);
+}
+
+TEST_F(LateNode, LetsASendLingerUntilASackOrItsTimeIsDue) {
+  Connect();
+  gateway.engine().SetSendLinger(100ms);
+  Send(1);
+  gateway.Advance(60ms);
+  EXPECT_EQ(peer.Take(kData).size(), 0U);
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(gateway.sent.size(), 1U);
+  EXPECT_EQ(peer.Take(kData).size(), 1U);
+
+  Send(1);
+  gateway.Advance(90ms);
+  EXPECT_EQ(peer.Take(kData).size(), 0U);
+  gateway.Advance(20ms);
+  EXPECT_EQ(peer.Take(kData).size(), 1U);
 }
 
 TEST_F(LateNode, KeepsAWindowOpenUntilThePeerHasHadTimeToLeaveADeadAddress) {

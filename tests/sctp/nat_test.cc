@@ -82,6 +82,19 @@ TEST_F(Nat, RejectionThatAnAnswerHasOvertakenIsCheckedOnThePathInUse) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
 }
 
+TEST_F(Nat, RejectionThatASuccessorReplaysEndsNothing) {
+  Connect();
+  ProveStandbysPaths();
+  Route walled = peer.route;
+  walled.local = kSideB;
+  gateway.HandOver();
+  gateway.Receive(walled, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)), Arrival::kReplayed);
+  gateway.Flush();
+  EXPECT_TRUE(inbox().downs.empty());
+  RejectByAbort(walled);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

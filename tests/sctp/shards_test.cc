@@ -61,5 +61,21 @@ TEST_F(Dealing, SnapshotSeesAFactBeforeItIsApplied) {
   EXPECT_EQ(was_queue_empty, true);
 }
 
+TEST_F(Dealing, JoinChargesANoticeThatPrecedesAMessage) {
+  gateway.inbox().reading = false;
+  gateway.inbox().charges_path_changes = true;
+  Store& store = *gateway.inbox().store;
+  const Tcb& tcb = *store.table().Find(id);
+  auto addresses = tcb.addresses;
+  addresses.list[0].unreachable = true;
+
+  StorePart part;
+  ASSERT_TRUE(store.Apply(AddressesChanged{id, addresses}, part));
+  ASSERT_TRUE(store.Apply(MessageReceived{id, tcb.inbound.received.cumulative().next(), Text("in")}, part));
+  store.Join(part);
+  EXPECT_EQ(store.inbound_bytes(), Charge(0) + Charge(2));
+  EXPECT_EQ(tcb.unread.bytes, Charge(2));
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

@@ -29,6 +29,18 @@ TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 3"});
 }
 
+TEST_F(Takeover, SackForNewDataStandsInForTheRepeat) {
+  Connect();
+  TakeOver();
+  peer.Take();
+  for (const uint32_t number : {1, 2}) {
+    gateway.Advance(50ms);
+    peer.Send(peer.Data(number, "x"));
+  }
+  gateway.Advance(2s);
+  EXPECT_EQ(peer.Take(kSack), (Lines{"SACK 1", "SACK 2"}));
+}
+
 TEST_F(Takeover, PeerThatMayNeverHaveHadItsCookieAckGetsOneUntilItShowsOtherwise) {
   Connect();
   TakeOver();

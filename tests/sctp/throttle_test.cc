@@ -129,6 +129,19 @@ TEST_F(Throttling, BurstThatEmptiesNowAndThenNarrowsNothing) {
   }
 }
 
+TEST_F(Throttling, BacklogOfAShortStallIsNotLeftToTheBusiestAssociation) {
+  for (int peer = 0; peer < 10; ++peer) AddPeer(200, 0.04);
+  AddPeer(1, 4);
+  for (size_t index = 0; index < flows_.size(); ++index) flows_[index].waiting = static_cast<double>(index % 25) / 25;
+  Run(200ms);
+  capacity_ = 0;
+  Run(50ms);
+  capacity_ = 90;
+  double most_waiting = 0;
+  for (int step = 0; step < 100; ++step, Run(10ms)) most_waiting = std::max(most_waiting, flows_.back().waiting);
+  EXPECT_LT(most_waiting / flows_.back().rate, 20) << "ms";
+}
+
 TEST_F(Throttling, WindowsAreWholeAgainSoonAfterTheLoadHasGone) {
   AddPeer(200, 2.5);
   Run(2s);

@@ -170,6 +170,19 @@ TEST_F(TwoNetworks, RepeatedShutdownIsAnsweredThroughTheStandbyThatRelayedIt) {
   EXPECT_EQ(std::ranges::count(peer.taken, kB2, [](const SentPacket& each) { return each.route.local; }), 1);
 }
 
+TEST_F(TwoNetworks, RepeatedShutdownIsAnsweredOnceFromWhicheverAddressItWentTo) {
+  gateway.config.subnets = {{kA1, 16}, {kA2, 16}};  // So A1 and P2 make no path.
+  ConnectAndLearn();
+  peer.Send(peer.Shutdown(0));
+  for (const auto& [local, remote] : {Ends(kB1, kP1), Ends(kA2, kP2), Ends(kB2, kP2), Ends(kA1, kP1), Ends(kA1, kP2)}) {
+    peer.Take();
+    peer.route = {local, remote, 9899};
+    peer.Send(peer.Shutdown(0), local == kB1 || local == kB2 ? Arrival::kRelayed : Arrival::kDirect);
+    std::erase_if(gateway.sent, [&](const SentPacket& each) { return each.route != peer.route; });
+    EXPECT_EQ(peer.Take(kShutdownAck).size(), 1u) << local.ToString();
+  }
+}
+
 TEST_F(TwoNetworks, ShutdownIsAnsweredOnTheNetworkThatItCameByToo) {
   ConnectAndLearn();
   peer.route = {kB2, kP2, 9899};

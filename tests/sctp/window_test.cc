@@ -51,7 +51,7 @@ TEST_P(Window, InputThatWaitsNarrowsWhatIsOfferedButRefusesNothingThatWasPromise
     }
     gateway.Advance(60ms);
   };
-  run(50ms, 60);
+  run(150ms, 60);
   EXPECT_EQ(gateway.counters.refused_chunks, 0u);
   ASSERT_FALSE(peer.Take(kSack).empty());
   EXPECT_LT(LastWindow(), kKiB);

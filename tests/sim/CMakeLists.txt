@@ -81,7 +81,7 @@ add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class 
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")
-foreach(class rejoin rollback relays surges)
+foreach(class rejoin rollback relays surges workers)
   add_test(NAME sim.${class}_with_shards COMMAND hitless-sim --shards --class ${class} --seeds 40)
 endforeach()
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)

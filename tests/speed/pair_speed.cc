@@ -1,6 +1,7 @@
 // Times two real nodes on a simulated clock, with no socket and no encryption. docs/performance.md says how to use it.
 
 #include <CLI/CLI.hpp>
+#include <numeric>
 
 #include "application.h"
 #include "machine.h"
@@ -24,6 +25,8 @@ struct Settings {
   int turn_us = 500;
   uint64_t seed = 1;
   bool spread = false;
+  bool relayed = false;
+  bool slices = false;
   unsigned shards = 1;
 };
 
@@ -49,7 +52,7 @@ class Bench {
     primary_.spent = standby_.spent = {};
     standby_.link_bytes = inbound_.delivered = outbound_.delivered = packets_in_ = packets_out_ = 0;
     CALLGRIND_START_INSTRUMENTATION;
-    RunFor(std::chrono::duration_cast<Duration>(settings_.seconds * 1.0s), true);
+    for (Duration run{}; run < settings_.seconds * 1.0s; run += kSlice) RunSlice();
     CALLGRIND_STOP_INSTRUMENTATION;
     Report();
 
@@ -58,6 +61,8 @@ class Bench {
   }
 
  private:
+  static constexpr Duration kSlice = 20ms;
+
   size_t CountAssociations() const {
     size_t count = 0;
     for (const Application& each : applications_) count += each.associations();
@@ -74,6 +79,14 @@ class Bench {
     for (const Instant end = surroundings_.now + duration; surroundings_.now < end;) Step(loaded);
   }
 
+  void RunSlice() {
+    const auto spent = [](const Machine& machine) { return std::reduce(machine.spent.begin(), machine.spent.end()); };
+    const Duration primary = spent(primary_), standby = spent(standby_);
+    RunFor(kSlice, true);
+    if (!settings_.slices) return;
+    fmt::print("{:.0f}/{:.0f} ", Milliseconds(spent(primary_) - primary), Milliseconds(spent(standby_) - standby));
+  }
+
   void Step(bool loaded) {
     const Duration turn = settings_.turn_us * 1us;
     const Instant now = surroundings_.now += turn;
@@ -88,7 +101,7 @@ class Bench {
     packets_in_ += from_peers_.size();
     for (size_t i = 0; i < from_peers_.size(); ++i) {
       const sctp::Datagram datagram = from_peers_[i];
-      (datagram.route.local == address_ ? primary_ : standby_).from_peers.Put(datagram.route, datagram.packet);
+      (datagram.route.local == AddressOf(Side::kA) ? primary_ : standby_).from_peers.Put(datagram.route, datagram.packet);
     }
     to_peers.clear();
     from_peers_.clear();
@@ -119,7 +132,7 @@ class Bench {
   }
 
   const Settings settings_;
-  const IpAddress address_ = AddressOf(Side::kA);
+  const IpAddress address_ = AddressOf(settings_.relayed ? Side::kB : Side::kA);
   Traffic inbound_{settings_.associations, settings_.rate / 2, settings_.skew, settings_.seed};
   Traffic outbound_{settings_.associations, settings_.rate / 2, settings_.skew, ~settings_.seed};
   Wire from_peers_;
@@ -145,6 +158,8 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", settings.seconds, "Of simulated time");
   app.add_option("--turn-us", settings.turn_us, "For how long input gathers between turns");
   app.add_option("--seed", settings.seed);
+  app.add_flag("--relayed", settings.relayed, "The peers write to the standby, as they do after a rejoin");
+  app.add_flag("--slices", settings.slices, "Print the ms that each node takes over every 20 ms of traffic");
   app.add_flag("--spread", settings.spread, "Use three cores, so that the nodes have caches of their own");
   app.add_option("--shards", settings.shards, "With --spread, each after the first needs another core")
       ->check(CLI::Range(1, 16));

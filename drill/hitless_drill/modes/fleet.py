@@ -42,7 +42,7 @@ async def run(setting, progress, options):
     if any(fault.target == "arbiter" for fault in setting.workload.fault):
         raise CannotRun(f"{options.file}: a fleet shares its arbiter, so the workload may not strike it")
     progress.say(judged.introduce(setting, f"each of {options.fleet} pairs"))
-    crowd(setting)
+    setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
     progress.say("with " + ", ".join(f"{name}={value}" for name, value in setting.overrides))
     etcd = EtcdArbiter(setting)
     drills = [Drill(_setting_of(setting, member), etcd, announce=lambda *_: None) for member in range(options.fleet)]
@@ -60,11 +60,8 @@ async def run(setting, progress, options):
     struck_ns = [drill.injector.blows[0].begin_ns for drill in drills if drill.injector.blows]
     if struck_ns and all(struck_ns):
         progress.say(f"The first faults struck within {(max(struck_ns) - min(struck_ns)) / 1e6:.0f} ms of each other.")
-    return report([drill.setting for drill in drills], load, progress, options, busy)
-
-
-def crowd(setting):
-    setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
+    settings = [drill.setting for drill in drills]
+    return report(settings, judge_all(settings, busy), load, progress, options)
 
 
 def _deal_cores(etcd, drills):
@@ -131,11 +128,16 @@ async def _measure(etcd, workload, progress):
         await sleep_until(progress.origin_ns + second * 1e9)
         resident_mb = sum(member.measure() or 0 for member in etcd.members)
         samples.append((sum(member.cpu_s for member in etcd.members), etcd.writes, resident_mb))
+    return etcd_load(samples, min((fault.at_s for fault in workload.fault), default=workload.duration_s))
+
+
+def etcd_load(samples, calm_s):
+    """From the processor time, the count of writes and the resident megabytes at each second."""
     seconds = [
         {"cores": round(now[0] - before[0], 2), "writes_per_s": now[1] - before[1], "rss_mb": round(now[2])}
         for before, now in zip(samples, samples[1:])
     ]
-    quiet = seconds[: max(1, int(min((fault.at_s for fault in workload.fault), default=len(seconds))))]
+    quiet = seconds[: max(1, int(calm_s))]
     return {
         "at_rest": {name: round(sum(each[name] for each in quiet) / len(quiet), 2) for name in seconds[0]},
         "peak": {name: max(each[name] for each in seconds) for name in seconds[0]},
@@ -169,9 +171,14 @@ def _show(summary, failures, progress):
         progress.say(f"  failure: {failure}")
 
 
-def report(settings, etcd_load, progress, options, cores_busy=itertools.repeat(0)):
+def judge_all(settings, cores_busy=itertools.repeat(0)):
+    """Returns each pair's exit status and report."""
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        statuses, reports = zip(*pool.map(_judge, settings, cores_busy))
+        return list(pool.map(_judge, settings, cores_busy))
+
+
+def report(settings, verdicts, load_of_etcd, progress, options):
+    statuses, reports = zip(*verdicts)
     status = 1 if 1 in statuses else max(statuses)
     takeovers = sorted(ms for report in reports for ms in report["takeover_ms"])
     summed = ("messages", "lost", "duplicated", "reordered", "corrupted", "restarts", "takeovers")
@@ -184,7 +191,7 @@ def report(settings, etcd_load, progress, options, cores_busy=itertools.repeat(0
         "spared_max_stall_ms": max(
             (report["max_stall_ms"] for report in reports if not report["faults"]), default=None
         ),
-        "etcd": etcd_load,
+        "etcd": load_of_etcd,
     }
     failures = [f"pair{member}: {each}" for member, report in enumerate(reports) for each in report["failures"]]
     progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(settings)} pairs passed")

@@ -1,7 +1,11 @@
-"""--gather FAULTS: makes each pair's manifest from the roles' notes, and has it judged."""
+"""--gather: makes each pair's manifest from the roles' notes, and has it judged.
+
+A fleet's records are too large to move. So each pair is judged where its records are, and elsewhere its report will do.
+"""
 
 import json
 import operator
+from pathlib import Path
 
 from ..errors import DrillFailed
 from ..modes import fleet, judged
@@ -10,6 +14,7 @@ from ..site.instruments import Capture
 from ..subjects.gateway import APPLICATION_RECORDS
 from ..subjects.pair import says_the_same
 from . import plan as plans
+from .machine import read_notes
 
 _CAVEAT = (
     "The run was on separate machines. The faults were struck from outside and their times are the operator's word, "
@@ -19,8 +24,9 @@ _CAVEAT = (
 
 async def run(setting, progress, options):
     plan, members = plans.load(options.plan, setting)
-    faults = json.loads(options.gather.read_text())
-    for member in members:
+    faults = json.loads(Path(options.gather).read_text()) if options.gather else []
+    here = [member for member in members if member.path(Capture.FILE).exists()]
+    for member in here:
         manifest = _manifest(plan, member, faults)
         if not manifest["arbiter"]:
             raise DrillFailed(" ".join([f"The arbiter has no record of {member.pair}.", *manifest["failures"]]))
@@ -29,13 +35,57 @@ async def run(setting, progress, options):
         member.path("manifest.json").write_text(json.dumps(manifest, indent=1))
     if len(members) == 1:
         return judged.judge(members[0], options.json, options.html)
-    return fleet.report(members, {}, progress, options)
+    fleet.judge_all(here)
+    reports = [json.loads(path.read_text()) for each in members if (path := each.path("report.json")).exists()]
+    if len(reports) < len(members):
+        progress.say(f"{len(reports)} of {len(members)} pairs are judged. Copy each report.json to one machine.")
+        return 2
+    verdicts = [(0 if each["passed"] else 2 if each["inconclusive"] else 1, each) for each in reports]
+    status = fleet.report(members, verdicts, _etcd_load(plan, setting), progress, options)
+    _show_events(members, reports, progress)
+    return status
+
+
+def _show_events(members, reports, progress):
+    faults = [fault for report in reports for fault in report["faults"]]
+    returns = [note for member in members for note in read_notes(member) if "protected_after_s" in note]
+    for event, actions in (("outage", ["power-off"]), ("roll", ["switchover", "kill"])):
+        stalls = [fault["max_stall_ms"] for fault in faults if fault["do"] in actions]
+        waits = [note["protected_after_s"] for note in returns if note["event"] == event]
+        if stalls and waits:
+            progress.say(
+                f"  the {event}: worst stall {max(stalls)} ms; "
+                f"{len(waits)} gateways were protected again, the last {max(waits):.1f} s after its return"
+            )
+
+
+def _etcd_load(plan, setting):
+    notes = read_notes(setting)
+    samples, cpu_s = [], 0
+    for second in sorted({note["second"] for note in notes}):
+        members = [note for note in notes if note["second"] == second]
+        cpu_s += sum(each["cpu_s"] for each in members)
+        samples.append((cpu_s, max(each["writes"] for each in members), sum(each["rss_mb"] for each in members)))
+    return fleet.etcd_load(samples, plan.outage.at_s - 1) if samples else {}
+
+
+def _faults_of_outage(plan, setting):
+    span = {"begin_ns": plan.time_ns(plan.outage.at_s), "end_ns": plan.time_ns(plan.outage.end_s)}
+    lost = [name for name, address in setting.network.service.items() if address in plan.outage.machines]
+    return [{"do": "power-off", "target": "primary", "host": name, **span} for name in lost]
+
+
+def _unfinished(plan, finished):
+    """Only a machine that the operator has struck may stay away."""
+    planned = plan.outage.machines or plan.roll
+    return [
+        f"Machine {name} did not finish the plan." for name in addresses.MACHINES if planned and name not in finished
+    ]
 
 
 def _manifest(plan, setting, faults):
-    lines = (line for path in setting.folder.glob("notes/*.jsonl") for line in path.read_text().splitlines())
-    notes = list(map(json.loads, lines))
-    workload, start_ns = setting.workload, round(plan.start * 1e9)
+    notes = read_notes(setting)
+    workload, start_ns = setting.workload, plan.time_ns(0)
 
     def all_of(name):
         return [note[name] for note in notes if name in note]
@@ -44,7 +94,7 @@ def _manifest(plan, setting, faults):
         "seed": workload.seed,
         "subject": "pair",
         "notes": [_CAVEAT],
-        "failures": all_of("failure"),
+        "failures": all_of("failure") + _unfinished(plan, all_of("finished")),
         "load_start_ns": start_ns,
         "load_end_ns": start_ns + round(workload.duration_s * 1e9),
         "end_ns": start_ns + round((workload.duration_s + plan.drain_s) * 1e9),
@@ -55,7 +105,7 @@ def _manifest(plan, setting, faults):
         "scheduled": {direction: count for some in all_of("scheduled") for direction, count in some.items()},
         "captures": [Capture.FILE],
         "expect": workload.expect.given(),
-        "faults": [dict(fault) for fault in faults],
+        "faults": [*map(dict, faults), *_faults_of_outage(plan, setting), *all_of("fault")],
         "arbiter": _history([note for note in notes if "record" in note]),
         "machines": {
             name: _use([note for note in notes if note.get("machine") == name]) for name in addresses.MACHINES

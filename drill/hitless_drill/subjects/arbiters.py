@@ -29,6 +29,21 @@ class _Watch(Program):
             self._on_object(json.loads(line))
 
 
+class _EtcdWatch(_Watch):
+    """etcdctl gives up in an election. It is then started again, at the revision that `begin_at` returns."""
+
+    _AGAIN_AND_AGAIN = 'while echo revision && read -r first; do "$@" --rev "$first"; sleep 0.05; done'
+
+    def __init__(self, command, log, on_object, begin_at):
+        super().__init__("watch on etcd", ["sh", "-c", self._AGAIN_AND_AGAIN, "watch", *command], log, on_object)
+        self._begin_at = begin_at
+
+    def on_line(self, line):
+        super().on_line(line)
+        if line == "revision":
+            self.tell(self._begin_at())
+
+
 class _Arbiter:
     """Runs on `host` if that is given, and on a new host of the sandbox if not."""
 
@@ -84,16 +99,19 @@ class EtcdArbiter(_Arbiter):
         self._settings = etcd_settings(members, keys)
         self._peer_urls = [f"https://{address}:{2380 + 10 * index}" for index, address in enumerate(members)]
         self._seen = set()
+        self._next_revision = 1
         local = [index for index, address in enumerate(members) if address == here]
         # A watch on another machine's member would hang if that fell silent, and see takeovers long after they happened.
         self._local_endpoints = [self._settings["endpoints"][index] for index in local]
         self.members = [
             Program(f"etcd member{index}", self._member(index), setting.log(f"etcd-member{index}")) for index in local
         ]
-        again_and_again = ["sh", "-c", 'while :; do "$@"; sleep 0.05; done', "watch"]  # It gives up in an election.
-        watch = again_and_again + self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
-        self.host.programs += self.members
-        self.host.programs.append(_Watch("watch on etcd", watch, setting.log("etcd-watch"), self._on_changes))
+        watch = self._etcdctl("watch", "--prefix", "/hitless/pairs/")
+        # In the sandbox etcd may be wiped. On separate machines its history is too long to read again in an election.
+        self.watch = _EtcdWatch(
+            watch, setting.log("etcd-watch"), self._on_changes, lambda: self._next_revision if host else 1
+        )
+        self.host.programs += [*self.members, self.watch]
 
     def client_settings(self):
         return self._settings
@@ -114,6 +132,11 @@ class EtcdArbiter(_Arbiter):
         with self.host.entered():
             statuses = [each["Status"] for each in json.loads(linux.run(*self._etcdctl("endpoint", "status")))]
         return self.members[[status["header"]["member_id"] == status["leader"] for status in statuses].index(True)]
+
+    def lead_here(self):
+        (status,) = json.loads(linux.run(*self._etcdctl("endpoint", "status")))
+        member = f"{status['Status']['header']['member_id']:x}"
+        linux.run(*self._etcdctl("--endpoints", ",".join(self._settings["endpoints"]), "move-leader", member))
 
     def _member(self, index):
         settings, name = self._settings, f"member{index}"
@@ -143,6 +166,7 @@ class EtcdArbiter(_Arbiter):
         for entry in (event["kv"] for event in response["Events"] or ()):
             *_, pair, name = base64.b64decode(entry["key"]).decode().split("/")
             change = entry["mod_revision"], entry.get("value")
+            self._next_revision = entry["mod_revision"] + 1
             if name == "record" and "value" in entry and change not in self._seen:
                 self._seen.add(change)  # A watch that is started again begins at the beginning.
                 self.watchers[pair](json.loads(base64.b64decode(entry["value"])), time.time_ns())

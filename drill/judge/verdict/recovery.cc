@@ -15,6 +15,12 @@ size_t RecordAt(const Run& run, Time time) {
   return next - run.arbiter.begin() - 1;
 }
 
+// What only a peer or a remote application does is load, which the pair must bear with its standby.
+bool StrikesThePair(const Fault& fault) {
+  return fault.IsOnMachine() || fault.target == "arbiter" || fault.action == "switchover" ||
+         fault.action.starts_with("cut-");
+}
+
 bool TakesMachineOut(const Fault& fault) {
   return fault.action == "cut-link" ||
          (fault.IsOnMachine() && fault.action != "cut-arbiter" && fault.action != "switchover");
@@ -128,7 +134,7 @@ std::vector<Time> FindNeedlessDrops(const Run& run) {
     if (!before.standby || record.standby || record.epoch != before.epoch) continue;
     if (record.seen < run.load_start || record.seen > run.end) continue;
     const auto explains = [&](const Fault& fault) {
-      return fault.begin <= record.seen && record.seen - kAftermath < fault.OutUntil();
+      return StrikesThePair(fault) && fault.begin <= record.seen && record.seen - kAftermath < fault.OutUntil();
     };
     if (std::ranges::none_of(run.faults, explains)) drops.push_back(record.seen);
   }

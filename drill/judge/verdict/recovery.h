@@ -30,7 +30,7 @@ std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& fir
 std::vector<Rejoin> FindRejoins(const Run& run);
 Exposure FindExposure(const Run& run);
 
-// When a primary dropped its standby though no fault had lately been in force.
+// When a primary dropped its standby though no fault had lately struck the pair.
 std::vector<Time> FindNeedlessDrops(const Run& run);
 
 // The faults that ended a primary with a standby at its side, and that no takeover followed.

@@ -136,7 +136,7 @@ void Verdict::CheckRejoins() {
 void Verdict::CheckExposure() {
   // A pair that is unprotected is excused for what the next fault ends, so it must not earn that excuse by itself.
   for (const Time drop : FindNeedlessDrops(run)) {
-    Fail(fmt::format("The primary dropped its standby at {:.3f} s, though no fault was in force.",
+    Fail(fmt::format("The primary dropped its standby at {:.3f} s, though no fault had struck the pair.",
                      run.SecondsInto(drop)));
   }
   if (run.expect.unprotected_s && Seconds(exposure.without_fault) > *run.expect.unprotected_s) {

@@ -23,6 +23,7 @@ const (
 	opGetOption
 	opShutdown
 	opClose
+	opAwaitArrival
 )
 
 type requestHeader struct {
@@ -34,7 +35,6 @@ type requestHeader struct {
 type replyHeader struct {
 	dataSize, ancillarySize, number uint32
 	result, flags                   int32
-	hasSocket                       uint32
 }
 
 // A call is one request, with the room for its reply.
@@ -51,9 +51,9 @@ type call struct {
 
 // An agent is the parent process, which makes this program's SCTP calls. A goroutine that waits for it holds no thread.
 type agent struct {
-	frames      *os.File
-	descriptors int
-	hasUnsent   chan struct{}
+	frames    *os.File
+	direct    directLine
+	hasUnsent chan struct{}
 
 	lock       sync.Mutex
 	unsent     []byte
@@ -67,10 +67,10 @@ var theAgent = findAgent()
 // A program that has no agent yet replaces itself with one, which starts it anew.
 func findAgent() *agent {
 	const endsVariable = "HITLESS_EXEC_AGENT_ENDS"
-	var frames, descriptors int
-	if _, err := fmt.Sscan(os.Getenv(endsVariable), &frames, &descriptors); err == nil {
+	var frames, direct int
+	if _, err := fmt.Sscan(os.Getenv(endsVariable), &frames, &direct); err == nil {
 		os.Unsetenv(endsVariable)
-		return newAgent(frames, descriptors)
+		return newAgent(frames, direct)
 	}
 	path := os.Getenv("HITLESS_EXEC_AGENT")
 	if path == "" {
@@ -83,15 +83,15 @@ func findAgent() *agent {
 	panic(fmt.Sprintf("cannot run %s: %v", path, err))
 }
 
-func newAgent(frames, descriptors int) *agent {
+func newAgent(frames, direct int) *agent {
 	syscall.CloseOnExec(frames)
-	syscall.CloseOnExec(descriptors)
+	syscall.CloseOnExec(direct)
 	syscall.SetNonblock(frames, true)
 	a := &agent{
-		frames:      os.NewFile(uintptr(frames), "hitless agent"),
-		descriptors: descriptors,
-		hasUnsent:   make(chan struct{}, 1),
-		open:        map[uint32]*call{},
+		frames:    os.NewFile(uintptr(frames), "hitless agent"),
+		direct:    directLine{connection: direct},
+		hasUnsent: make(chan struct{}, 1),
+		open:      map[uint32]*call{},
 	}
 	go a.writeRequests()
 	go a.readReplies()
@@ -111,6 +111,19 @@ func awaitDeath() { syscall.Kill(os.Getpid(), syscall.SIGKILL); select {} }
 func (a *agent) ask(socket int32, c *call) (int, error) {
 	header := requestHeader{uint32(len(c.data)), uint32(len(c.ancillary)), 0, c.operation, socket,
 		[3]int32{int32(c.arguments[0]), int32(c.arguments[1]), int32(c.arguments[2])}}
+	switch c.operation {
+	case opSocket, opAccept, opSetOption, opGetOption:
+		a.direct.ask(header, c)
+	default:
+		a.askInStream(header, c)
+	}
+	if c.reply.result < 0 {
+		return -1, syscall.Errno(-c.reply.result)
+	}
+	return int(c.reply.result), nil
+}
+
+func (a *agent) askInStream(header requestHeader, c *call) {
 	c.done.Add(1)
 	a.lock.Lock()
 	for a.lastNumber++; a.open[a.lastNumber] != nil; a.lastNumber++ {
@@ -125,15 +138,12 @@ func (a *agent) ask(socket int32, c *call) (int, error) {
 		a.hasUnsent <- struct{}{}
 	}
 	c.done.Wait()
-	if c.reply.result < 0 {
-		return -1, syscall.Errno(-c.reply.result)
-	}
-	return int(c.reply.result), nil
 }
 
+// The seccomp filter of `hitless exec` passes a write that has this in the upper half of its descriptor.
+const ownCall = 0x48584f43 << 32
+
 func (a *agent) writeRequests() {
-	// The seccomp filter of `hitless exec` passes a write that has this in the upper half of its descriptor.
-	const ownCall = 0x48584f43 << 32
 	var batch, rest []byte
 	writeRest := func(descriptor uintptr) bool {
 		for len(rest) != 0 {
@@ -173,19 +183,6 @@ func (a *agent) readReplies() {
 		c.reply = *header
 		fill(c.room[:header.dataSize])
 		fill(c.ancillaryRoom[:header.ancillarySize])
-		if header.hasSocket != 0 {
-			c.descriptor = a.takeDescriptor()
-		}
 		c.done.Done()
 	}
-}
-
-// Returns -1 if this process has too many open files.
-func (a *agent) takeDescriptor() int {
-	ancillary := make([]byte, syscall.CmsgSpace(4))
-	_, size, _, _, err := syscall.Recvmsg(a.descriptors, make([]byte, 1), ancillary, syscall.MSG_CMSG_CLOEXEC)
-	if err != nil || size < syscall.CmsgLen(4) {
-		return -1
-	}
-	return int(*(*int32)(unsafe.Pointer(&ancillary[syscall.CmsgLen(0)])))
 }

@@ -112,7 +112,14 @@ func Accept4(fd, flags int) (int, syscall.Sockaddr, error) {
 	}
 	peer := new(syscall.RawSockaddrInet6)
 	room := bytesAt(unsafe.Pointer(peer), syscall.SizeofSockaddrInet6)
-	accepted, err := open(socket, &call{operation: opAccept, arguments: [3]int{flags}, room: room})
+	accept := call{operation: opAccept, arguments: [3]int{flags}, room: room}
+	accepted, err := open(socket, &accept)
+	for err == syscall.EAGAIN {
+		if _, err = theAgent.ask(socket, &call{operation: opAwaitArrival}); err != nil {
+			break
+		}
+		accepted, err = open(socket, &accept)
+	}
 	if err != nil {
 		return -1, nil, err
 	}

@@ -18,6 +18,14 @@ bool AreOfOneCluster(const pair::Record& a, const pair::Record& b) {
   return a.lineage.cluster_id == b.lineage.cluster_id;
 }
 
+// A renewal of the record, or a trial.
+bool IsRoutine(const pair::Reading& expected, pair::Record next) {
+  if (!expected.record || next.wal.is_waived() != expected.record->wal.is_waived()) return false;
+  next.sequence = expected.record->sequence;
+  next.wal.position = expected.record->wal.position;
+  return next == expected.record;
+}
+
 class JsonArbiter : public Arbiter {
  public:
   JsonArbiter(Machines machines, std::unique_ptr<Store> store)
@@ -64,6 +72,7 @@ class JsonArbiter : public Arbiter {
   arbiter::Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
+    swap.is_routine = IsRoutine(expected, record);
     if (!expected.record || expected.record->epoch != record.epoch || !AreOfOneCluster(*expected.record, record)) {
       named.record.former.reset();  // The history has no use for it, and a datagram little room.
       swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};

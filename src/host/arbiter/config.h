@@ -39,6 +39,8 @@ struct Config {
 
   // etcd only: how long one member may be silent before the next is asked as well, if longer than the least.
   Duration timeout = 0s;
+  // etcd only: keeps connections to every member ready, so that no takeover waits for a handshake.
+  bool keeps_warm = true;
 };
 
 // As the library that will connect to it reads the URL. Empty if that cannot.

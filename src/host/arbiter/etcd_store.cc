@@ -17,7 +17,10 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kSwapTimeout = 10ms;  // both at least
+// The least silence of one member after which the next is asked as well. A write often takes longer than kSwapTimeout,
+// and a fleet that sent all its routine ones twice would make etcd slower still.
+constexpr Duration kSwapTimeout = 10ms;
+constexpr Duration kRoutineSwapTimeout = 100ms;
 constexpr Duration kReadTimeout = 60ms;
 constexpr char kPairs[] = "/hitless/pairs/";
 constexpr char kSpares[] = "/hitless/spares/";
@@ -87,15 +90,19 @@ class EtcdStore : public Store {
         history_prefix_(EtcdPrefixes(config.pair)[1]),
         spares_prefix_(EtcdPrefixes(config.pair)[2]),
         cluster_(config) {
-    cluster_.KeepWarm(read_);
+    if (config.keeps_warm) cluster_.KeepWarm(read_);
   }
 
   void Read(Done done) override {
-    const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) { member.Poll(read_, std::move(ended)); };
+    // A member that is busy with a read may be dead, so it is passed over, unless all are.
+    const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) {
+      cluster_.AreAllPolling() ? member.PollNext(std::move(ended)) : member.Poll(read_, std::move(ended));
+    };
     cluster_.Ask(kReadTimeout, poll, Conclude(std::move(done)));
   }
 
   void CompareAndSwap(Swap swap, Done done) override {
+    const Duration timeout = swap.is_routine ? kRoutineSwapTimeout : kSwapTimeout;
     const auto make = [this, swap = std::move(swap)](uint64_t cluster_id) {
       Json writes = Json::array({Put(record_key_, swap.record)});
       if (swap.history) writes.push_back(Put(history_prefix_ + std::to_string(swap.history->slot), swap.history->text));
@@ -104,7 +111,7 @@ class EtcdStore : public Store {
                          writes);
     };
     cluster_.Ask(
-        kSwapTimeout,
+        timeout,
         [this, make](EtcdMember& member, EtcdMember::Done ended) { member.TransactKnowingCluster(make, read_, ended); },
         Conclude(std::move(done)));
   }

@@ -34,6 +34,7 @@ struct Swap {
   uint64_t revision = 0;
   std::string record;
   std::optional<HistoryEntry> history;
+  bool is_routine = false;  // No change of roles waits for it. Only the client needs to know.
 
   static void Fields(auto& self, auto&& visit) { visit(self.identity, self.revision, self.record, self.history); }
 };

@@ -416,7 +416,9 @@ Config Seated(Config config, const Seat& seat) {
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in) {
-    return absl::NotFoundError(fmt::format("{}: {}; name another with --config", file.string(), std::strerror(errno)));
+    const char* const advice =
+        errno == EACCES ? "let this user read it and enter each folder above it" : "name another with --config";
+    return absl::NotFoundError(fmt::format("{}: {}; {}", file.string(), std::strerror(errno), advice));
   }
   Problems problems(file);
   Config config = {.file = file};

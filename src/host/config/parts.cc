@@ -44,6 +44,15 @@ arbiter::Config ArbiterPart(const Config& config) {
   return part;
 }
 
+// Pairs that started together, or waited for one election, would ask their arbiter at the same moment for ever. With a
+// poll of its own, up to a tenth shorter, each drifts away from the others within ten polls.
+node::Config NodePart(const Config& config) {
+  constexpr int kSteps = 1000;
+  node::Config part = config.node;
+  part.pair.arbiter_poll -= part.pair.arbiter_poll / 10 * (Crc32c(AsBytes(config.pair)) % kSteps) / kSteps;
+  return part;
+}
+
 kernel::Config KernelPart(const Config& config) {
   kernel::Config part = {.pair = config.pair,
                          .side = config.node.pair.side,

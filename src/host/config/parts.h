@@ -8,6 +8,7 @@
 namespace hitless::host {
 
 arbiter::Config ArbiterPart(const Config& config);  // not for a single gateway
+node::Config NodePart(const Config& config);
 kernel::Config KernelPart(const Config& config);
 
 // What a pair with this key shares with the embedded arbiter.

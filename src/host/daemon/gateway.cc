@@ -55,7 +55,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
           config.io_threads, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
       connections_(config.io_threads, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
-      node_(config.node, *this, Now()) {
+      node_(NodePart(config), *this, Now()) {
   node_.SetVoucherKeys(VoucherKeys(config));
   node_.SetApplicationEndpoints(ApplicationEndpoints(config));
   spools_.SetPair(config);
@@ -171,6 +171,7 @@ void Gateway::FollowHost(Instant now) {
        .bfd = kernel_->lacks_bfd(),
        .route = kernel_->lacks_route(),
        .diverts = kernel_->diverts(),
+       .steers_late = kernel_->IsLate(now),
        .route_proven_at = kernel_->route_proven_at(),
        .between_route_trials = kernel_->route_proven_at() == kLongAgo ? 0s : config_.bgp->trial_interval});
 }

@@ -17,6 +17,7 @@
 #include "host/wal/revealed_note.h"
 #include "host/wal/wal.h"
 #include "node/node.h"
+#include "node/wal.h"
 
 namespace hitless::host {
 
@@ -87,7 +88,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void NoteRevealed(const pair::Revealed& note) override { revealed_.Write(note); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
-    wal_.Restock(node_.stopping());
+    wal_.Restock(node_.stopping(), node::ExpectedWalSize(config_.node, node_.store().associations()));
     disk_trials_.Push(room);
   }
   void OrderSpool(spool::Order order) override {
@@ -120,7 +121,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
-  ShardThreads shard_threads_{config_.node.shards - 1};
+  ShardThreads shard_threads_{config_.node.shards > 1 ? config_.node.shards : 0};
   CoreWatch cores_;
   HugePages huge_pages_;
   size_t wasted_memory_ = 0;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kBetweenLooksAtInterfaces = 100ms;
 constexpr Duration kBetweenLooksAtRules = 1s;
+constexpr Duration kLateAfter = 50ms;
 
 // With no interface named, there is nothing to lose but the network as a whole.
 class Untouched : public Kernel {
@@ -90,6 +91,7 @@ class Managed : public Kernel {
   bool lacks_route() const override { return lacks_route_; }
   Instant route_proven_at() const override { return route_proven_at_; }
   bool diverts() const override { return diverts_; }
+  bool IsLate(Instant now) const override { return busy_since_.load() < now - kLateAfter; }
   uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
  private:
@@ -120,8 +122,14 @@ class Managed : public Kernel {
   }
 
   void Request(std::atomic<bool>& what) {
+    NoteWork(Now());
     what = true;
     poller_->Wake();
+  }
+
+  void NoteWork(Instant now) {
+    Instant idle = kNever;
+    busy_since_.compare_exchange_strong(idle, now);
   }
 
   // The fence goes up before any address does.
@@ -160,6 +168,7 @@ class Managed : public Kernel {
 
   // One segment that answers is enough: a standby that has lost one network of two is still worth its addresses.
   Instant Step(Instant now) {
+    NoteWork(now);
     const bool again = announce_.exchange(false);
     const bool probe = probe_.exchange(false);
     if (now >= look_at_) LookAtInterfaces(now);
@@ -177,6 +186,7 @@ class Managed : public Kernel {
     lacks_route_ = announcer_ && announcer_->lacks_route(now);
     diverts_ = announcer_ && announcer_->diverts(now);
     lacks_bfd_ = announcer_ && announcer_->lacks_bfd();
+    busy_since_ = kNever;
     return next;
   }
 
@@ -189,6 +199,7 @@ class Managed : public Kernel {
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
   std::atomic<bool> repeat_trials_ = false;
+  std::atomic<Instant> busy_since_ = kNever;  // the poller
   std::atomic<bool> lacks_fence_ = false;
   std::atomic<bool> lacks_rules_ = false;
   std::atomic<bool> lacks_route_ = false;

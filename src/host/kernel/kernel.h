@@ -47,6 +47,8 @@ class Kernel {
   virtual Instant route_proven_at() const { return kLongAgo; }
   // To find that out, we are drawing that address.
   virtual bool diverts() const { return false; }
+  // Addresses and probes of the segment are waiting for a lock of the kernel's, or for a core.
+  virtual bool IsLate(Instant /*now*/) const { return false; }
   // How often an interface has been made anew, and set up again.
   virtual uint64_t interfaces_renewed() const { return 0; }
 };

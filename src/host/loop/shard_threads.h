@@ -4,11 +4,10 @@
 
 #include <atomic>
 #include <deque>
-#include <thread>
 
 #include "base/bytes.h"
 #include "host/system/mutex.h"
-#include "host/system/semaphore.h"
+#include "host/system/sleeping_threads.h"
 
 namespace hitless::host {
 
@@ -20,17 +19,14 @@ namespace hitless::host {
 class ShardThreads {
  public:
   explicit ShardThreads(size_t threads);
-  ~ShardThreads();
 
   // The caller does task 0.
   void Run(size_t tasks, absl::FunctionRef<void(size_t)> task);
 
  private:
   struct alignas(kCacheLine) Helper {
-    Semaphore wake;
     std::atomic<bool> is_called = false;
     Mutex at_work;
-    std::thread thread;
   };
 
   void Help(size_t number);
@@ -39,8 +35,8 @@ class ShardThreads {
   alignas(kCacheLine) std::atomic<uint32_t> unclaimed_ = 0;  // a bit for each task
   std::atomic<size_t> unfinished_ = 0;
   const absl::FunctionRef<void(size_t)>* task_ = nullptr;  // for whoever has claimed one
-  std::atomic<bool> stopping_ = false;
   std::deque<Helper> helpers_;
+  SleepingThreads threads_;
 };
 
 }  // namespace hitless::host

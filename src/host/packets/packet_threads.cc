@@ -34,18 +34,7 @@ PacketThreads::PacketThreads(unsigned threads, std::function<void(const SendOutc
       fence_clock_(fence_clock),
       queues_(std::max(1u, kQueuesPerThread * threads)),
       served_at_last_look_(queues_.size()),
-      threads_(threads) {
-  for (unsigned number = 0; number < threads; ++number) {
-    threads_[number].thread = std::thread([this, number] { Run(number); });
-    pthread_setname_np(threads_[number].thread.native_handle(), "packets");
-  }
-}
-
-PacketThreads::~PacketThreads() {
-  stopping_ = true;
-  for (Thread& each : threads_) each.wake.Release();
-  for (Thread& each : threads_) each.thread.join();
-}
+      threads_("packets", threads, std::bind_front(&PacketThreads::Run, this)) {}
 
 size_t PacketThreads::backlog() const {
   size_t packets = 0;
@@ -82,7 +71,7 @@ void PacketThreads::set_fence(Instant deadline) {
 void PacketThreads::SetReceiving(bool receiving) {
   if (receiving_ == receiving) return;
   receiving_ = receiving;
-  if (receiving && (awake_.fetch_or(Bit(0)) & Bit(0)) == 0) threads_[0].wake.Release();
+  if (receiving && (awake_.fetch_or(Bit(0)) & Bit(0)) == 0) threads_.Wake(0);
 }
 
 bool PacketThreads::IsStuck() {
@@ -101,18 +90,15 @@ bool PacketThreads::IsStuck() {
 }
 
 void PacketThreads::Run(unsigned number) {
-  ReceiveSpace space;
-  Semaphore& wake = threads_[number].wake;
-  for (wake.Acquire(); !stopping_; wake.Acquire()) {
-    Work(number, space);
-    awake_ &= ~Bit(number);
-    ++steps_;
-    WakeOneIfNeeded();  // for work that came while this thread still counted as awake
-  }
+  thread_local ReceiveSpace space;
+  Work(number, space);
+  awake_ &= ~Bit(number);
+  ++steps_;
+  WakeOneIfNeeded();  // for work that came while this thread still counted as awake
 }
 
 void PacketThreads::Work(unsigned number, ReceiveSpace& space) {
-  for (unsigned next_queue = number * kQueuesPerThread; !stopping_ && in_use_; ++steps_) {
+  for (unsigned next_queue = number * kQueuesPerThread; !threads_.stopping() && in_use_; ++steps_) {
     WakeOneIfNeeded();
     bool more_to_read = receiving_;
     for (int reads = 0; more_to_read && reads < kReadsPerSend; ++reads) more_to_read = receive_(space);
@@ -147,7 +133,7 @@ void PacketThreads::WakeOneIfNeeded() {
   if (sleeper >= threads_.size() || !in_use_) return;
   const bool needed = (sleeper == 0 && receiving_) || UnclaimedWork() > std::popcount(awake) * kWorkPerThread;
   // If the set has just changed, whoever changed it will look for work after this.
-  if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) threads_[sleeper].wake.Release();
+  if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) threads_.Wake(sleeper);
 }
 
 Duration PacketThreads::UnclaimedWork() const {

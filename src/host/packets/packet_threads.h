@@ -1,11 +1,9 @@
 #pragma once
 
-#include <thread>
-
 #include "host/packets/peer_socket.h"
 #include "host/packets/send_queue.h"
 #include "host/system/clock.h"
-#include "host/system/semaphore.h"
+#include "host/system/sleeping_threads.h"
 
 namespace hitless::host {
 
@@ -24,7 +22,6 @@ class PacketThreads {
   // The functions are called on whichever thread does the work.
   PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive,
                 FenceClock fence_clock = Now);
-  ~PacketThreads();
 
   unsigned queue_count() const { return static_cast<unsigned>(queues_.size()); }
   SendQueue& queue(unsigned number) { return queues_[number]; }
@@ -51,18 +48,13 @@ class PacketThreads {
   void SetReceiving(bool receiving);
   // While they are not, the caller sends everything.
   void set_in_use(bool in_use) { in_use_ = in_use; }
-  bool has_threads() const { return !threads_.empty() && in_use_; }
+  bool has_threads() const { return threads_.size() > 0 && in_use_; }
 
   // Whether, since the last call that returned false, some queue has had packets and has sent none, or a thread has
   // been awake and none has run.
   bool IsStuck();
 
  private:
-  struct Thread {
-    Semaphore wake;
-    std::thread thread;
-  };
-
   void Run(unsigned number);
   void Work(unsigned number, ReceiveSpace& space);
   bool SendSome(unsigned& next_queue);
@@ -86,11 +78,10 @@ class PacketThreads {
   std::atomic<uint32_t> opening_ = 0;
   std::atomic<bool> in_gso_batches_ = false;
   std::atomic<bool> receiving_ = false;
-  std::atomic<bool> stopping_ = false;
   alignas(kCacheLine) std::atomic<uint64_t> awake_ = 0;  // a bit for each thread that is, or is about to be
   std::atomic<Duration> cost_of_packet_{10us};           // of late
   std::atomic<uint64_t> steps_ = 0;                      // that the threads have made
-  std::deque<Thread> threads_;
+  SleepingThreads threads_;
 };
 
 }  // namespace hitless::host

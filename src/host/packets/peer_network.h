@@ -59,7 +59,8 @@ class PeerNetwork {
     uint16_t mtu = 0;
   };
 
-  bool SendingLags(Instant now) const { return marked_at_ < now - kLag; }
+  // Under a heavy load one turn's packets take about that long, and the loop has no time to spare.
+  bool SendingLags(Instant now) const { return marked_at_ < now - (pace_.heavy ? 4 : 1) * kLag; }
   bool ReadForLoop(ReceiveSpace& space);
   std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
   Instant OldestHelperRead() const;

@@ -31,7 +31,9 @@ class Arbiters {
 
   absl::Status Connect(const std::vector<Config>& pairs) {
     for (const Config& config : pairs) {
-      auto client = arbiter::Connect(ArbiterPart(config));
+      arbiter::Config part = ArbiterPart(config);
+      part.keeps_warm = false;  // That would be six connections for each pair, and a claim can wait for a handshake.
+      auto client = arbiter::Connect(part);
       if (!client.ok()) return client.status();
       clients_.push_back(*std::move(client));
     }

@@ -8,6 +8,7 @@
 
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -43,7 +44,13 @@ std::optional<std::filesystem::path> FileStock::Take() {
 
 size_t FileStock::MostKept() const { return std::max(limit_.load(), keeps_reserve_ ? kReservedFiles : 0); }
 
-bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
+bool FileStock::IsShort() const { return size() < std::min(to_provide_ > 0 ? kMostFiles : kLeastFiles, limit_.load()); }
+
+void FileStock::Provide(size_t bytes) {
+  const size_t wanted = std::min(bytes / WalFile::kSize, kMostFiles);
+  to_provide_ =
+      wanted <= std::max(size(), kLeastFiles) ? 0 : wanted - std::min(wanted, WalBytesIn(folder_) / WalFile::kSize);
+}
 
 absl::Status FileStock::Recycle(const std::filesystem::path& path) {
   std::error_code absent;
@@ -70,17 +77,20 @@ absl::Status FileStock::Settle() {
 }
 
 bool FileStock::Grow() {
-  constexpr size_t kPiece = 256 * kKiB;
+  constexpr size_t kPiece = 512 * kKiB;
+  alignas(4 * kKiB) static std::array<uint8_t, kPiece> zeros;
   if (!unfinished_) {
     Trim();
     if (!IsShort()) return false;
     std::filesystem::path path = NewWalFilePath(folder_);
     FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    fcntl(file.get(), F_SETFL, O_DIRECT);
     unfinished_ = {std::move(path), std::move(file)};
   }
   const int file = unfinished_->file.get();
-  const Bytes zeros(kPiece);
-  if (write(file, zeros.data(), kPiece) != std::ssize(zeros) || fdatasync(file) != 0) {
+  // Each sync of a growing file waits for the file system's own log. A direct write leaves nothing behind without one.
+  const bool syncs = unfinished_->size + kPiece == WalFile::kSize || (fcntl(file, F_GETFL) & O_DIRECT) == 0;
+  if (write(file, zeros.data(), kPiece) != std::ssize(zeros) || (syncs && fdatasync(file) != 0)) {
     if (unfinished_->file.valid()) RemoveFile(unfinished_->path).IgnoreError();
     unfinished_.reset();
     limit_ = 0;  // until the next Trim()
@@ -89,6 +99,7 @@ bool FileStock::Grow() {
   posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);  // Nobody will read them.
   if ((unfinished_->size += kPiece) < WalFile::kSize) return true;
   renamed_.push_back(std::exchange(unfinished_, std::nullopt)->path);
+  if (to_provide_ > 0) --to_provide_;
   return Settle().ok();
 }
 

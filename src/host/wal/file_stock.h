@@ -30,6 +30,8 @@ class FileStock {
   // Writes one piece of a new file, which is all that a sync of the WAL can then find ahead of it. Returns whether to
   // go on.
   bool Grow();
+  // The folder is to have so many bytes of files, used or not, before the WAL needs them.
+  void Provide(size_t bytes);
   // Measures the free room, and gives up the files that no longer have a right to it.
   void Trim();
   // From the next Trim() on, for a node that must save a spool before it stops.
@@ -40,7 +42,8 @@ class FileStock {
   size_t MostKept() const;
 
   const std::filesystem::path folder_;
-  std::atomic<size_t> limit_ = 0;  // to which it may grow
+  std::atomic<size_t> limit_ = 0;       // to which it may grow
+  std::atomic<size_t> to_provide_ = 0;  // files
   bool keeps_reserve_ = true;
   mutable Mutex mutex_;
   std::vector<std::filesystem::path> ready_;

@@ -98,7 +98,8 @@ absl::Status Wal::AdoptPlainSegments() {
 // A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
 absl::Status Wal::Write(const replication::WalAppend& append) {
   absl::Status status;
-  if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
+  const size_t next_sync = std::clamp<size_t>(append.size() + waiting_bytes_, kSmallSync, WalFile::kSize / 4);
+  if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < next_sync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
   }
   append.ForEachPiece(*current_, [&](ByteView piece) {
@@ -180,6 +181,7 @@ void Wal::AsKeeper(SyncingRemovals syncing) {
 void Wal::AsKeeper(Restocking restocking) {
   if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
+  stock_.Provide(restocking.stopping ? 0 : restocking.expected);
   GrowStock();
 }
 

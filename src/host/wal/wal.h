@@ -33,8 +33,8 @@ class Wal {
       const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, replication::WalAppend append, uint64_t ticket);
-  // Fits the stock of files to the free room. Call it now and then.
-  void Restock(bool stopping = false) { keeper_.Push(Restocking{stopping}); }
+  // Fits the stock of files to the free room, and to the size that the WAL may soon reach. Call it now and then.
+  void Restock(bool stopping = false, size_t expected = 0) { keeper_.Push(Restocking{stopping, expected}); }
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
@@ -63,6 +63,7 @@ class Wal {
   };
   struct Restocking {
     bool stopping;
+    size_t expected;
   };
   struct Growing {};
   using Chore = std::variant<Removal, FailedRemoval, SyncingRemovals, Restocking, Growing>;

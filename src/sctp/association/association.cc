@@ -32,10 +32,15 @@ void Association::Resume(Wakening wakening) {
   if (in_backlog && takes_data() && context_.YieldsToBacklog()) receiver_.PostponeSack();
 }
 
-// A successor that is behind leaves out the first repeat of the SACK, which would delay every other peer.
+// A successor that is behind leaves out the first repeat of the SACK, which would delay every other peer. Any
+// repeat is needless if DATA has come in order since the last, and has drawn a SACK of its own.
 void Association::RepeatResumption() {
+  const bool is_needless = repeat_at_ != kLongAgo &&
+                           receiver_.last_data_at() > repeat_at_ - RepeatAfter(repeats_left_) &&
+                           tcb_.inbound.received.ranges().empty();
   const bool is_first_repeat = repeat_at_ != kLongAgo && repeats_left_ > 1;
-  if (takes_data() && !(is_first_repeat && context_.common.lateness.is_behind())) receiver_.RequestSack();
+  const bool is_left_out = is_needless || (is_first_repeat && context_.common.lateness.is_behind());
+  if (takes_data() && !is_left_out) receiver_.RequestSack();
   sender_.RepeatProbe();
   steerer_.Repeat();
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);

@@ -132,17 +132,20 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
 }
 
 void Association::FollowClosingPeer(Reading& reading) {
-  const auto source = tcb_.addresses.IndexOf(reading.incoming.route.remote);
-  const Path* const way = source && source != paths_.Best().destination ? paths_.BestTo(*source) : nullptr;
+  const Route& came = reading.incoming.route;
+  const auto source = tcb_.addresses.IndexOf(came.remote);
+  const Path* const way = source ? paths_.BestTo(*source) : nullptr;
   if (!way || !paths_.IsUsable(*way) || !paths_.IsConfirmed(*way) || reading.incoming.replayed()) return;
+  const bool is_elsewhere = source != paths_.Best().destination;
   // The way by which it came may be the only one that works, as when only the standby reaches the peer.
-  const Path* const back = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
+  const Path* const back = paths_.Find(came.local, came.remote);
   const bool goes_back = back && back != way && paths_.IsUsable(*back);
   if (tcb_.outbound.all_acknowledged()) {
-    closer_.AlsoAnswerAt(*source);
+    if (is_elsewhere) closer_.AlsoAnswerAt(*source);
+    // A stateful firewall may pass the answer only between the addresses of the SHUTDOWN, which need not be a path.
     const bool is_repeat = tcb_.state == State::kShutdownAckSent;
-    if (goes_back && is_repeat) reading.replies.AddChunk(paths_.RouteOf(*back), ChunkType::kShutdownAck);
-  } else if (detour_ != Detour::kTaken) {
+    if (is_repeat && (goes_back || !back)) reading.replies.AddChunk(came, ChunkType::kShutdownAck);
+  } else if (is_elsewhere && detour_ != Detour::kTaken) {
     detour_ = Detour::kAsked;
     heartbeats_.Accompany(reading.replies, *way);
     if (goes_back) heartbeats_.Accompany(reading.replies, *back);
@@ -164,7 +167,7 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   }
   reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   sender_.OnPeerHeartbeat();
-  if (reading.incoming.chunks.has_just_one()) reassurance_.OnHeartbeat(receiver_.last_data_at(), context_.now);
+  if (reading.incoming.chunks.has_just_one()) reassurance_.OnHeartbeat(context_, receiver_.last_data_at());
   Path* const path = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
   if (path && path->errors > 0) paths_.Suspect(*path, Path::Suspicion::kWorthAsking);
 }

@@ -11,8 +11,13 @@ namespace hitless::sctp {
 // acknowledges nothing new does neither. See journal/bug-peer-never-resends.md.
 class Reassurance {
  public:
-  // A peer that sends heartbeats and no DATA is idle, or has lost its timer. We cannot tell which.
-  void OnHeartbeat(Instant last_data_at, Instant now) { due_ |= last_data_at <= now - kSilence; }
+  // A peer that sends heartbeats and no DATA is idle, or has lost its timer. We cannot tell which. While we are
+  // behind, its DATA may also be waiting for us.
+  void OnHeartbeat(const Context& context, Instant last_data_at) {
+    due_ |= context.common.lateness.is_behind()
+                ? std::max(last_data_at, context.started) <= context.now - kSilenceIfBehind
+                : last_data_at <= context.now - kSilence;
+  }
   // After a takeover, the peer writes to the dead address until a heartbeat of its own has confirmed ours (5.4).
   void BeginRepeats(const Context& context) {
     const int64_t next = (context.now - context.started) / kRepeatInterval + 1;
@@ -31,6 +36,7 @@ class Reassurance {
 
  private:
   static constexpr Duration kSilence = 500ms;
+  static constexpr Duration kSilenceIfBehind = 1s;
   static constexpr Duration kRepeatInterval = 400ms;  // A peer with carrier timers gives up after 0.7 s,
   static constexpr uint8_t kRepeats = 3;              // and sends a heartbeat every 1.2 s.
 

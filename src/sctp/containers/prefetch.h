@@ -28,6 +28,16 @@ class LookAhead {
   size_t size_ = 0;
 };
 
+// For a long list. Calls each of the `steps` with each index below `count`, which they may lower. Each step keeps
+// `kLead` indexes ahead of the next, so the last one does its work while the cache fetches what the others ask for.
+template <size_t kLead>
+void InStaggeredSteps(const size_t& count, auto&&... steps) {
+  for (size_t foremost = 0; count > 0 && foremost < count + kLead * (sizeof...(steps) - 1); ++foremost) {
+    size_t index = foremost + kLead;  // It wraps for a step that has yet to begin.
+    (((index -= kLead) < count ? steps(index) : void()), ...);
+  }
+}
+
 // Asks the cache for the members of one object from `first` up to, and without, `end`.
 [[gnu::always_inline]] inline void PrefetchMembers(const void* first, const void* end) {
   const char* const bytes = static_cast<const char*>(first);

@@ -24,10 +24,12 @@ struct Common {
   bool holds_mates_address = false;           // this machine has adopted it, or shadows it
   Instant mates_address_moved_at = kLongAgo;  // when it last came into use on either machine
   AssociationId first_id_since_move{};
+  AssociationId swept_since_move{};   // the last that InvitationSweep has come to
   Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
   Throttle throttle{};
   Lateness lateness{};
   Duration extra_sack_delay{};
+  Duration send_linger{};
   std::optional<std::string> accuser{};  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   bool has_standby = false;

@@ -10,8 +10,9 @@ namespace hitless::sctp {
 
 // The peers to which some association last offered a window of less than a packet.
 //
-// With such a window and nothing in flight, usrsctp and FreeBSD send only to the first of our addresses. The answer to
-// a heartbeat from any other waits until the window opens, so its absence says nothing of that path.
+// With such a window and nothing in flight, usrsctp and FreeBSD send to only one of our addresses at a time. If a SACK
+// is due at the first, the answer to a heartbeat from another waits for the next heartbeat from there. So its absence
+// says nothing of that path.
 class ShutWindows {
  public:
   using Peers = uint64_t;  // Several may share a bit.

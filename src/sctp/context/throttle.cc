@@ -17,6 +17,7 @@ constexpr Duration kLongestSackDelay = 50ms;
 constexpr Duration kSackDelayStep = 5ms;
 constexpr int kWaitPerStep = 4;  // Behind a long queue it grows faster, or the peers' repeats would get there first.
 
+constexpr Duration kPatience = 1500ms;
 constexpr Duration kNoWait = 1ms;
 constexpr double kGrowth = 0.04;
 constexpr Duration kLongestLag = 60ms;
@@ -36,7 +37,7 @@ size_t FloorOf(AssociationId id, uint32_t period, size_t mean) {
 
 void Throttle::OnWait(Instant now, Duration wait, bool is_for_link) {
   if (state_ == State::kIdle) {
-    if (wait < kTargetWait / 4) return;
+    if (wait < Target(now, is_for_link) / 4) return;
     state_ = State::kMeasuring;
     period_ = {.began_at = now};
     last_least_wait_ = 0s;
@@ -49,13 +50,20 @@ void Throttle::OnWait(Instant now, Duration wait, bool is_for_link) {
   if (now - period_.began_at < kPeriod) return;
 
   // A queue that empties now and then is a burst's, and smaller windows would not shorten it.
-  period_.least_wait > kTargetWait ? Tighten(now) : Loosen();
+  target_ = Target(now, period_.is_for_link);
+  period_.least_wait > target_ ? Tighten(now) : Loosen();
   last_least_wait_ = period_.least_wait;
   period_ = {.began_at = now};
   ++number_;
   if (state_ != State::kIdle && peers_.size() < kMostRemembered) return;
   peers_.clear();
   ++spell_;
+}
+
+// A link has a queue of its own beside this wait, which leaves the peers' timers nothing to spare.
+Duration Throttle::Target(Instant now, bool is_for_link) const {
+  const bool is_patient = !is_for_link && (!limits() || (!is_for_link_ && now < limiting_since_ + kPatience));
+  return is_patient ? kPatientWait : kTargetWait;
 }
 
 void Throttle::Tighten(Instant now) {
@@ -65,7 +73,7 @@ void Throttle::Tighten(Instant now) {
   const bool is_draining = period_.least_wait < last_least_wait_ * 9 / 10;
   if (is_draining || period_.bytes == 0 || now < tightened_at_ + std::min(period_.least_wait, kLongestLag)) return;
   tightened_at_ = now;
-  const double factor = std::clamp(Milliseconds(kTargetWait) / Milliseconds(period_.least_wait), 0.4, 0.9);
+  const double factor = std::clamp(Milliseconds(target_) / Milliseconds(period_.least_wait), 0.4, 0.9);
   is_for_link_ = period_.is_for_link;
   if (is_for_link_) floor_ = kNarrowestWindow;
   if (period_.bytes_at_narrowest > period_.bytes * 3 / 4) {
@@ -77,11 +85,11 @@ void Throttle::Tighten(Instant now) {
   // An allowance that nobody comes near would take long to make itself felt.
   const double used = 2 * period_.busiest_peer;
   allowance_ = std::max<double>(factor * (limits() ? std::min(allowance_, used) : used), kNarrowestWindow);
-  state_ = State::kLimiting;
+  if (std::exchange(state_, State::kLimiting) != State::kLimiting) limiting_since_ = now;
 }
 
 void Throttle::Loosen() {
-  const bool is_calm = period_.most_wait < kTargetWait / 2;
+  const bool is_calm = period_.most_wait < target_ / 2;
   if (is_for_link_ && is_calm && sack_delay_ == 0s && calm_periods_ >= kCalmPeriodsToEnd) floor_ = kOnePacket;
   if (floor_ < kOnePacket && !is_for_link_) {
     calm_periods_ = period_.most_wait < kNoWait ? calm_periods_ + 1 : 0;
@@ -97,6 +105,7 @@ void Throttle::Loosen() {
   calm_periods_ = is_calm ? calm_periods_ + 1 : 0;
   const bool is_ample = !limits() || allowance_ > 4 * period_.busiest_peer;
   if (!is_ample) allowance_ *= std::min(1 + kGrowth * (1 + calm_periods_), 2.0);
+  if (is_ample) limiting_since_ = period_.began_at;  // It holds nobody back.
   if (is_ample && calm_periods_ >= kCalmPeriodsToEnd) state_ = State::kIdle;
 }
 
@@ -126,7 +135,7 @@ size_t Throttle::Offer(const Sack& sack, Part& part) const {
   // A window that has no room for a second chunk is as narrow as any can be.
   part.uncounted_.back().at_narrowest = window <= std::max(floor_, bytes) && bytes < 2 * kKiB;
   // Behind a long queue the peer's answer may only be waiting for us, and more room would lengthen that queue.
-  if (last_least_wait_ > 2 * kTargetWait) flow.unanswered_sacks = 0;
+  if (last_least_wait_ > 2 * target_) flow.unanswered_sacks = 0;
   return std::max({window, FloorOf(sack.association, number_, floor_), RoomToDrawSack(flow, sack)});
 }
 

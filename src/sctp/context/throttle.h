@@ -18,6 +18,10 @@ namespace hitless::sctp {
 // packet of each association is too much, SACKs are therefore delayed first. Only then does the *floor* of the windows
 // sink, to the one chunk that an association may always have in flight (RFC 9260, 6.1). A link pays by the byte, so for
 // that the floor sinks at once. Nothing that was once offered is ever refused.
+//
+// Windows slow only the busiest associations, so those then bear the whole excess. That is right in overload, but a
+// mere backlog, as after a takeover, is over sooner if all share it. So at first the throttle is *patient*: its target
+// is all that the peers' timers bear. Only once it has had to limit for a while does it aim at a short queue.
 class Throttle {
  public:
   // One that we are about to send.
@@ -31,6 +35,7 @@ class Throttle {
   class Part;
 
   static constexpr Duration kTargetWait = 20ms;
+  static constexpr Duration kPatientWait = 60ms;
   static constexpr size_t kNarrowestWindow = 256;
   static constexpr size_t kOnePacket = 1500;
 
@@ -44,7 +49,7 @@ class Throttle {
   bool is_idle() const { return state_ == State::kIdle; }
   bool limits() const { return state_ == State::kLimiting; }
   // Whether input has lately waited so long that a peer's timer may fire before its SACK comes.
-  bool outlasts_timers() const { return !is_idle() && last_least_wait_ + sack_delay_ > 3 * kTargetWait; }
+  bool outlasts_timers() const { return !is_idle() && last_least_wait_ + sack_delay_ > kPatientWait; }
   Duration sack_delay() const { return sack_delay_; }
 
  private:
@@ -78,11 +83,13 @@ class Throttle {
 
   static size_t RoomToDrawSack(Flow& flow, const Sack& sack);
   float Add(Served& served, size_t bytes) const;
+  Duration Target(Instant now, bool is_for_link) const;
   void Tighten(Instant now);
   void Loosen();
 
   State state_ = State::kIdle;
-  double allowance_ = 0;  // bytes, for each peer
+  Duration target_ = kPatientWait;  // of the last period
+  double allowance_ = 0;            // bytes, for each peer
   size_t floor_ = kOnePacket;
   size_t bytes_when_behind_ = 0;  // that were then served in a period
   bool is_for_link_ = false;      // the last tightening
@@ -91,6 +98,7 @@ class Throttle {
   Period period_;
   Duration last_least_wait_{};
   Instant tightened_at_ = kLongAgo;
+  Instant limiting_since_ = kLongAgo;
   int calm_periods_ = 0;  // in a row
   absl::flat_hash_map<const PeerAccount*, Served> peers_;
   uint32_t spell_ = 0;  // counts how often it has forgotten all that was served

@@ -31,10 +31,12 @@ bool Heartbeats::HasMovedUnannounced(const Path& path) const {
 }
 
 // They would be half of the packets of a takeover. Over UDP the tracking sees no association, so a crowd takes turns.
+// A node that is behind makes them at the pace of its sweep, and not at that of the traffic.
 bool Heartbeats::AnnouncementWaits() const {
   constexpr uint64_t kInOneTurn = 128;
   constexpr Duration kBetweenTurns = 25ms;
   if (context_.YieldsToBacklog()) return true;
+  if (context_.common.lateness.is_behind() && tcb_.id > context_.common.swept_since_move) return true;
   const auto turn = static_cast<int>(tcb_.id.value % context_.store.table().size() / kInOneTurn);
   return tcb_.identity.transport == Transport::kUdp &&
          context_.now < context_.common.mates_address_moved_at + turn * kBetweenTurns;

@@ -14,10 +14,16 @@ constexpr size_t kBytesPerSack = 2000;
 }  // namespace
 
 Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
-  sack_due_ = true;
-  peer_waits_ = peer_waits_ || data.immediate || incoming.replayed();
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
+  const bool duplicate = received.Contains(tsn);
+  if (duplicate && !incoming.may_be_a_copy()) {
+    ++context_.counters.duplicate_chunks;
+    ++context_.UsageOf(tcb_).counters.duplicate_chunks;
+  }
+  if (duplicate && MayHaveCrossedSack()) return std::nullopt;
+  sack_due_ = true;
+  peer_waits_ = peer_waits_ || data.immediate || incoming.replayed();
   if (tsn <= received.highest()) {
     hole_watch_.OnOutOfOrder(tsn);
     peer_waits_ = true;
@@ -25,13 +31,10 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     hole_watch_.OnRetransmission();  // It would never count as old.
   }
 
-  const bool duplicate = received.Contains(tsn);
   const uint8_t last_came_to = reply_path_.came_to();
   reply_path_.OnData(paths_, incoming, duplicate, context_.now);
   if (duplicate) {
     if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
-    ++context_.counters.duplicate_chunks;
-    ++context_.UsageOf(tcb_).counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
     return std::nullopt;
   }
@@ -46,6 +49,13 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   const size_t addresses = tcb_.local_addresses.size();
   const bool sees_all = addresses == 1 || (addresses == 2 && reply_path_.came_to() != last_came_to);
   return Take(tsn, data, !sees_all);
+}
+
+// Whether what is being read now may have been sent before our last SACK got out. A late node that answered such
+// duplicates would only grow later. If the SACK is lost, the next one is answered.
+bool Receiver::MayHaveCrossedSack() const {
+  const Lateness& lateness = context_.common.lateness;
+  return lateness.is_behind() && context_.now < lateness.Extend(delay_.last_sack_at()) && !hole_watch_.on_probation();
 }
 
 bool Receiver::TakeIfNextMessage(const wire::Data& data) {
@@ -149,7 +159,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   const Path& path = reply_path_.Take(paths_, context_.now);
   sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
   received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
-  delay_.OnSackSent();
+  delay_.OnSackSent(context_.now);
   duplicates_.clear();
   bytes_since_sack_ = 0;
   sack_due_ = peer_waits_ = braking_ = false;

@@ -68,6 +68,7 @@ class Receiver {
 
   Outcome Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy);
   void WriteSack(Bundler& bundler);
+  bool MayHaveCrossedSack() const;
   bool IsSackRoutine() const;
   bool LetsPeerGoOn() const;  // without a SACK
   bool DelaysSack();

@@ -14,7 +14,7 @@ namespace hitless::sctp {
 class SackDelay {
  public:
   void OnDataPacket(Instant now) {
-    usual_gap_ += (std::min(now, last_packet_at_ + kLongestGap) - last_packet_at_ - usual_gap_) / 8;
+    usual_gap_ += (Gap(std::min(now, last_packet_at_ + kLongestGap) - last_packet_at_) - usual_gap_) / 8;
     last_packet_at_ = now;
   }
 
@@ -32,21 +32,26 @@ class SackDelay {
   }
   Instant last_packet_at() const { return last_packet_at_; }
   bool postponed() const { return postponed_; }
-  void OnSackSent() {
+  Instant last_sack_at() const { return last_sack_at_; }
+  void OnSackSent(Instant now) {
+    last_sack_at_ = now;
     deadline_ = kNever;
     postponed_ = false;
   }
   Instant deadline() const { return deadline_; }
 
  private:
+  using Gap = std::chrono::duration<int32_t, std::nano>;  // Every association has one, so it is kept small.
+
   static constexpr size_t kMostBytes = 1000;  // so that a peer whose window is down to one packet can go on
   static constexpr Duration kDelay = 10ms;
   static constexpr double kDelaysInBusyGap = 2.5;
   static constexpr Duration kLongestGap = 200ms;
 
   Instant last_packet_at_ = kLongAgo;
-  Duration usual_gap_ = kLongestGap;
+  Instant last_sack_at_ = kLongAgo;
   Instant deadline_ = kNever;
+  Gap usual_gap_ = kLongestGap;
   bool postponed_ = false;
 };
 

@@ -6,6 +6,7 @@ namespace hitless::sctp {
 namespace {
 
 constexpr size_t kLoansPerTurn = 2048;
+constexpr Duration kLongestWaitOfRefunds = 1ms;
 
 // To try a new association's other paths costs a quarter as much as its handshake. In an avalanche the peers would take
 // that delay for the round trip, so the trials wait for their turn.
@@ -172,7 +173,7 @@ Instant AssociationTable::Flush(Duration linger) {
   } else {
     for (const auto& shard : shards_) shard->Flush(linger);
   }
-  Instant deadline = LendMemory();
+  Instant deadline = std::min(LendMemory(), has_late_refunds_ ? common_.now + kLongestWaitOfRefunds : kNever);
   for (const auto& shard : shards_) deadline = std::min(deadline, shard->EndTurn(linger));
   return deadline;
 }

@@ -49,6 +49,7 @@ class AssociationTable final : private Shard::Owner {
   bool Deal(const Tcb& tcb, const Datagram& datagram, const Incoming& incoming);
   bool MayHaveDealt(AssociationId id) const { return dealt_.ids[id.value % dealt_.ids.size()]; }
   bool has_dealt() const { return dealt_.count > 0; }
+  bool has_dealt_enough_for_threads() const;
   size_t dealt_packet_bytes() const { return dealt_.packet_bytes; }
   // Has the shards take all that has been dealt. Any association may end.
   void Settle();
@@ -77,6 +78,8 @@ class AssociationTable final : private Shard::Owner {
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
   std::optional<std::string> last_faulty_peer_;
   bool deals_ = false;
+  bool is_forked_ = false;
+  bool has_late_refunds_ = false;  // that were dealt during the last fork
   Dealt dealt_;
 };
 

@@ -41,11 +41,11 @@ std::optional<Duration> PriceToDeal(const Tcb& tcb, const wire::Chunks& chunks) 
 
 void AssociationTable::SetDealing(bool deals) {
   if (deals == deals_ || shards_.size() == 1) return;
-  Settle();
+  while (has_dealt() || has_late_refunds_) Settle();
   deals_ = deals;
   if (!deals) return store_.DeferRefunds(nullptr);
   store_.DeferRefunds([this](AssociationId id, size_t bytes) {
-    ++dealt_.count;
+    is_forked_ ? void(has_late_refunds_ = true) : void(++dealt_.count);
     ShardFor(id).DealRefund(id, bytes);
   });
 }
@@ -62,6 +62,8 @@ bool AssociationTable::Deal(const Tcb& tcb, const Datagram& datagram, const Inco
   return true;
 }
 
+bool AssociationTable::has_dealt_enough_for_threads() const { return dealt_.count >= kWorthThreads; }
+
 Shard& AssociationTable::DealTo(AssociationId id) {
   ++dealt_.count;
   dealt_.ids[id.value % dealt_.ids.size()] = true;
@@ -70,7 +72,7 @@ Shard& AssociationTable::DealTo(AssociationId id) {
 
 // The work has been paid for as it was dealt, and must not count against whoever has caused this call.
 void AssociationTable::Settle() {
-  if (!has_dealt()) return;
+  if (!has_dealt() && !has_late_refunds_) return;
   absl::InlinedVector<Duration, ShardHost::kMostShards> work;
   for (const auto& shard : shards_) work.push_back(shard->context().work);
   RunForked(std::nullopt);
@@ -83,7 +85,10 @@ void AssociationTable::RunForked(std::optional<Duration> linger) {
     work += shard->CountWork(linger, kWorthThreads / 2);
     shard->Fork();
   }
+  has_late_refunds_ = false;
+  is_forked_ = true;
   host_->Run(work >= kWorthThreads, [&](size_t index) { shards_[index]->Work(linger); });
+  is_forked_ = false;
   if (has_dealt()) dealt_ = {};
   for (const auto& shard : shards_) shard->Join();
   for (const auto& shard : shards_) shard->DoReferred();

@@ -12,6 +12,10 @@ constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
+// More would fill a packet without company.
+constexpr uint8_t kMostLingeringSends = 4;
+constexpr size_t kLargestLingeringSend = 1200;
+
 }  // namespace
 
 Shard::Shard(Common& common, const Outlets& outlets, size_t index, Owner& owner)
@@ -97,8 +101,33 @@ bool Shard::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
 void Shard::Send(const Tcb& tcb, sctp::Send send) {
   ++context_.counters.messages_sent;
   MtuProbes(context_, tcb).FitFragments(send.message.payload.size());
+  const bool is_small = send.message.payload.size() <= kLargestLingeringSend;
   context_.recorder.Record(SendQueued{tcb.id, std::move(send)});
-  Wake(tcb);
+  if (!is_small || !LetsSendLinger(tcb.id)) Wake(tcb);
+}
+
+bool Shard::LetsSendLinger(AssociationId id) {
+  Entry* const entry = context_.common.send_linger > 0s ? entries_.Find(id) : nullptr;
+  if (!entry || entry->queued || entry->lingering_sends == kMostLingeringSends) return false;
+  if (entry->lingering_sends++ == 0) lingering_sends_.PushBack({id, context_.now, entry->flushes});
+  return true;
+}
+
+void Shard::EnqueueLingeringSends() {
+  for (size_t due = 0; due < kAssociationsPerTurn && NextLingeringSend() <= context_.now; ++due) {
+    if (lingering_sends_.size() > kLookAhead) {
+      entries_.Prefetch(lingering_sends_[kLookAhead].id);
+      PrefetchLine(entries_.Find(lingering_sends_[kLookAhead / 2].id));
+    }
+    const LingeringSend send = lingering_sends_.PopFront();
+    Entry* const entry = entries_.Find(send.id);
+    if (entry && entry->flushes == send.flushes) Enqueue(*entry, send.id);
+  }
+}
+
+Instant Shard::NextLingeringSend() const {
+  return lingering_sends_.empty() ? kNever
+                                  : wheel_.RoundUp(lingering_sends_.front().since + context_.common.send_linger);
 }
 
 // One that has not been resumed yet will tell its window when it is.
@@ -113,56 +142,48 @@ const Association* Shard::Find(AssociationId id) const {
 }
 
 void Shard::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
-  const TcbTable& table = context_.store.table();
-  for (const Tcb* tcb : tcbs) {
-    entries_.Prefetch(tcb->id);
-    table.ExpectId(tcb->id);
-    if (!context_.is_forked()) table.ExpectTouch(*tcb);
-    tcb->outbound.PrefetchEnds();
-    PrefetchLine(tcb->account.account.get());
-  }
-  LookAhead<const Entry> entries;
-  for (const Tcb* tcb : tcbs) {
-    if (const Entry* const entry = entries_.Find(tcb->id); entries.Add(entry)) entry->Prefetch();
-    tcb->outbound.PrefetchOldestPayloads();
-  }
-  for (const Entry* entry : entries) entry->association.sender().outstanding().Prefetch();
+  for (const Tcb* tcb : tcbs) ExpectPacketsEntry(*tcb);
+  for (const Tcb* tcb : tcbs) ExpectPacketsAssociation(*tcb);
+  for (const Tcb* tcb : tcbs) ExpectPacketsOutstanding(*tcb);
+}
+
+void Shard::ExpectPacketsEntry(const Tcb& tcb) const {
+  ExpectId(tcb.id);
+  if (!context_.is_forked()) context_.store.table().ExpectTouch(tcb);
+  tcb.outbound.PrefetchEnds();
+  PrefetchLine(tcb.account.account.get());
+}
+
+void Shard::ExpectPacketsAssociation(const Tcb& tcb) const {
+  if (const Entry* const entry = entries_.Find(tcb.id)) entry->Prefetch();
+  tcb.outbound.PrefetchOldestPayloads();
+}
+
+void Shard::ExpectPacketsOutstanding(const Tcb& tcb) const {
+  if (const Association* const association = Find(tcb.id)) association->sender().outstanding().Prefetch();
 }
 
 void Shard::ExpectSends(std::span<const AssociationId> ids) const {
-  const TcbTable& table = context_.store.table();
-  for (const AssociationId id : ids) {
-    table.ExpectId(id);
-    entries_.Prefetch(id);
-  }
-  LookAhead<const Tcb> tcbs;
-  for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
-    PrefetchLine(entries_.Find(id));
-  }
-  for (const Tcb* tcb : tcbs) {
-    if (!context_.is_forked()) table.ExpectTouch(*tcb);
-    tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
-  }
+  for (const AssociationId id : ids) ExpectId(id);
+  for (const AssociationId id : ids) ExpectSendsTcb(id);
+  for (const AssociationId id : ids) ExpectSendsSlot(id);
 }
 
-void Shard::ExpectQueued() const {
-  const TcbTable& table = context_.store.table();
-  const size_t count = std::min(queue_.size(), kLookAhead);
-  for (size_t i = 0; i < count; ++i) {
-    table.ExpectId(queue_[i].id);
-    entries_.Prefetch(queue_[i].id);
-  }
-  LookAhead<const Entry> entries;
-  for (size_t i = 0; i < count; ++i) {
-    if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
-    if (const Tcb* const tcb = table.Find(queue_[i].id)) tcb->PrefetchForPacket();
-  }
-  for (const Entry* entry : entries) {
-    entry->association.sender().PrefetchQueues();
-    PrefetchLine(entry->association.tcb().account.account.get());
-  }
-  for (const Entry* entry : entries) entry->association.sender().PrefetchUnsent();
+void Shard::ExpectId(AssociationId id) const {
+  context_.store.table().ExpectId(id);
+  entries_.Prefetch(id);
+}
+
+void Shard::ExpectSendsTcb(AssociationId id) const {
+  if (const Tcb* const tcb = context_.store.table().Find(id)) tcb->PrefetchForFact();
+  PrefetchForWriting(entries_.Find(id));
+}
+
+void Shard::ExpectSendsSlot(AssociationId id) const {
+  const Tcb* const tcb = context_.store.table().Find(id);
+  if (!tcb) return;
+  if (!context_.is_forked()) context_.store.table().ExpectTouch(*tcb);
+  tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
 }
 
 void Shard::Enqueue(Entry& entry, AssociationId id) {
@@ -170,15 +191,22 @@ void Shard::Enqueue(Entry& entry, AssociationId id) {
 }
 
 void Shard::EnqueueDue() {
-  for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
+  absl::InlinedVector<AssociationId, kLookAhead> due;
+  while (due.size() < kAssociationsPerTurn) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Enqueue(*entries_.Find({*owner}), {*owner});
+    entries_.Prefetch(due.emplace_back(AssociationId{*owner}));
   }
+  for (const AssociationId id : due) Enqueue(*entries_.Find(id), id);
 }
 
 void Shard::EnqueueDelayedSacks() {
-  for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
+  const size_t most = std::min(delayed_sacks_.size(), kAssociationsPerTurn);
+  size_t due = 0;
+  while (due < most && wheel_.RoundUp(delayed_sacks_[due].due_at) <= context_.now)
+    entries_.Prefetch(delayed_sacks_[due++].id);
+  for (size_t index = 0; index < due; ++index) PrefetchForWriting(entries_.Find(delayed_sacks_[index].id));
+  for (; due > 0; --due) {
     const AssociationId id = delayed_sacks_.PopFront().id;
     Entry* const entry = entries_.Find(id);
     if (entry && entry->sack_listed_for <= context_.now) Enqueue(*entry, id);
@@ -190,29 +218,53 @@ Instant Shard::NextDelayedSack() const {
   return delayed_sacks_.empty() ? kNever : wheel_.RoundUp(delayed_sacks_.front().due_at);
 }
 
+size_t Shard::CountLingered(Duration linger) const {
+  const size_t most = std::min(queue_.size(), kAssociationsPerTurn);
+  size_t count = 0;
+  while (count < most && queue_[count].since + linger <= context_.now) ++count;
+  return count;
+}
+
 void Shard::Flush(Duration linger) {
   EnqueueDue();
   EnqueueDelayedSacks();
-  const uint64_t& packets = context_.counters.packets_sent;
-  const uint64_t packet_limit = packets + kPacketsPerTurn;
-  const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
+  EnqueueLingeringSends();
+  const uint64_t packet_limit = context_.counters.packets_sent + kPacketsPerTurn;
+  size_t count = CountLingered(linger);
   sends_returned_ = 0;
-  for (size_t done = 0; done < queued && packets < packet_limit && sends_returned_ < kSendsReturnedPerTurn; ++done) {
-    if (queue_.front().since + linger > context_.now) break;
-    if (done % kLookAhead == 0) ExpectQueued();
-    Entry* const entry = entries_.Find(queue_.PopFront().id);
-    if (!entry) continue;
-    const Tcb& tcb = entry->association.tcb();
-    const auto flush = [this, entry, linger, packet_limit] {
-      if (context_.counters.packets_sent < packet_limit) return FlushOne(*entry, linger > 0ms);
-      again_.push_back(entry->association.tcb().id);
+  const auto with_entry = [this](auto step) {
+    return [this, step](size_t index) {
+      if (Entry* const entry = entries_.Find(queue_[index].id)) step(*entry, index);
+    };
+  };
+  const auto expect_state = [this](const Entry& entry, size_t index) {
+    entry.Prefetch();
+    context_.store.table().Find(queue_[index].id)->PrefetchForPacket();
+  };
+  const auto expect_queues = [](const Entry& entry, size_t) {
+    entry.association.sender().PrefetchQueues();
+    PrefetchLine(entry.association.tcb().account.account.get());
+  };
+  const auto expect_payloads = [](const Entry& entry, size_t) { entry.association.sender().PrefetchUnsent(); };
+  const auto flush_or_refer = [&](Entry& entry, size_t index) {
+    const Tcb& tcb = entry.association.tcb();
+    const auto flush = [this, &entry, linger, packet_limit] {
+      if (context_.counters.packets_sent < packet_limit) return FlushOne(entry, linger > 0ms);
+      again_.push_back(entry.association.tcb().id);
     };
     context_.is_forked() && NeedsLoop(tcb) ? context_.referrals.Add(tcb.id, flush) : flush();
-  }
+    if (context_.counters.packets_sent >= packet_limit || sends_returned_ >= kSendsReturnedPerTurn) count = index + 1;
+  };
+  InStaggeredSteps<2>(
+      count, [this](size_t index) { ExpectId(queue_[index].id); }, with_entry(expect_state), with_entry(expect_queues),
+      with_entry(expect_payloads), with_entry(flush_or_refer));
+  for (; count > 0; --count) queue_.PopFront();
 }
 
 void Shard::FlushOne(Entry& entry, bool lingering) {
   entry.queued = false;
+  entry.lingering_sends = 0;
+  ++entry.flushes;
   const Tcb& tcb = entry.association.tcb();
   const size_t sends = tcb.outbound.sends().size();
   const uint64_t messages = context_.counters.messages_received;
@@ -236,7 +288,8 @@ Instant Shard::EndTurn(Duration linger) {
   again_.clear();
   // The user was flushed before us, so whatever we have just told it needs another turn.
   if (std::exchange(told_user_, false)) return context_.now;
-  return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
+  return std::min({wheel_.NextVisit(), NextDelayedSack(), NextLingeringSend(),
+                   queue_.empty() ? kNever : queue_.front().since + linger});
 }
 
 // Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.

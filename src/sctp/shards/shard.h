@@ -52,10 +52,14 @@ class alignas(kCacheLine) Shard {
   // shard_forked.cc. The peer has been charged `paid` for the packet's work, and will owe the rest.
   void Deal(const Tcb& tcb, const Datagram& datagram, Arrival arrival, Duration paid);
   void Deal(AssociationId id, sctp::Send send);
-  void DealRefund(AssociationId id, size_t bytes) { PushForOtherThread(dealt_refunds_, {id, bytes}); }
+  // Even while it is forked. That is then for the next fork.
+  void DealRefund(AssociationId id, size_t bytes) { PushForOtherThread(next_refunds_, {id, bytes}); }
   // In packets, sends and associations to flush; it counts only so far.
   size_t CountWork(std::optional<Duration> linger, size_t most) const;
-  void Fork() { context_.part = &output_.Fork(); }
+  void Fork() {
+    context_.part = &output_.Fork();
+    dealt_refunds_.swap(next_refunds_);
+  }
   // Takes what has been dealt, and flushes if it is told how long to `linger`.
   void Work(std::optional<Duration> linger);
   void Join();
@@ -68,12 +72,14 @@ class alignas(kCacheLine) Shard {
         : began_in_doubt(tcb.doubts_inbound()), timer(tcb.id.value), association(context, tcb) {}
 
     void Prefetch() const {
-      PrefetchLine(this);
+      PrefetchForWriting(this);
       association.Prefetch();
     }
 
     bool queued = false;
     const bool began_in_doubt;
+    uint8_t lingering_sends = 0;
+    uint8_t flushes = 0;               // so far; it wraps
     Instant sack_listed_for = kNever;  // in `delayed_sacks_`
     TimerWheel::Timer timer;
     Association association;
@@ -85,6 +91,11 @@ class alignas(kCacheLine) Shard {
   struct DelayedSack {
     AssociationId id;
     Instant due_at;
+  };
+  struct LingeringSend {
+    AssociationId id;
+    Instant since;
+    uint8_t flushes = 0;  // of its association until then
   };
   struct DealtPacket {
     const Tcb* tcb;
@@ -102,11 +113,22 @@ class alignas(kCacheLine) Shard {
   // Returns false, having done nothing, unless the association has predicted the packet.
   bool TakePredicted(const Tcb& tcb, const Incoming& incoming);
   GateMark& CookieAckTurnOf(const Tcb& tcb) { return cookie_ack_turns_[tcb.id.value % cookie_ack_turns_.size()]; }
+  bool LetsSendLinger(AssociationId id);
+  void EnqueueLingeringSends();
+  Instant NextLingeringSend() const;
   void Enqueue(Entry& entry, AssociationId id);
   void EnqueueDue();
   void EnqueueDelayedSacks();
   Instant NextDelayedSack() const;
-  void ExpectQueued() const;
+  // Each of these three needs what the one before has asked for.
+  void ExpectPacketsEntry(const Tcb& tcb) const;
+  void ExpectPacketsAssociation(const Tcb& tcb) const;
+  void ExpectPacketsOutstanding(const Tcb& tcb) const;
+  // And so do these.
+  void ExpectId(AssociationId id) const;
+  void ExpectSendsTcb(AssociationId id) const;
+  void ExpectSendsSlot(AssociationId id) const;
+  size_t CountLingered(Duration linger) const;
   void FlushOne(Entry& entry, bool lingering);
   void Schedule(Entry& entry, bool lingering);
 
@@ -127,6 +149,7 @@ class alignas(kCacheLine) Shard {
   // They all wait equally long, so a queue keeps them in order. Most leave early with DATA, and are skipped here. On
   // the wheel each of those would cost several cache misses.
   Ring<DelayedSack, kKeptInQueues> delayed_sacks_;
+  Ring<LingeringSend, kKeptInQueues> lingering_sends_;  // likewise
   std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
   Duration output_wait_{};
   size_t sends_returned_ = 0;  // by this Flush
@@ -140,6 +163,7 @@ class alignas(kCacheLine) Shard {
   std::vector<sctp::Send> dealt_sends_;
   std::vector<DealtPacket> dealt_packets_;
   ByteBuffer dealt_bytes_;  // of those that would not have lasted
+  alignas(kCacheLine) std::vector<std::pair<AssociationId, size_t>> next_refunds_;
 };
 
 }  // namespace hitless::sctp

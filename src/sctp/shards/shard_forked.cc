@@ -29,8 +29,6 @@ size_t Shard::CountWork(std::optional<Duration> linger, size_t most) const {
 void Shard::Work(std::optional<Duration> linger) {
   PrefetchAll(dealt_refunds_);
   PrefetchAll(dealt_ids_);
-  PrefetchAll(dealt_sends_);
-  PrefetchAll(dealt_packets_);
   TakeDealtRefunds();
   TakeDealtSends();
   TakeDealtPackets();
@@ -56,14 +54,14 @@ bool Shard::NeedsLoop(const Tcb& tcb) const {
   const Entry* const entry = entries_.Find(tcb.id);
   const bool may_be_tied = entry && (entry->began_in_doubt || context_.common.memory.has_borrowers());
   const bool is_tied = entry ? may_be_tied && entry->association.is_tied_to_others() : tcb.doubts_inbound();
-  return is_tied || tcb.probation.outbound || context_.referrals.Has(tcb.id) || output_.IsAwaitedBySnapshot(tcb);
+  return is_tied || tcb.probation.outbound || context_.referrals.Has(tcb.id) || !output_.PrepareSnapshots(tcb);
 }
 
 void Shard::TakeDealtRefunds() {
   const TcbTable& table = context_.store.table();
   for (const auto& [id, bytes] : dealt_refunds_) table.ExpectId(id);
   for (const auto& [id, bytes] : dealt_refunds_) {
-    if (const Tcb* const tcb = table.Find(id)) PrefetchLine(&tcb->unread);
+    if (const Tcb* const tcb = table.Find(id)) tcb->PrefetchForRefund();
   }
   for (const auto& [id, bytes] : dealt_refunds_) output_.Refund(id, bytes);
   if (context_.narrow_windows == 0) return;
@@ -78,35 +76,44 @@ void Shard::TakeDealtRefunds() {
 }
 
 void Shard::TakeDealtSends() {
-  const std::span<const AssociationId> ids = dealt_ids_;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (index % kLookAhead == 0) {
-      const size_t count = std::min(kLookAhead, ids.size() - index);
-      for (const sctp::Send& send : std::span(dealt_sends_).subspan(index, count)) send.message.payload.PrefetchBytes();
-      ExpectSends(ids.subspan(index, count));
-    }
-    const Tcb* const tcb = context_.store.table().Find(ids[index]);
+  const auto expect_send = [this](size_t index) {
+    ExpectId(dealt_ids_[index]);
+    PrefetchForWriting(&dealt_sends_[index]);
+  };
+  const auto expect_tcb = [this](size_t index) {
+    ExpectSendsTcb(dealt_ids_[index]);
+    dealt_sends_[index].message.payload.PrefetchCount();
+  };
+  const auto expect_bytes = [this](size_t index) {
+    ExpectSendsSlot(dealt_ids_[index]);
+    const Payload& payload = dealt_sends_[index].message.payload;
+    payload.PrefetchBytes(payload.size());
+  };
+  const auto send_or_refer = [this](size_t index) {
+    const Tcb* const tcb = context_.store.table().Find(dealt_ids_[index]);
     HITLESS_ASSERT(tcb != nullptr);
     const auto send = [this, tcb, index] { Send(*tcb, std::move(dealt_sends_[index])); };
     NeedsLoop(*tcb) ? context_.referrals.Add(tcb->id, send) : send();
-  }
+  };
+  InStaggeredSteps<4>(dealt_ids_.size(), expect_send, expect_tcb, expect_bytes, send_or_refer);
 }
 
 void Shard::TakeDealtPackets() {
-  for (std::span<const DealtPacket> rest = dealt_packets_; !rest.empty();) {
-    const auto some = rest.first(std::min(kLookAhead, rest.size()));
-    rest = rest.subspan(some.size());
-    LookAhead<const Tcb> tcbs;
-    for (const DealtPacket& packet : some) {
-      if (tcbs.Add(packet.tcb)) packet.tcb->PrefetchForPacket();
-      PrefetchMembers(packet.bytes.data(), packet.bytes.data() + packet.bytes.size());
-    }
-    ExpectPackets(tcbs);
-    for (const DealtPacket& packet : some) {
-      const auto take = [this, &packet] { Take(packet); };
-      NeedsLoop(*packet.tcb) ? context_.referrals.Add(packet.tcb->id, take) : take();
-    }
-  }
+  const std::span<const DealtPacket> packets = dealt_packets_;
+  const auto expect_tcb = [&](size_t index) {
+    packets[index].tcb->PrefetchForPacket();
+    PrefetchAll(packets[index].bytes);
+  };
+  const auto take_or_refer = [&](size_t index) {
+    const DealtPacket& packet = packets[index];
+    const auto take = [this, &packet] { Take(packet); };
+    NeedsLoop(*packet.tcb) ? context_.referrals.Add(packet.tcb->id, take) : take();
+  };
+  InStaggeredSteps<2>(
+      packets.size(), [&](size_t index) { PrefetchAll(packets.subspan(index, 1)); }, expect_tcb,
+      [&](size_t index) { ExpectPacketsEntry(*packets[index].tcb); },
+      [&](size_t index) { ExpectPacketsAssociation(*packets[index].tcb); },
+      [&](size_t index) { ExpectPacketsOutstanding(*packets[index].tcb); }, take_or_refer);
 }
 
 void Shard::Take(const DealtPacket& packet) {

@@ -29,7 +29,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   StorePart& Fork();
   void Join();
   void Refund(AssociationId id, size_t bytes) { outlets_.store.Refund(id, bytes, &part_); }
-  bool IsAwaitedBySnapshot(const Tcb& tcb) const { return outlets_.host->IsAwaitedBySnapshot(tcb); }
+  bool PrepareSnapshots(const Tcb& tcb) const { return outlets_.host->PrepareSnapshots(shard_, tcb); }
 
   void Record(const Fact& fact) override;
   void Send(const Datagram& datagram) override { sink_->Send(datagram); }

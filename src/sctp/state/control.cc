@@ -14,7 +14,9 @@ namespace {
 constexpr size_t kLargestEncapsulation = wire::kIpv6HeaderSize + wire::kUdpHeaderSize;
 constexpr size_t kLargestAuthChunk = wire::Auth::kHeaderSize + 32;
 
-std::optional<size_t> PlaceOfTranslatedPort(const Control& control, const IpAddress& local, const IpAddress& remote) {
+[[gnu::always_inline]] inline std::optional<size_t> PlaceOfTranslatedPort(const Control& control,
+                                                                          const IpAddress& local,
+                                                                          const IpAddress& remote) {
   const size_t places = std::min(control.addresses.translated.ports.size(), control.local_addresses.size() - 1);
   for (size_t place = 0; place < places; ++place) {
     if (control.local_addresses[place + 1] == local && remote == control.peer.origin) return place;
@@ -30,13 +32,6 @@ std::string_view ToString(State state) {
   constexpr std::string_view kNames[] = {"cookie-wait",   "cookie-echoed",     "established",      "shutdown-pending",
                                          "shutdown-sent", "shutdown-received", "shutdown-ack-sent"};
   return kNames[static_cast<size_t>(state)];
-}
-
-std::optional<size_t> PeerAddresses::IndexOf(const IpAddress& ip) const {
-  for (size_t index = 0; index < list.size(); ++index) {
-    if (list[index].ip == ip) return index;
-  }
-  return std::nullopt;
 }
 
 bool PeerAddresses::IsValid() const {

@@ -73,7 +73,13 @@ struct PeerAddresses {
   uint8_t primary = 0;
   TranslatedPorts translated;  // Fields leaves it out: each fact appends it to its own.
 
-  std::optional<size_t> IndexOf(const IpAddress& ip) const;
+  // GCC returns an optional through memory, in a way that waits for every store that has missed the cache.
+  [[gnu::always_inline]] std::optional<size_t> IndexOf(const IpAddress& ip) const {
+    for (size_t index = 0; index < list.size(); ++index) {
+      if (list[index].ip == ip) return index;
+    }
+    return std::nullopt;
+  }
   bool IsValid() const;
 
   friend bool operator==(const PeerAddresses&, const PeerAddresses&) = default;

@@ -25,9 +25,10 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
 }
 
 // The walk comes to each association cold. Their ids mostly follow one another.
-void ExpectAheadOf(AssociationId id, const TcbTable& table) {
+void ExpectAheadOf(AssociationId id, const TcbTable& table, const IdSet& restated) {
   constexpr uint64_t kAhead = 4;
   table.ExpectId(id + 2 * kAhead);
+  if (restated.contains(id + kAhead)) return;
   if (const Tcb* const tcb = table.Find(id + kAhead)) PrefetchMembers(tcb, tcb + 1);
 }
 
@@ -84,7 +85,7 @@ void Snapshot::HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent) {
 }
 
 void Snapshot::HurryImage(AssociationId id) {
-  if (store_.table().Find(id)) EnsureImage(id);
+  if (LacksImage(id) && store_.table().Find(id)) EnsureImage(id);
 }
 
 void Snapshot::HurryChunk(AssociationId id, Tsn tsn) {
@@ -105,30 +106,49 @@ void Snapshot::EnsureImage(AssociationId id) {
   if (!LacksImage(id)) return;
   const Tcb* const tcb = store_.table().Find(id);
   PrefetchMembers(tcb, tcb + 1);
-  restated_early_.insert(id);
+  restated_early_.Add(id);
   RestateImage(*tcb);
 }
 
+bool Snapshot::TakeImageInShard(const Tcb& tcb, Part& part, Recorder& out) {
+  if (!tcb.held.empty()) return Awaits(tcb);
+  if (!LacksImage(tcb.id)) return false;
+  PrefetchMembers(&tcb, &tcb + 1);
+  restated_early_.Add(tcb.id);
+  TakeImage(tcb, part, out);
+  return false;
+}
+
+void Snapshot::Join(Part& part) {
+  for (auto& [id, owed] : part.owed_) owed_[id] = std::move(owed);
+  part.owed_.clear();
+}
+
 void Snapshot::RestateImage(const Tcb& tcb) {
-  tcb.CopyTo(std::get<ImageRestated>(restated_image_).image);
-  out_.Record(restated_image_);
+  TakeImage(tcb, own_part_, out_);
+  Join(own_part_);
+}
+
+void Snapshot::TakeImage(const Tcb& tcb, Part& part, Recorder& out) const {
+  tcb.CopyTo(std::get<ImageRestated>(part.image_).image);
+  out.Record(part.image_);
   const std::span<const PeerAsconf> earlier = store_.EarlierAsconfsOf(tcb.id);
-  for (const PeerAsconf& each : earlier) out_.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
-  if (!earlier.empty()) out_.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
+  for (const PeerAsconf& each : earlier) out.Record(AsconfAnswered{tcb.id, each, &each != earlier.data()});
+  if (!earlier.empty()) out.Record(AsconfAnswered{tcb.id, tcb.peer_asconf, /*behind_another=*/true});
   if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
-  owed_[tcb.id] = {.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}};
+  part.owed_.emplace_back(
+      tcb.id, Owed{.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}});
 }
 
 bool Snapshot::StepControl() {
-  const Tcb* const tcb = store_.table().After(walked_);
-  if (!tcb || tcb->id >= first_unborn_) {
+  const std::optional<AssociationId> id = store_.table().IdAfter(walked_);
+  if (!id || *id >= first_unborn_) {
     walked_ = first_unborn_;
-    restated_early_.clear();
     return false;
   }
-  walked_ = tcb->id;
-  ExpectAheadOf(walked_, store_.table());
-  if (restated_early_.erase(tcb->id) == 0) RestateImage(*tcb);
+  walked_ = *id;
+  ExpectAheadOf(walked_, store_.table(), restated_early_);
+  if (!restated_early_.contains(walked_)) RestateImage(*store_.table().Find(walked_));
   return true;
 }
 

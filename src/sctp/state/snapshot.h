@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sctp/containers/id_set.h"
 #include "sctp/state/reuse.h"
 #include "sctp/state/store.h"
 
@@ -8,7 +9,22 @@ namespace hitless::sctp {
 // Brings one follower from nothing to a copy of the store, while every live fact keeps flowing to it. Images go first
 // and payloads behind them, and whatever a live fact needs jumps the queue.
 class Snapshot {
+  // The payloads that an association had when its image was taken, less those restated since.
+  struct Owed {
+    Tsn sends_before;
+    Extent held;
+    absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
+  };
+
  public:
+  // What one thread needs to take images, and has yet to Join.
+  class Part {
+    friend Snapshot;
+    // It is used again and again, which saves a takeover thousands of allocations.
+    Fact image_{std::in_place_type<ImageRestated>};
+    std::vector<std::pair<AssociationId, Owed>> owed_;
+  };
+
   // `out` only encodes; it does not apply.
   Snapshot(const Store& store, Recorder& out, Reuser* reuser = nullptr);
 
@@ -16,6 +32,11 @@ class Snapshot {
   void Before(const Fact& live);
   // Otherwise that call may be left out, for any fact of this association but its end.
   bool Awaits(const Tcb& tcb) const { return LacksImage(tcb.id) || (!tcb.held.empty() && owed_.contains(tcb.id)); }
+  // In place of Before, for the shard that has the association, while the others run. It takes the image, unless that
+  // would not be enough. Returns whether the snapshot still Awaits it.
+  bool TakeImageInShard(const Tcb& tcb, Part& part, Recorder& out);
+  // Before any other call, once the shards stand still.
+  void Join(Part& part);
   // Called before the facts go out. A spool can hold only whole messages, so a follower that is given the last missing
   // fragment of a message gets the others with it.
   void CompleteMessages();
@@ -30,18 +51,12 @@ class Snapshot {
   void HurryNewestSends(AssociationId id, size_t bytes);
 
  private:
-  // The payloads that an association had when its image was taken, less those restated since.
-  struct Owed {
-    Tsn sends_before;
-    Extent held;
-    absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
-  };
-
   bool LacksImage(AssociationId id) const {
     return id > walked_ && id < first_unborn_ && !restated_early_.contains(id);
   }
   void EnsureImage(AssociationId id);
   void RestateImage(const Tcb& tcb);
+  void TakeImage(const Tcb& tcb, Part& part, Recorder& out) const;
   void HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent);
   // Each stops once it has restated `budget` bytes, and returns whether it got to the end.
   bool RestateSends(const Tcb& tcb, Owed& owed, size_t budget);
@@ -54,10 +69,10 @@ class Snapshot {
   Reuser* const reuser_;
   const AssociationId first_unborn_;  // the follower sees this one and all later ones open
   AssociationId walked_;
-  absl::btree_set<AssociationId> restated_early_;  // ahead of the walk
+  IdSet restated_early_;  // ahead of the walk
   absl::btree_map<AssociationId, Owed> owed_;
   std::vector<std::pair<AssociationId, Tsn>> new_fragments_;
-  Fact restated_image_ = ImageRestated{};  // used again and again, which saves a takeover thousands of allocations
+  Part own_part_;
 };
 
 }  // namespace hitless::sctp

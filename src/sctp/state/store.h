@@ -166,7 +166,7 @@ class Store {
   absl::flat_hash_map<AssociationId, std::vector<PeerAsconf>> earlier_asconfs_;  // Few peers bundle them.
   size_t associations_up_ = 0;
   alignas(kCacheLine) Totals totals_;
-  size_t charged_ahead_ = 0;  // of the messages that Join has yet to hand over
+  size_t charged_ahead_ = 0;  // of the message that Join is handing over. A shard charges no notice.
   size_t queues_lacking_ = 0;
 };
 

@@ -47,13 +47,14 @@ void Store::Join(StorePart& part) {
 
   for (const auto& [id, bytes] : std::exchange(part.refunds_of_closed_, {})) Refund(id, bytes);
 
-  charged_ahead_ = std::exchange(part.received_bytes_, 0);
   for (StorePart::Event& event : part.events_) {
     const std::string& application = added.applications[event.application].name;
+    if (const auto* const received = std::get_if<StorePart::Received>(&event.what))
+      charged_ahead_ = Charge(received->message.payload.size());
     std::visit([&](auto& what) { Tell(application, event.id, std::move(what)); }, event.what);
+    HITLESS_ASSERT(charged_ahead_ == 0);
   }
   part.events_.clear();
-  HITLESS_ASSERT(charged_ahead_ == 0);
 }
 
 void Store::Tell(const std::string& application, AssociationId id, StorePart::Received&& event) {
@@ -85,7 +86,6 @@ void Store::Deliver(Tcb& tcb, Message message, Extent tsns, StorePart* part) {
   peer.counters.bytes_received += message.payload.size();
   if (part) {  // The next SACK may be made before the user hears of the message, and must not offer its room.
     part->totals_.unread_bytes += Charge(message.payload.size());
-    part->received_bytes_ += Charge(message.payload.size());
     AddUnread(tcb, peer, Charge(message.payload.size()));
   }
   Tell(tcb, StorePart::Received{std::move(message), tsns}, part);

@@ -70,7 +70,6 @@ class StorePart {
   std::vector<uint32_t> places_ = std::vector<uint32_t>(4096);  // where there it may be, by its hash
   std::vector<size_t> touched_;                                 // places in the TcbTable
   std::vector<Event> events_;
-  size_t received_bytes_ = 0;  // by those events
   std::vector<std::pair<AssociationId, size_t>> refunds_of_closed_;
 };
 

@@ -87,6 +87,10 @@ struct Tcb : Control {
     PrefetchLine(&group.receive_window);
     PrefetchMembers(&account, &probation);
   }
+  void PrefetchForRefund() const {
+    PrefetchLine(&account);
+    PrefetchForWriting(&unread);
+  }
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 

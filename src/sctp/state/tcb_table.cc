@@ -27,8 +27,13 @@ const Tcb* TcbTable::FindByFormerEndpoint(const PeerEndpoint& endpoint) const {
 }
 
 const Tcb* TcbTable::After(AssociationId id) const {
+  const std::optional<AssociationId> next = IdAfter(id);
+  return next ? Find(*next) : nullptr;
+}
+
+std::optional<AssociationId> TcbTable::IdAfter(AssociationId id) const {
   const auto next = ids_.upper_bound(id);
-  return next == ids_.end() ? nullptr : Find(*next);
+  return next == ids_.end() ? std::nullopt : std::optional(*next);
 }
 
 void TcbTable::Expect(std::span<const AssociationId> ids) const {

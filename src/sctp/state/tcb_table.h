@@ -45,6 +45,7 @@ class TcbTable {
   bool HasOwnHalfOf(const Identity& identity) const { return by_key_.Find(OwnHalf(identity.key())) != nullptr; }
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
+  std::optional<AssociationId> IdAfter(AssociationId id) const;
   size_t size() const { return ids_.size(); }
   // Each place below size() has one, in no order.
   const Tcb& At(size_t place) const { return *Find(touches_[place].id); }

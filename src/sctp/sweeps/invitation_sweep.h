@@ -9,8 +9,8 @@ namespace hitless::sctp {
 // that went through it: the mate may have hung with that SACK in its hands.
 class InvitationSweep {
  public:
-  InvitationSweep(Context& context, AssociationTable& association_table)
-      : context_(context), association_table_(association_table) {}
+  InvitationSweep(Context& context, AssociationTable& association_table, AssociationId& walked)
+      : context_(context), association_table_(association_table), walked_(walked) {}
 
   void Begin() {
     walked_ = {};
@@ -44,7 +44,7 @@ class InvitationSweep {
 
   Context& context_;
   AssociationTable& association_table_;
-  AssociationId walked_;
+  AssociationId& walked_;
   Instant next_step_ = kNever;
 };
 

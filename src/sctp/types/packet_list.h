@@ -21,7 +21,9 @@ struct PacketList {
   // Its bytes must lie in `bytes` by the time that the list is passed on.
   void Add(const Datagram& datagram) {
     const unsigned peer_queue = PeerQueueOf(datagram.route.remote);
+    constexpr size_t kClaimedAhead = 8;
     datagrams.push_back(datagram);
+    PrefetchForWriting(datagrams.data() + std::min(datagrams.size() + kClaimedAhead, datagrams.capacity()));
     peer_queues.push_back(static_cast<uint8_t>(peer_queue));
     ++count_by_peer_queue[peer_queue];
     size += sizeof datagram + datagram.packet.size();

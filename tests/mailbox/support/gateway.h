@@ -21,7 +21,7 @@ class SeededRandom : public Random {
 };
 
 // A server with as little of a node around it as will do.
-class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
+class Gateway : Outbox, Spools, EventLog, sctp::PacketSink, sctp::ShardHost {
  public:
   struct Pipe {
     Bytes to_client;
@@ -40,6 +40,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool serving() const { return engine_.has_value(); }
   // Not Replica::Close: the engine would go on referring to the association.
   void End(AssociationId id) { engine_->Abort(id); }
+  void RunShards() { engine_->Settle(); }
 
   ConnectionId Accept(std::string authenticated = "");
   // Ends a turn. Unless `gate_shut`, the follower has its facts at once and its output leaves.
@@ -53,6 +54,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool gate_shut = false;
   bool from_wal = false;          // for the next Serve
   std::optional<Lineage> former;  // likewise
+  bool deals = false;             // to two shards; likewise
   sim::SpoolFolder folder;
   bool more_to_come = false;  // it claims to have a copy that is not spooled yet
   bool has_old_mate = false;
@@ -86,6 +88,15 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   }
   void Send(const sctp::Datagram&) override {}
   void SendAfterBarrier(const sctp::Datagram&) override {}
+  size_t shards() const override { return deals ? 2 : 1; }
+  void Run(bool, absl::FunctionRef<void(size_t)> step) override {
+    step(0);
+    server.FinishCommitsBesideShards();
+    step(1);
+  }
+  PacketSink& SinkOf(size_t) override { return *this; }
+  bool PrepareSnapshots(size_t, const sctp::Tcb&) override { return true; }
+  void Join(size_t, const SharedBytes& facts) override { Append(replica->log, facts.Flat()); }
 
   SeededRandom random_;
   sctp::Counters sctp_counters_;

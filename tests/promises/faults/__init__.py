@@ -2,6 +2,7 @@
 
 from .clients import Clients
 from .combined import Combined
+from .fleet import Fleet
 from .machines import Machines
 from .networks import Networks
 from .operators import Operators
@@ -9,5 +10,5 @@ from .script import Script
 from .strangers import Strangers
 
 
-class Faults(Script, Machines, Networks, Clients, Combined, Operators, Strangers):
+class Faults(Script, Machines, Networks, Clients, Combined, Operators, Fleet, Strangers):
     """A script may name any method of these as a step. It must repair what it breaks."""

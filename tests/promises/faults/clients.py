@@ -103,7 +103,8 @@ class Clients:
         site.knob("burst_peer", peer)
         site.knob("burst_bytes", int(float(megabytes) * 1e6 / site.s.associations * (site.s.peers if peer else 1)))
         site.knob("burst_count", site.knob("burst_count") + 1)
-        self.wait_for("the backlog", lambda: self.held() > float(megabytes) * 0.95, 20)
+        writing = float(megabytes) / site.s.slow_disk[1] if site.s.slow_disk else 0
+        self.wait_for("the backlog", lambda: self.held() > float(megabytes) * 0.95, 20 + writing)
         sleep(0.5)
         site.wait(site.protected, 10)
         self.entry.update(held_mb=round(self.held()), protected_when_full=site.protected())

@@ -10,9 +10,11 @@ from collections.abc import Iterable, Sequence
 
 # Steps that the pair must bear without losing its protection.
 BORNE = """read listen link_rate lossy_link switchover kill_application end_program pause_application caught_up
-    peer_aborts look logs expect if_protected tells""".split()
+    peer_aborts look logs expect if_protected tells intrude""".split()
+# Of those, these may move the role. An application that falls silent looks like one that the primary has lost.
+MOVING_THE_ROLE = "switchover kill_application end_program pause_application".split()
 # These may cost the protection, but not the standby.
-BESIDE_THE_STANDBY = "kill_arbiter squeeze disk".split()
+BESIDE_THE_STANDBY = "kill_arbiter squeeze disk hostile".split()
 # These harm only the machines that they name. Any other step counts as harming all.
 AIMED = "kill crash term terminate ask gone start power off on pause stop cont".split()
 
@@ -23,6 +25,7 @@ class Health:
         self._watched: dict[str, int] = {}  # each node whose mate is healthy, with how far its log has been read
         self._drops: list[str] = []
         self.is_unharmed = False
+        self.must_keep_roles = True  # Nothing in this fault has given them a reason to move.
         self.restore()
 
     def restore(self) -> None:
@@ -30,6 +33,7 @@ class Health:
         self.is_unharmed = True
 
     def note_step(self, method: str, words: Iterable[str]) -> None:
+        self.must_keep_roles &= method in BORNE and method not in MOVING_THE_ROLE
         if method in BORNE:
             return
         self.is_unharmed = False

@@ -171,6 +171,8 @@ class Machines:
             if open(f"/proc/{pid}/task/{t}/comm").read().strip() == thread
         ]
         self.entry["threads"] = len(tids)
+        if not tids:
+            self.in_vain(f"a thread called {thread}")
         for tid in tids:
             libc.ptrace(0x4206, tid, None, None), libc.ptrace(0x4207, tid, None, None), os.waitpid(
                 tid, 0x40000000

@@ -175,21 +175,3 @@ class Operators:
 
         if not site.wait(has_all, 60) or any(a[0] != b[1] for a, b in itertools.pairwise(calls())):
             self.wrong("role_hook_wrong", f"{calls()}, for {seen}")
-
-    def roll(self, status, restarts):
-        """`fleet roll` must exit so, after asking for so many restarts. If it is to fail, its command does."""
-        site, asked = self.site, f"{self.site.dir}/asked"
-        os.makedirs(asked)
-        run = f"touch {asked}/{{node}}; exit {int(status != '0')}"
-        roll = ["fleet", "roll", "--endpoints", "http://10.3.0.9:2379", "--settle", "1", "--run", run]
-        site.spawn("roll", "app", site.hitless("app"), *roll)
-        process, done = site.procs.pop("roll"), []
-        while site.wait(lambda: process.poll() is not None or os.listdir(asked), 130) and os.listdir(asked):
-            done.append(os.listdir(asked)[0])
-            os.remove(f"{asked}/{done[-1]}")
-            if status == "0":
-                self.term(done[-1])
-                self.start(done[-1])
-        os.rmdir(asked)
-        if (process.poll(), done) != (int(status), [self.nodes["standby"], self.nodes["primary"]][: int(restarts)]):
-            self.wrong("roll_wrong", f"{process.poll()}, after {done}")

@@ -12,7 +12,7 @@ from .health import Health
 
 # Steps that strike neither machine, and so give the roles no reason to move.
 PREPARATIONS = """wait nothing until mark double destroys may_stall load backlog holding deafen slow_reader deaf_peer
-    peer_reads paused_peer trust_exposed""".split()
+    peer_reads paused_peer trust_exposed flood beyond_capacity""".split()
 
 
 class Script:
@@ -108,6 +108,10 @@ class Script:
     def may_stall(self):
         """Two failures that the documents say the associations outlive."""
         self.entry["may_stall"] = True
+
+    def beyond_capacity(self):
+        """It excuses nothing. Even if messages may wait, each association must deliver one in every 3 s."""
+        self.entry["beyond_capacity"] = True
 
     def wait(self, length):
         self.lasts(length)

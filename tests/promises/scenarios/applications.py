@@ -28,8 +28,35 @@ SCENARIOS = {
     "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", even=True, rate=4000, gap=(0.8, 1.2)),
     "exec-mapped": Scenario(UNDER_THREADS, even=True, **WITH_THREADS | dict(sockets="mapped")),
     "exec-ledger": Scenario(UNDER_THREADS, even=True, **WITH_THREADS | dict(sockets="ledger", rate=1500)),
+    # The program ends while the gateway has no room for its answers.
+    "exec-overloaded": Scenario(
+        [
+            f"may_stall; beyond_capacity; link_rate 60; wait 3; end_program {how}; wait 1; link_rate 1000; wait 3"
+            for how in ("kill", "crash", "stop")
+        ],
+        seconds=0,
+        sockets="threads",
+        even=True,
+        churners=0,
+        link_mbit=1000,
+        size=1200,
+        rate=6000,
+        fallback=False,
+        quiet=6,
+    ),
     "exec-twins": Scenario(
         PROGRAM + either("power *", "power *", "kill *") + ["switchover"],
+        application="twins",
+        even=True,
+        **WITH_THREADS,
+    ),
+    # A twin wakes after it was replaced. Its machine is then restarted, since the checker allows a program one turn.
+    "exec-deposed": Scenario(
+        [
+            f"{fault}; until protected; wait 0.5; power primary"
+            for fault in ("pause primary 0.15-0.6", "freeze primary 0.2-1", "cut primary all both 0.3-2")
+        ],
+        seconds=60,
         application="twins",
         even=True,
         **WITH_THREADS,

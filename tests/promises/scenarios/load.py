@@ -26,7 +26,9 @@ SCENARIOS = {
     ),
     # The same, but the peers alone then offer a little more than the link carries.
     "choked-link": Scenario(
-        ["load 0; wait 3; switchover; until protected; wait 2; link_rate 20; load 1; wait 7; link_rate 200"],
+        [
+            "load 0; wait 3; switchover; until protected; wait 2; beyond_capacity; link_rate 20; load 1; wait 7; link_rate 200"
+        ],
         seconds=0,
         link_mbit=200,
         size=1200,
@@ -109,7 +111,7 @@ SCENARIOS = {
         quiet=10,
     ),
     "overload": Scenario(
-        [f"squeeze {hogs}; wait 4; power primary 2; wait 4; squeeze off" for hogs in (0, 0, 2, 2)],
+        [f"beyond_capacity; squeeze {hogs}; wait 4; power primary 2; wait 4; squeeze off" for hogs in (0, 0, 2, 2)],
         seconds=0,
         gap=(4, 4),
         quiet=10,
@@ -119,7 +121,7 @@ SCENARIOS = {
     # The peers and the application offer about twice what the link carries, and a machine fails meanwhile.
     "overloaded-link": Scenario(
         [
-            f"may_stall; link_rate 60; wait 3; {f}; wait 1; link_rate 1000; wait 3"
+            f"may_stall; beyond_capacity; link_rate 60; wait 3; {f}; wait 1; link_rate 1000; wait 3"
             for f in ("wait 1", "power primary", "kill primary", "switchover", "kill_application", "power standby")
         ],
         seconds=0,

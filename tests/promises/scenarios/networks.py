@@ -104,6 +104,15 @@ SCENARIOS = {
     ),
     "nat": Scenario(CORE, seconds=60, nat=True),
     "firewalls": Scenario(CORE, seconds=60, firewalls=("peers", "gateways"), transport="ip"),
+    # Associations open and close while the standby misses one of two networks, and soon after.
+    "two-networks-firewalls": Scenario(
+        ["unplug standby second 0.8"],
+        seconds=25,
+        two_networks=True,
+        firewalls=("peers", "gateways"),
+        transport="ip",
+        churners=12,
+    ),
     "two-networks": Scenario(
         CORE
         + either("cut * peers", "cut * second", "unplug * second", "cuts * 1.2-3")

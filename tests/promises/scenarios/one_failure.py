@@ -11,6 +11,7 @@ ENDS = [
 ]
 SINGLE = CRASHES + PAUSES + CABLES + PLANNED + ARBITER + ENDS
 THREADS = "hitless heartbeat packets streams acceptor arbiter kernel log disposal admin".split()
+DISK_THREADS = "wal wal-files wal-trial spool-disk notes".split()
 
 SCENARIOS = {
     "calm": Scenario(["nothing 15"], seconds=0),
@@ -142,5 +143,6 @@ SCENARIOS = {
         process="io_threads = 4",
         gap=(0.5, 0.5),
     ),
+    "disk-threads": Scenario(either(*(f"hang * {thread} 4" for thread in DISK_THREADS)), seconds=0, gap=(0.5, 0.5)),
     "stutter": Scenario(either("stutter *", "stutter *"), seconds=0),
 }

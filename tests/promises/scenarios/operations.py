@@ -148,6 +148,27 @@ SCENARIOS = {
     "roll": Scenario(
         ["roll 0 2", "roll 1 1", "off standby; wait 1; roll 1 0; on standby", "roll 0 2"], seconds=0, etcd=True
     ),
+    "fleet": Scenario(
+        [
+            "fleet_lists protected; fleet_leaves primary 0; fleet_leaves primary 0",
+            "sever standby peers; wait 2; fleet_lists unprotected; fleet_leaves primary 1; mend standby peers",
+            "configure standby more; fleet_changes 1 reload; expect protected; configure primary more; "
+            "fleet_changes 0 reload; power primary",
+            "configure primary fixed; fleet_changes 1 reload; expect protected; configure primary less; "
+            "configure standby less; fleet_changes 0 reload",
+            "deafen; wait 11; fleet_lists stalled; read",
+            "double; crash primary standby; fleet_lists down; start primary standby",
+        ],
+        seconds=0,
+        etcd=True,
+    ),
+    # A site goes with etcd's leader. The pause of our one member stands for the election.
+    "site-loss": Scenario(
+        either("stop arbiter; off *; wait 0.15-0.3; cont arbiter; wait 0.5-1.5; on *"),
+        seconds=60,
+        etcd=True,
+        profiles=("tuned", "quick"),
+    ),
     # These need --old. The first rolls forward and back, and has every kind of fault while the versions differ.
     "upgrade": Scenario(
         [

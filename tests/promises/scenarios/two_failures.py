@@ -16,6 +16,7 @@ SCENARIOS = {
     "spool": Scenario(SPOOL, seconds=0, config=COLD, quiet=6),
     "spool-twins": Scenario(SPOOL, seconds=0, config=COLD, application="twins", quiet=6),
     "spool-remote-twins": Scenario(SPOOL, seconds=0, config=COLD, application="remote twins", quiet=6),
+    "spool-relays": Scenario(SPOOL, seconds=0, config=COLD, application="relays", quiet=6),
     "spool-read": Scenario(
         [
             f"backlog 40 500; {ALONE}; off primary; on standby; until leads standby; on primary; until spool primary; until protected; read 3000; wait 0.5-1; {f}; read"
@@ -202,6 +203,7 @@ SCENARIOS = {
         ["double; backlog 300; ask standby; ask primary; gone; start primary standby; read"],
         seconds=0,
         slow_disk=(8, 20),
+        standing_flaws=("primary-disk", "standby-disk"),
         config=COLD,
         quiet=6,
     ),

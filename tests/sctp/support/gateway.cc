@@ -29,6 +29,7 @@ void Inbox::OnSendFailed(const std::string&, AssociationId, Send send, SendOutco
 }
 
 void Inbox::OnPathChanged(const std::string&, AssociationId, const IpAddress& peer, bool up) {
+  if (charges_path_changes) store->ChargeUnread({}, Charge(0));
   path_changes.emplace_back(peer, up);
 }
 

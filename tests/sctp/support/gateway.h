@@ -35,6 +35,7 @@ struct Inbox : User {
 
   Store* store = nullptr;
   bool reading = true;
+  bool charges_path_changes = false;  // as the mailbox does
   std::map<AssociationId, size_t> unread;
   std::string last_application;
   std::vector<AssociationInfo> ups;
@@ -97,6 +98,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
   const Store& store() const { return primary_->store; }
   const Store& standby_store() const { return standby_->store; }
   const Inbox& inbox() const { return primary_->inbox; }
+  Inbox& inbox() { return primary_->inbox; }
   Epoch epoch() const { return epoch_; }
   Instant now() const { return now_; }
   Instant deadline() const { return deadline_; }
@@ -128,7 +130,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
     for (size_t left = shards_; left > 0; --left) step(left - 1);
   }
   PacketSink& SinkOf(size_t) override { return *this; }
-  bool IsAwaitedBySnapshot(const Tcb& tcb) const override { return is_awaited_by_snapshot(tcb); }
+  bool PrepareSnapshots(size_t, const Tcb& tcb) override { return !is_awaited_by_snapshot(tcb); }
   void Join(size_t, const SharedBytes& facts) override;
   void Promote(const Startup& startup);
   void StartEngine(const Startup& startup);

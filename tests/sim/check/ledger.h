@@ -75,6 +75,7 @@ class Ledger : public Witness {
   struct Reading {
     uint64_t lineage = 0;
     bool exact = false;
+    bool was_told_exact = false;
     bool late = false;
     Instant owner_since;
     Lineage living;
@@ -94,6 +95,13 @@ class Ledger : public Witness {
   void OnReleaseFailed(uint32_t letter) { --entries_[letter].releases; }
   void OnReleaseRecorded(uint32_t letter, const Lineage& in, Instant owner_since) {
     entries_[letter].release_recorded = {in, owner_since};
+    entries_[letter].release_recorded_at = run_.now();
+  }
+  // Both WALs and the arbiter were put back while no gateway ran, so no log is left that has the later releases.
+  void OnEverythingPutBack(Instant copied_at) {
+    for (Entry& entry : entries_) {
+      if (entry.release_recorded_at > copied_at) entry.release_recorded.reset();
+    }
   }
   // The transaction that this checkpoint names and its forerunners, as far as they are not known to be real.
   std::vector<TransactionNumber> Unnoticed(ByteView checkpoint) const;
@@ -143,6 +151,7 @@ class Ledger : public Witness {
     Instant first_seen_by = kNever;  // the earliest of the `Reading::rank`s, or kLongAgo if in the event stream
     int releases = 0;                // from a spool
     std::optional<std::pair<Lineage, Instant>> release_recorded;  // in whose log, and by the owner since when
+    Instant release_recorded_at = kLongAgo;
     bool in_spooled_checkpoint = false;
     std::optional<client::SendOutcome> failure;
   };

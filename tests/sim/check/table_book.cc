@@ -100,9 +100,10 @@ void TableBook::CheckHasRequests(const Copy& copy, client::Association associati
 }
 
 // An earlier reading may have released some.
-void TableBook::CheckExactSpool(const Copy& copy, uint64_t lineage) const {
+void TableBook::CheckExactSpool(const Copy& copy, uint64_t lineage,
+                                const std::function<bool(TransactionNumber)>& may_repeat) const {
   for (const auto& [name, request] : requests_) {
-    if (request.lineage != lineage) continue;
+    if (request.lineage != lineage || (copy.contains(name) && may_repeat(request.opened_in))) continue;
     run_.Require(
         copy.contains(name) ? !request.is_closed : !request.is_opened || request.may_be_closed || request.was_in_spool,
         "an exact spool is wrong about request {}", name.second);

@@ -33,7 +33,9 @@ class TableBook {
 
   // The instance has been given a message, which the peer wrote at that time.
   void CheckHasRequests(const Copy& copy, client::Association association, Instant written) const;
-  void CheckExactSpool(const Copy& copy, uint64_t lineage) const;
+  // `may_repeat` names the transactions whose changes may follow the spool's table, though it is later than they are.
+  void CheckExactSpool(const Copy& copy, uint64_t lineage,
+                       const std::function<bool(TransactionNumber)>& may_repeat) const;
   // Once all is at rest, the owners' copies together must be just what the real transactions have left.
   std::optional<std::string> Disagreement(std::span<const Copy* const> copies, uint64_t lineage) const;
 

@@ -355,10 +355,6 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
-  // A disk can be slow by the plan, with no fault announced. A batch may wait for two of its syncs.
-  const bool is_disk_slow = 2 * machine_.disk.latency() > machine_.config.pair.slow_wal;
-  if (event == "wal_given_up" && machine_.config.pair.wal_optional && is_disk_slow)
-    machine_.around.circumstances.may_do_without_wal = true;
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

@@ -44,7 +44,6 @@ class Disk {
   void OnPowerLost();
 
   void SetLatency(Duration latency) { latency_ = latency; }
-  Duration latency() const { return latency_; }
   void SetFull(bool full) { full_ = spools.full = full; }
   Instant sync_ends_at() const { return sync_ends_at_; }  // the last of those that have begun
   bool full() const { return full_; }

@@ -5,7 +5,7 @@ The second reading was independent of the changes. It built nothing and ran no t
 
 | Test | What changed | Verdict, and why | Check |
 | --- | --- | --- | --- |
-| `sim/site/gateway.cc`, `wal_given_up` (5b69c34e) | With `wal.optional`, that event sets `may_do_without_wal`. | **Looser, and not justified as written.** The old checker was wrong about disks that are slow by the plan. But now the product's own word ends the checks of removals and second copies for the rest of the run, even if it [blames a sound disk](bug-pause-blamed-on-the-disk.md). It now also requires that the simulated disk was slow (c4e54dbb). | a second reading |
+| `sim/site/gateway.cc`, `wal_given_up` (5b69c34e) | With `wal.optional`, that event sets `may_do_without_wal`. | **Looser, and not justified as written.** The product's own word ends the checks of removals and second copies for the rest of the run, even if it [blames a sound disk](bug-pause-blamed-on-the-disk.md). A third reading showed that no plan makes a disk that slow, so the excuse is gone. | a second reading |
 | `sim/check/ledger`, `OnLost` (f921df84) | After `Lost`, none of that process's never-sent letters precedes another. | **Looser, and not justified.** It covers sends that were not relayed, and excuses letters written before `Lost`. The next row covers its stated case, and it names no seed. It was taken back (c4e54dbb). | a second reading |
 | `sim/check/ledger.h`, `WriteRelayed` (76fcaa9e) | Relayed sends are ordered within each lineage. | Looser only across lineages, where [the old check was wrong](bug-relayed-send-seems-to-overtake.md). A never-sent letter that arrives still fails. | a second reading |
 | `sim/site/copies.cc`, `SurveySegment` (f35d0d01) | What is intact behind damage counts as held. The product's `Salvage` finds it. | Stricter: all of that used to count as destroyed. It is not independent, so what `Salvage` or `NextBehindFlaw` overlooks is still excused. | a second reading |
@@ -29,5 +29,6 @@ The second reading was independent of the changes. It built nothing and ran no t
 | `sctp/support/gateway.cc`, `sctp/speed`, `exec_sidecar/reads_test.cc`, `fuzz/small_pair`, `node/probed_pair.h`, `mailbox/support`, `host/wal_test.cc` | They follow interfaces, or gain hooks that are off by default. | As strict. | a second reading |
 | `node/CMakeLists.txt`, `mutants/plant.py` | The suite runs in eight parts. A mutant's tests run four at a time. | The same cases run. A real-time test that fails from that load would pass for a catch. | a second reading |
 | Mutants in `libraries.toml`, `relays.toml`, `wal_files.toml`, `exec_sidecar.toml` | Six follow their lines. `exec-discards-with-a-dead-process` went with its line, and `exec-discards-at-a-close` replaces it. | As strict. Each of the 377 mutants matches its file once. None was planted for this check. | a second reading; a search of the sources |
-| `operations/test_stale_primary.py` | Its fixture also cuts off the mate's broadcasts. | No assertion changed. A primary that hears them now stops before it could dial, so the test no longer reached its case. | none yet |
+| `operations/test_stale_primary.py` | Its fixture also cuts off the mate's broadcasts. | No assertion changed. A primary that hears them now stops before it could dial, so the test no longer reached its case. As strict. | a third reading |
+| `operations/test_firewalls.py`, `test_nats.py` | Their sites' folders are in memory. | No assertion or time changed. One run failed when a sync of the disk that all tests share took 115 ms, and the pair rightly said `primary-disk`. | none yet |
 | `tests/model`, `tests/drills`, `exec_pair/test_runtimes.py`, `docs/promises.md`, `tests/promises/promises.md`, `docs/threat-model.md` | Nothing. | They are as at c1eee994, so no line has left a list of promises or the threat model. | a comparison of the trees |

@@ -7,9 +7,9 @@ from rig import Site
 
 
 @pytest.fixture
-def folder():
+def folder(request):
     """Not pytest's own, whose path is too long for a Unix socket. The processes' log is shown if the test fails."""
-    path = Path(tempfile.mkdtemp(prefix="hitless-"))
+    path = Path(tempfile.mkdtemp(prefix="hitless-", dir=getattr(request.module, "FOLDERS_IN", None)))
     yield path
     if (path / "log").exists():
         print((path / "log").read_text()[-8000:])

@@ -26,6 +26,9 @@ DROPS_WHAT_IS_INVALID = chain(
     "input", 0, "ct state established,related accept; meta l4proto sctp ct state invalid drop"
 )
 
+# Other tests can slow the disk that all share, and the pair then rightly says for 5 s that it is unprotected.
+UNSHARED_DISK = "/dev/shm"
+
 EVERY_STACK = pytest.mark.parametrize("stack", ["usrsctp", "linux"])
 EVERY_FAULT = pytest.mark.parametrize("fault", ["crash", "switchover"])
 

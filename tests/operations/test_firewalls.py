@@ -10,9 +10,12 @@ from networks import (
     EVERY_STACK,
     ONLY_REPLIES,
     ONLY_THE_DIALLED_ADDRESS,
+    UNSHARED_DISK,
     expect_to_survive,
     start_site,
 )
+
+FOLDERS_IN = UNSHARED_DISK
 
 BARE = ("--asconf", "off", "--quick-failover", "off")
 

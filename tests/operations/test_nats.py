@@ -9,9 +9,12 @@ from networks import (
     NAT,
     NAT_WITH_A_PORT_FOR_EACH_DESTINATION,
     ONE_TO_ONE_NAT,
+    UNSHARED_DISK,
     expect_to_survive,
     start_site,
 )
+
+FOLDERS_IN = UNSHARED_DISK
 
 UDP = ("--udp-port", 9899)
 

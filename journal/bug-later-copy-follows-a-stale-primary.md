@@ -1,6 +1,6 @@
 # A node gave up its later copy, and followed a stale primary
 
-Found by the outside check of the clients' record, and by the simulator (`--class rollback --seed 770070120`). Status: mended.
+Found by the outside check of the clients' record, and by the simulator (`--class rollback --seed 770070120`). Status: partly mended; [the known issues](../docs/known-issues.md) have the rest.
 
 **How it showed.** A primary was frozen, and its standby took over. That restarted, with an arbiter that had gone back to the moment of the freeze. It spooled its WAL, and joined the woken primary.
 The spool bore the living lineage's name, so about 1,000 SACKed messages were never offered. Likewise a mate that had made a cold start helped the former primary to write its ended lineage into an empty arbiter, and 1,000 released messages came again without a flag.

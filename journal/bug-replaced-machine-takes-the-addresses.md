@@ -1,6 +1,6 @@
 # A replaced machine took its side's addresses from the living holder
 
-Found by the outside check of the clients' record, and by that of the operator's procedures. Status: mended.
+Found by the outside check of the clients' record, and by that of the operator's procedures. Status: partly mended; [the known issues](../docs/known-issues.md) have the rest.
 
 **How it showed.**
 

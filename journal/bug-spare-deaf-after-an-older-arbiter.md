@@ -1,6 +1,6 @@
 # A spare ignored every offer once the arbiter had gone back in time
 
-Found by the outside check of the clients' record. Status: mended.
+Found by the outside check of the clients' record. Status: partly mended; [the known issues](../docs/known-issues.md) have the rest.
 
 **How it showed.** The arbiter came back with an older folder. A machine died later, and the primary logged `no_spare` beside an idle spare.
 

@@ -3,7 +3,7 @@
 namespace hitless::client {
 
 void Restoration::OnCommit(const Result& result) {
-  if (state_ != State::kDue && state_ != State::kCommitting) return;
+  if (!takes_commits()) return;
   state_ = result ? State::kCommitting : State::kDue;
   last_commit_ = result.ticket;
 }

@@ -15,6 +15,8 @@ class Restoration {
   void OnLost() { state_ = State::kDue; }
   void OnCommit(const Result& result);
   void OnResumed(Resumed& resumed, const Inbox& inbox);
+  bool is_open() const { return state_ != State::kDone; }
+  bool takes_commits() const { return state_ == State::kDue || state_ == State::kCommitting; }
 
  private:
   enum class State : uint8_t { kDone, kDue, kCommitting, kCommitted };

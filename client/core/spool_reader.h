@@ -35,6 +35,7 @@ class SpoolReader {
   bool readable() const { return pass_.awaited && (!pass_.blocks.empty() || pass_.has_last); }
   // `owner` is null only if the application has never owned a mailbox.
   Status Release(const Session* owner);
+  bool is_being_read() const { return pass_.wanted && pass_.ending != Ending::kReleased; }
   bool exact() const { return pass_.exact; }  // as far as the gateways know, whoever reads it
   Status release_status() const { return releases_.empty() ? outcome_ : Status::kTimedOut; }
   // That send comes back in the event stream.

@@ -18,10 +18,10 @@ Entries LastingDeletions(const Entries& changes) {
 void PutFirst(Entries changes, std::vector<Event>& events, size_t start) {
   if (auto* const resumed = start < events.size() ? std::get_if<Resumed>(&events[start].what) : nullptr) {
     for (const Entry& entry : changes) resumed->table.Add(entry);
-    changes = resumed->fresh ? LastingDeletions(changes) : Entries();
-    if (changes.empty()) return;
+    changes = resumed->fresh ? LastingDeletions(resumed->table) : Entries();
     ++start;
   }
+  if (changes.empty()) return;
   events.insert(events.begin() + static_cast<ptrdiff_t>(start), Event{TableChanged{std::move(changes)}});
 }
 
@@ -54,14 +54,14 @@ void TableView::OnChangedByOthers(const frame::TableEntries& piece) {
 void TableView::OnTaken(std::vector<Event>& events, size_t start, RequestNumber accepted) {
   const auto batch = events.begin() + static_cast<ptrdiff_t>(start);
   const auto is_change = [](const Event& event) { return event.As<TableChanged>() != nullptr; };
-  if (!waiting_.empty() && std::any_of(batch, events.end(), is_change)) {
-    Bytes changes;
+  Bytes changes;
+  if (!waiting_.empty()) {
     for (const Event& event : std::span(batch, events.end())) {
       if (is_change(event)) Append(changes, TakeWaiting(event.As<TableChanged>()->changes.packed()));
     }
     events.erase(std::remove_if(batch, events.end(), is_change), events.end());
-    PutFirst(Entries(std::move(changes)), events, start);
   }
+  PutFirst(Entries(std::move(changes)), events, start);
   ForgetOwnThrough(waiting_.empty() ? accepted : waiting_.front().follows);
 }
 

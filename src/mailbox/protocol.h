@@ -110,9 +110,11 @@ struct Attach {
   uint64_t generation = 0;
   MailboxVoucher voucher;                 // the latest that it has had
   std::optional<uint64_t> table_version;  // of its last TableEntries, or zero; nothing if it cannot read those
+  bool restores = false;  // It may put back entries of a lost lineage, so its part is to have the deletions too.
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          self.worker, self.predecessor, self.generation, self.voucher, Appended(self.table_version));
+          self.worker, self.predecessor, self.generation, self.voucher, Appended(self.table_version),
+          Appended(self.restores));
   }
 };
 
@@ -168,10 +170,11 @@ struct Commit {
 // worker may send on any association.
 struct RelayCommit : Commit {
   static constexpr uint8_t kType = 11;
-  ByteView changes;  // see table_entry.h
+  ByteView changes;       // see table_entry.h
+  bool restores = false;  // They may be entries of a lost lineage.
   static void Fields(auto& self, auto&& visit) {
     Commit::Fields(self, visit);
-    visit(self.changes);
+    visit(self.changes, Appended(self.restores));
   }
 };
 

@@ -83,7 +83,9 @@ Requests::Outcome Requests::Execute(const frame::RelayCommit& commit, std::span<
   const Table* const table = service_.store.FindTable(application_);
   if (last_ == before || (table && commit.changes.empty())) return refusal;
   const Table none;
-  service_.recorder.Record((table ? *table : none).Prepare(application_, share_, commit.changes));
+  TableChanged fact = (table ? *table : none).Prepare(application_, share_, commit.changes);
+  fact.restores = commit.restores && (!table || table->restored_charge() < config_.TableMemoryOf(application_));
+  service_.recorder.Record(std::move(fact));
   return {};
 }
 

@@ -22,6 +22,8 @@ TableEntry EntryAt(const uint8_t* packed) {
   return *TakeEntry(unbounded);
 }
 
+size_t ChargeOfKey(const TableEntry& entry) { return TableEntry{entry.association, entry.key, ByteView()}.charge(); }
+
 }  // namespace
 
 Table::Key::Key(ByteView entry) : packed(entry.data()) {
@@ -57,7 +59,9 @@ bool Table::Apply(const TableChanged& fact, Before& before) {
     const TableEntry entry = EntryAt(packed.data());
     const bool others_see_it =
         fact.writer.seats > 1 && (entry.association == AssociationId{} || !fact.writer.Has(entry.association));
-    Set(++version, static_cast<uint16_t>(fact.writer.seat), packed, entry.value || others_see_it, &before);
+    const Trace usual = entry.value || others_see_it ? Trace::kRow : Trace::kNone;
+    Set(++version, static_cast<uint16_t>(fact.writer.seat), packed, fact.restores ? Trace::kRestoredRow : usual,
+        &before);
   }
   version_ = std::max(version_, version);
   Forget(fact.forgotten_through);
@@ -74,7 +78,9 @@ bool Table::Apply(const TableRestated& fact) {
     packed = TakePacked(rest);
     if (!decoder.ok() || packed.empty() || version > fact.version) return false;
   }
-  for (const auto& [version, writer, packed] : rows) Set(version, writer, packed, /*keeps_row=*/true);
+  for (const auto& [version, writer, packed] : rows)
+    Set(version, writer, packed,
+        std::ranges::binary_search(fact.restored, version) ? Trace::kRestoredRow : Trace::kRow);
   version_ = std::max(version_, fact.version);
   Forget(fact.forgotten_through);
   return true;
@@ -83,27 +89,37 @@ bool Table::Apply(const TableRestated& fact) {
 void Table::Undo(const Before& before) {
   while (!rows_.empty() && rows_.rbegin()->first > before.version) RemoveWithKey(rows_.rbegin()->first);
   for (const auto& [version, row] : before.rows) {
-    if (version <= before.version) Set(version, row.writer, row.bytes(), /*keeps_row=*/true);
+    if (version <= before.version)
+      Set(version, row.writer, row.bytes(), row.is_restored ? Trace::kRestoredRow : Trace::kRow);
   }
 }
 
 // A follower can be told of a row that it has, as a WAL is by each later snapshot.
-void Table::Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Before* before) {
+void Table::Set(uint64_t version, uint16_t writer, ByteView packed, Trace trace, Before* before) {
   const auto place = version > version_ ? rows_.end() : rows_.lower_bound(version);
   if (place != rows_.end() && place->first == version) return;
   Key key(packed);
   key.version = version;
+  Keys& keys = KeysWith(key);
+  if (const auto earlier = restored_charge_ > 0 ? keys.find(key) : keys.end();
+      earlier != keys.end() && rows_.at(earlier->version).is_restored)
+    trace = Trace::kRestoredRow;
+  const bool keeps_row = trace != Trace::kNone;
   if (keeps_row) {
     const TableEntry entry = EntryAt(packed.data());
     Row row{std::make_unique_for_overwrite<uint8_t[]>(packed.size()), entry.association,
-            static_cast<uint32_t>(packed.size()), writer};
+            static_cast<uint32_t>(packed.size()), writer, trace == Trace::kRestoredRow};
     std::ranges::copy(packed, row.packed.get());
     key.packed = rows_.emplace_hint(place, version, std::move(row))->second.packed.get();
     charge_ += entry.charge();
-    if (!entry.value) tombstones_.insert(version);
+    entries_ += entry.value ? 1 : 0;
+    if (trace == Trace::kRestoredRow) {
+      restored_charge_ += ChargeOfKey(entry);
+    } else if (!entry.value) {
+      tombstones_.insert(version);
+    }
   }
 
-  Keys& keys = KeysWith(key);
   const auto [known, is_new] = keeps_row ? keys.insert(key) : std::pair(keys.find(key), false);
   if (is_new || known == keys.end()) return;
   Remove(std::exchange(known->version, version), before);
@@ -115,6 +131,8 @@ void Table::Remove(uint64_t version, Before* before) {
   Row row = std::move(rows_.extract(version).mapped());
   const TableEntry entry = EntryAt(row.packed.get());
   charge_ -= entry.charge();
+  entries_ -= entry.value ? 1 : 0;
+  if (row.is_restored) restored_charge_ -= ChargeOfKey(entry);
   if (!entry.value) tombstones_.erase(version);
   if (before != nullptr) before->rows.emplace_back(version, std::move(row));
 }
@@ -150,6 +168,7 @@ uint64_t Table::Restate(uint64_t after, TableRestated& out) const {
     if (out.rows.size() >= kTableBytesPerStep) return version - 1;
     Encoder{out.rows}(version, row.writer);
     Append(out.rows, row.bytes());
+    if (row.is_restored) out.restored.push_back(version);
   }
   return version_;
 }

@@ -20,8 +20,10 @@ struct TableChanged {
   uint64_t after = 0;  // The changes take the versions that follow this one.
   uint64_t forgotten_through = 0;
   Bytes changes;
+  bool restores = false;  // Its keys are restored ones.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.application, self.writer.seat, self.writer.seats, self.after, self.forgotten_through, self.changes);
+    visit(self.application, self.writer.seat, self.writer.seats, self.after, self.forgotten_through, self.changes,
+          Appended(self.restores));
   }
 };
 
@@ -31,9 +33,10 @@ struct TableRestated {
   std::string application;
   uint64_t version = 0;
   uint64_t forgotten_through = 0;
-  Bytes rows;  // each a u64 version, the writer's u16 seat and the entry
+  Bytes rows;                      // each a u64 version, the writer's u16 seat and the entry
+  std::vector<uint64_t> restored;  // the versions of those whose keys are restored ones
   static void Fields(auto& self, auto&& visit) {
-    visit(self.application, self.version, self.forgotten_through, self.rows);
+    visit(self.application, self.version, self.forgotten_through, self.rows, Appended(self.restored));
   }
 };
 
@@ -44,6 +47,9 @@ struct TableRestated {
 // spool, and tells each worker what the others write.
 //
 // A deletion that another worker must hear of leaves a row without a value, a *tombstone*. Only the latest are kept.
+//
+// A key is *restored* if an instance has brought it over from a lost lineage. Another worker may return at any time,
+// and put back what the table lacks. So the tombstone of such a key is kept for good.
 class Table {
  public:
   struct Row {
@@ -51,10 +57,11 @@ class Table {
     AssociationId association;  // so that a walk reads no entry that it leaves out
     uint32_t size = 0;
     uint16_t writer = 0;
+    bool is_restored = false;
 
     ByteView bytes() const { return {packed.get(), size}; }
     bool operator==(const Row& other) const {
-      return writer == other.writer && std::ranges::equal(bytes(), other.bytes());
+      return writer == other.writer && is_restored == other.is_restored && std::ranges::equal(bytes(), other.bytes());
     }
   };
   // What it takes to undo one commit: the version before it, and the rows that it has replaced.
@@ -84,8 +91,9 @@ class Table {
 
   uint64_t version() const { return version_; }
   uint64_t forgotten_through() const { return forgotten_through_; }  // No tombstone up to here is kept.
-  size_t entries() const { return rows_.size() - tombstones_.size(); }
+  size_t entries() const { return entries_; }
   size_t charge() const { return charge_; }
+  size_t restored_charge() const { return restored_charge_; }  // of those keys alone, deleted or not
 
   friend bool operator==(const Table& one, const Table& other) {
     return one.version_ == other.version_ && one.rows_ == other.rows_;
@@ -104,11 +112,13 @@ class Table {
     size_t operator()(const Key& key) const { return key.hash; }
   };
   using Keys = absl::flat_hash_set<Key, KeyHash>;
+  // What a change leaves.
+  enum class Trace : uint8_t { kNone, kRow, kRestoredRow };
   // One hash table of millions would stall the loop whenever it grew.
   static constexpr int kKeyTableBits = 10;
 
   Keys& KeysWith(const Key& key) { return keys_[key.hash >> (64 - kKeyTableBits)]; }
-  void Set(uint64_t version, uint16_t writer, ByteView packed, bool keeps_row, Before* before = nullptr);
+  void Set(uint64_t version, uint16_t writer, ByteView packed, Trace trace, Before* before = nullptr);
   void Remove(uint64_t version, Before* before = nullptr);  // but not its key
   void RemoveWithKey(uint64_t version);
   void Forget(uint64_t through);
@@ -118,7 +128,9 @@ class Table {
   absl::btree_set<uint64_t> tombstones_;
   uint64_t version_ = 0;
   uint64_t forgotten_through_ = 0;
+  size_t entries_ = 0;
   size_t charge_ = 0;
+  size_t restored_charge_ = 0;
 };
 
 }  // namespace hitless::mailbox

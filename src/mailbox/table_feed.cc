@@ -16,6 +16,7 @@ TableFeed::TableFeed(const Store& store, std::string application, const frame::A
       share_(share),
       term_(attach.term),
       is_wanted_(attach.table_version.has_value()),
+      wants_deletions_(attach.restores),
       reached_(attach.resuming ? attach.table_version.value_or(0) : 0) {}
 
 const Table* TableFeed::FindTable() {
@@ -30,8 +31,8 @@ bool TableFeed::Load(ByteBuffer& out) {
   if (reached_ == 0) began_at_ = table->version();
   for (int step = 0; step < kTableStepsPerTurn && out.size() < kTableBytesPerTurn; ++step) {
     frame::TableEntries piece{.term = term_, .after = reached_, .table_bytes = table->charge()};
-    told_ = piece.through = reached_ = table->Pack(reached_, {share_, began_at_}, piece.entries);
-    piece.may_replace = reached_ > began_at_;
+    told_ = piece.through = reached_ = table->Pack(reached_, {share_, wants_deletions_ ? 0 : began_at_}, piece.entries);
+    piece.may_replace = wants_deletions_ || reached_ > began_at_;
     AppendRecord(out, piece);
     if (reached_ == table->version()) return true;
   }

@@ -101,12 +101,15 @@ TEST_F(TableCopies, FreshResumedComesWithTheDeletionsThatWaitBehindIt) {
   EXPECT_EQ(second.Receive().back(), "table first deleted");
 }
 
-// Fails with: it will put the entry back
-TEST_F(TableCopies, KnownBugWorkerThatIsSeatedAfterADeletionHearsOfItBeforeItRestores) {
+TEST_F(TableCopies, WorkerThatIsSeatedAfterADeletionHearsOfItBeforeItRestores) {
   LoseTheStateAndLetTheFirstCommit();
+  first.Receive();
+  ASSERT_TRUE(first.Commit(Put({}, "first", "changed")));
   ASSERT_TRUE(first.Commit(Delete({}, "first")));
+  ASSERT_TRUE(first.Commit(Put({}, "new", "")));
+  ASSERT_TRUE(first.Commit(Delete({}, "new")));
   Run(600ms);
-  EXPECT_THAT(second.Receive(), Contains("table first deleted")) << "it will put the entry back";
+  EXPECT_THAT(second.Receive(), Contains("table first deleted"));
 }
 
 using TwinsAfterLost = Site;

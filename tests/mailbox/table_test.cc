@@ -21,6 +21,31 @@ client::Entries DeletionsOf(const client::Entries& puts) {
 
 using Tables = Relays;
 
+TEST(Table, TombstoneOfARestoredKeyOutlastsAllOthersAndASnapshot) {
+  const Share writer{.seat = 0, .seats = 2};
+  const auto apply = [&](Table& table, const client::Entries& changes, bool restores = false) {
+    TableChanged fact = table.Prepare("app", writer, changes.packed());
+    fact.restores = restores;
+    Table::Before unused;
+    ASSERT_TRUE(table.Apply(fact, unused));
+  };
+  Table original;
+  apply(original, PutMany({}, -2, 2, 1), /*restores=*/true);
+  apply(original, DeletionsOf(PutMany({}, -2, 1, 1)));
+  Table table;
+  TableRestated snapshot;
+  original.Restate(0, snapshot);
+  ASSERT_TRUE(table.Apply(snapshot));
+  apply(table, DeletionsOf(PutMany({}, -1, 1, 1)));
+  for (int first = 0; first < 80'000; first += 8000) apply(table, DeletionsOf(PutMany({}, first, 8000, 1)));
+  ASSERT_GT(table.forgotten_through(), 4);
+
+  Bytes rows;
+  table.Pack(0, {.tombstones_after = 0}, rows);
+  EXPECT_THAT(Listing(client::Entries(rows)), ::testing::HasSubstr("-2 deleted -1 deleted"));
+  EXPECT_EQ(table.entries(), 0);
+}
+
 TEST_F(Tables, EntryReachesItsAssociationsWorkerAheadOfTheAnswerEvenThroughATakeover) {
   second.application->silent = true;
   ASSERT_TRUE(first.Commit(Put(seconds, "hop", "client"), {{seconds.value, AsBytes("request")}}));

@@ -244,7 +244,7 @@ size_t Attachment::AddSome(DeliveryFrames& frames) {
   for (const auto& [number, delivery] : std::span(ours).first(count)) {
     const size_t before = frames.size();
     if (credit_ <= 0 || before >= kOutputAtOnce) return looks;
-    frames.Add(delivered_ = number, *delivery);
+    frames.Add(last_given_ = delivered_ = number, *delivery);
     credit_ -= static_cast<int64_t>(frames.size() - before);
     ++counters_.deliveries;
   }

@@ -46,9 +46,10 @@ class Attachment {
   // Sends deliveries whose offer has passed the gate. Returns whether it stopped only for lack of time.
   bool Deliver(DeliveryNumber limit = {UINT64_MAX});
   DeliveryNumber delivered() const { return delivered_; }
+  DeliveryNumber last_given() const { return last_given_; }
   Trial& trial() { return trial_; }
   std::optional<DeliveryNumber> in_trial_of() const { return trial_.awaited(); }
-  InHand in_hand() const { return {share_, delivered_, trial_.alone() == delivered_ ? trial_.alone() : std::nullopt}; }
+  InHand in_hand() const { return trial_.InHandAt(share_, delivered_); }
 
  private:
   enum class Yielding : uint8_t { kNo, kToAsk, kAsked };
@@ -96,7 +97,8 @@ class Attachment {
   Trial trial_;
 
   DeliveryNumber delivered_;
-  DeliveryNumber passed_;  // whose offer has passed the gate
+  DeliveryNumber last_given_;  // A worker passes over the deliveries of the others.
+  DeliveryNumber passed_;      // whose offer has passed the gate
   DeliveryNumber deliverable_;
   std::deque<Offer> offers_;  // at the gate; each is of at least one uncommitted delivery
   uint64_t offers_ahead_ = frame::kMaxUncommitted;

@@ -29,18 +29,62 @@ uint32_t Redeliveries::CrashesWith(DeliveryNumber number, AssociationId id) cons
   return std::ranges::count_if(crashes_, [&](const Crash& crash) { return crash.in_hand.Has(number, id); });
 }
 
+const InHand* Redeliveries::FindUnexplained() const {
+  if (crashes_.empty()) return nullptr;
+  const InHand& latest = crashes_.back().in_hand;
+  return latest.stage == Stage::kWatched || latest.stage == Stage::kSearching ? &latest : nullptr;
+}
+
 Trial::Limit Trial::Look(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
                          uint32_t max_deliveries) {
+  if (!crash_) {
+    const InHand* const unexplained = redeliveries.FindUnexplained();
+    crash_ = unexplained != nullptr ? *unexplained : InHand{};
+    if (unexplained != nullptr) stage_ = Stage::kSearching;
+  }
+  if (stage_ == Stage::kSearching) return NextHalf(mailbox, share);
+  return stage_ == Stage::kOneByOne ? NextSuspect(mailbox, share, redeliveries, max_deliveries) : Limit{};
+}
+
+// A search holds traffic up for seconds. So its first instance is given everything, and must confirm the crash. Each
+// later one begins with what its predecessor outlived, since a message may kill slowly.
+Trial::Limit Trial::NextHalf(const Mailbox& mailbox, Share share) {
+  const auto is_left = [&](DeliveryNumber number, AssociationId id) {
+    return number > outlived_ && share.Has(id) && crash_->share.Has(id);
+  };
+  const OldestMessage::Finding first = suspect_.Find(mailbox, is_left, crash_->through);
+  first_ = awaited_ = alone_ = std::nullopt;
+  if (first.outcome == OldestMessage::Outcome::kNone) {
+    stage_ = Stage::kOver;
+    return {};
+  }
+  if (!first.is_found()) return {outlived_, /*is_unfinished=*/true};
+  first_ = first.number;
+  if (crash_->stage == Stage::kWatched) {
+    tried_ = crash_->through;
+    return {};
+  }
+  if (tried_ < first_) {
+    held_since_ = kNever;
+    tried_ = crash_->outlived >= first.number ? crash_->outlived : first.number + (crash_->through - first.number) / 2;
+  }
+  awaited_ = first_;
+  if (tried_ == first_) alone_ = first_;
+  return {*tried_};
+}
+
+Trial::Limit Trial::NextSuspect(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
+                                uint32_t max_deliveries) {
   const std::optional<DeliveryNumber> awaited_before = std::exchange(awaited_, std::nullopt);
   alone_.reset();
-  if (is_given_up_ || cleared_through_ >= redeliveries.last_blamed()) return {};
+  if (cleared_through_ >= redeliveries.last_blamed()) return {};
   const auto is_suspect = [&](DeliveryNumber number, AssociationId id) {
     return share.Has(id) && redeliveries.CrashesWith(number, id) + 1 >= max_deliveries;
   };
   const OldestMessage::Finding suspect = suspect_.Find(mailbox, is_suspect, redeliveries.last_blamed());
   if (!suspect.is_found()) {
     cleared_through_ = suspect.number;
-    return suspect.outcome == OldestMessage::Outcome::kNone ? Limit{} : Limit{suspect.number, /*is_searching=*/true};
+    return suspect.outcome == OldestMessage::Outcome::kNone ? Limit{} : Limit{suspect.number, /*is_unfinished=*/true};
   }
   const OldestMessage::Finding oldest = oldest_.Find(mailbox, share, suspect.number);
   if (oldest.is_found()) awaited_ = oldest.number;
@@ -50,15 +94,18 @@ Trial::Limit Trial::Look(const Mailbox& mailbox, Share share, const Redeliveries
 }
 
 std::optional<DeliveryNumber> Trial::OnHolderHeard(Instant at, Duration survival) {
-  if (!awaited_) return std::nullopt;
+  constexpr int kSurvivalsInSearch = 3;  // longer than a watched instance has had any of its messages
+  if (!awaited_ && !first_ && stage_ != Stage::kWatched) return std::nullopt;
   held_since_ = std::min(held_since_, at);
-  if (at - held_since_ >= survival) Acquit();
-  return is_given_up_ ? awaited_ : std::nullopt;
-}
-
-void Trial::Acquit() {
-  is_given_up_ = true;
+  if (at - held_since_ < (stage_ == Stage::kSearching ? kSurvivalsInSearch : 1) * survival) return std::nullopt;
+  held_since_ = kNever;
   alone_.reset();
+  if (stage_ != Stage::kSearching) {
+    stage_ = stage_ == Stage::kOneByOne ? Stage::kWatched : Stage::kOver;
+    return std::exchange(awaited_, std::nullopt);
+  }
+  outlived_ = *tried_;
+  return outlived_ == crash_->through ? first_ : std::nullopt;
 }
 
 }  // namespace hitless::mailbox

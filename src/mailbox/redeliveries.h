@@ -9,13 +9,25 @@
 // A crash counts against each unconsumed message that the instance had been given. An instance takes messages in
 // batches, so that convicts none of them. A message that has had all but the last of its allowed crashes is a
 // *suspect*, and is delivered alone. If its instance then crashes, it is deadly.
+//
+// An instance may rightly leave that suspect unconsumed. It is then given the others too, and is watched. If it crashes
+// at once, its successors *search* by halves for the first message that they do not outlive.
 namespace hitless::mailbox {
+
+enum class Stage : uint8_t {
+  kOneByOne,
+  kWatched,  // It has just been given all that was held back.
+  kSearching,
+  kOver,
+};
 
 // What an instance had been given when it ended.
 struct InHand {
   Share share;
   DeliveryNumber through;
-  std::optional<DeliveryNumber> alone;  // its only message, if that was a suspect
+  std::optional<DeliveryNumber> alone;  // a suspect, if it had consumed or outlived all its other messages
+  Stage stage = Stage::kOver;
+  DeliveryNumber outlived;  // in its search
 
   bool Has(DeliveryNumber number, AssociationId id) const { return number <= through && share.Has(id); }
 };
@@ -32,6 +44,8 @@ class Redeliveries {
   void Acquit(DeliveryNumber number, AssociationId id);
 
   uint32_t CrashesWith(DeliveryNumber number, AssociationId id) const;
+  // The latest crash, if it calls for a search.
+  const InHand* FindUnexplained() const;
   DeliveryNumber last_blamed() const { return last_blamed_; }
 
  private:
@@ -51,26 +65,35 @@ class Trial {
  public:
   struct Limit {
     DeliveryNumber through{UINT64_MAX};  // the last delivery that may be made now
-    bool is_searching = false;           // so the next call may allow more
+    bool is_unfinished = false;          // so the next call may allow more
   };
 
   Limit Look(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries, uint32_t max_deliveries);
-  // The instance has been given all that the limit allows, and has been heard. Returns the message that it has
-  // outlived.
+  // The instance has been given all that the limit allows, and has been heard. Returns a message whose crashes are no
+  // longer in a row.
   std::optional<DeliveryNumber> OnHolderHeard(Instant at, Duration survival);
   std::optional<DeliveryNumber> awaited() const { return awaited_; }
-  std::optional<DeliveryNumber> alone() const { return alone_; }
+  InHand InHandAt(Share share, DeliveryNumber delivered) const {
+    return {share, delivered, alone_ == delivered ? alone_ : std::nullopt, stage_, outlived_};
+  }
 
  private:
-  void Acquit();
+  Limit NextSuspect(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries, uint32_t max_deliveries);
+  Limit NextHalf(const Mailbox& mailbox, Share share);
 
+  Stage stage_ = Stage::kOneByOne;
   OldestMessage suspect_;
   OldestMessage oldest_;
   DeliveryNumber cleared_through_;
-  std::optional<DeliveryNumber> awaited_;  // the oldest message, while later ones are held back
+  std::optional<DeliveryNumber> awaited_;  // the oldest message that matters, while later ones are held back
   std::optional<DeliveryNumber> alone_;    // the same, if it is the suspect
   Instant held_since_ = kNever;
-  bool is_given_up_ = false;
+
+  // The search.
+  std::optional<InHand> crash_;  // that it is to explain; set at the first look
+  DeliveryNumber outlived_;
+  std::optional<DeliveryNumber> first_;  // message beyond that
+  std::optional<DeliveryNumber> tried_;  // how far the instance is being given messages
 };
 
 }  // namespace hitless::mailbox

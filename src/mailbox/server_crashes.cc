@@ -41,15 +41,15 @@ bool Server::DeliverTo(Connection& connection) {
   if (attachment.delivered() >= limit.through && connection.occupation == frame::Occupation::kAtWork) {
     const auto stuck_after = config_.stuck_after.find(connection.application);
     // One that has come back for more has only put the message by. It is idle because the others are held back.
-    const bool has_come_back = attachment.in_trial_of() && connection.outlived >= attachment.in_trial_of();
-    if (has_come_back) attachment.ExcuseIdleness();
+    const bool has_come_back = connection.outlived >= attachment.last_given();
+    if (has_come_back && attachment.in_trial_of()) attachment.ExcuseIdleness();
     const Duration survival =
         1s + (has_come_back || stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
     if (const std::optional<DeliveryNumber> outlived =
             attachment.trial().OnHolderHeard(connection.last_heard, survival))
       counted->second.Acquit(*outlived, mailbox.Find(*outlived)->association());
   }
-  return more || limit.is_searching;
+  return more || limit.is_unfinished;
 }
 
 }  // namespace hitless::mailbox

@@ -195,14 +195,15 @@ TEST_F(Blame, WorkerThatDiesOfItsBatchAfterTheSharesHaveChangedHasCrashedWithIt)
 // An instance leaves the messages of a peer that does not read, and receives only when its descriptor says so.
 class BesideAStuckPeer : public Blame {
  protected:
-  // Runs one worker, which dies of "bad" or after that time.
-  void Live(Duration duration) {
+  // Runs one worker, which dies `dying` after it has received "bad", or else after `duration`.
+  void Live(Duration duration, Duration dying = 0s) {
     Application& worker = Start({.worker = true});
     const client::Progress progress{odd.value, UINT64_MAX};
     const auto is_bad = [](const std::string& line) { return line.starts_with("bad"); };
-    for (const Instant end = now + duration; now < end; Run()) {
+    for (Instant end = now + duration; now < end; Run()) {
       if (!worker.core.readable()) continue;
-      if (std::ranges::any_of(worker.Receive(), is_bad)) break;
+      if (std::ranges::any_of(worker.Receive(), is_bad)) end = now + dying;
+      if (now == end) break;
       std::ignore = worker.core.CommitProgress({&progress, 1}, {}, std::nullopt);
     }
     Run(1ms);
@@ -225,12 +226,32 @@ TEST_F(BesideAStuckPeer, InstanceThatPutsASuspectByIsNotCalledStuck) {
   EXPECT_THAT(a().alarms, IsEmpty());
 }
 
-// Fails with: it was never set aside
-TEST_F(BesideAStuckPeer, KnownBugDeadlyMessageIsSetAside) {
+TEST_F(BesideAStuckPeer, DeadlyMessageIsSetAside) {
   a().replica->Arrive(even, "put by");
   a().replica->Arrive(odd, "bad");
-  for (int count = 0; count < 6; ++count) Live(3s);
-  EXPECT_THAT(SetAside(), ElementsAre("bad")) << "it was never set aside";
+  for (int count = 0; count < 6; ++count) Live(10s);
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+TEST_F(BesideAStuckPeer, DeadlyMessageAmongAThousandThatArePutByTakesFewCrashes) {
+  for (int count = 0; count < 1000; ++count) a().replica->Arrive(even, count == 617 ? "bad" : "put by");
+  for (int count = 0; count < 15 && SetAside().empty(); ++count) Live(40s);
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+TEST_F(BesideAStuckPeer, MessageThatKillsSlowlyIsSetAsideAndNoLaterOne) {
+  for (const char* text : {"put by", "bad", "put by", "put by"}) a().replica->Arrive(even, text);
+  for (int count = 0; count < 8; ++count) Live(20s, /*dying=*/800ms);
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+TEST_F(BesideAStuckPeer, TwoQuickKillsBeginNoSearch) {
+  for (int count = 0; count < 100; ++count) a().replica->Arrive(even, "put by");
+  for (int count = 0; count < 2; ++count) Live(1500ms);
+  a().replica->Arrive(odd, "new");
+  Application& worker = Start({.worker = true});
+  Run(300ms);
+  EXPECT_THAT(worker.Drain(), IsSupersetOf({"new"}));
 }
 
 TEST_F(Blame, AThousandOrderlyChangesUnderLoadSetNothingAsideAndCallNobodyStuck) {

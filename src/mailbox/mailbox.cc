@@ -149,10 +149,14 @@ bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
          std::ranges::all_of(selection.checkpoints, is_small);
 }
 
+bool Mailbox::Fits(const Committed& commit) const {
+  return Fits(commit.through, commit.selection) &&
+         (!commit.checkpoint || commit.checkpoint->size() <= kMaxCheckpointSize);
+}
+
 // A follower may lack some of the deliveries. It is then restated those that stay.
-bool Mailbox::Commit(const Committed& commit, Removed& removed) {
+void Mailbox::Commit(const Committed& commit, Removed& removed) {
   const auto& [application, through, checkpoint, selection, unreplicated_before] = commit;
-  if (!Fits(through, selection) || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
   const size_t passed = std::max(through, before_first()) - before_first();
   auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
   std::vector<Delivery>& consumed = removed.deliveries;
@@ -177,7 +181,6 @@ bool Mailbox::Commit(const Committed& commit, Removed& removed) {
   if (checkpoint) removed.checkpoint = std::exchange(position_.checkpoint, *checkpoint);
   removed.checkpoints = checkpoints_.Replace(selection.checkpoints);
   for (const Delivery& delivery : consumed) Leave(delivery);
-  return true;
 }
 
 void Mailbox::RestoreCheckpoints(const Removed& removed) {
@@ -280,6 +283,13 @@ RequestNumber Mailbox::BeforeFailedSendsOf(AssociationId id, RequestNumber throu
 
 void Mailbox::ChecksumIfBehindBacklog(const Delivery& delivery) const {
   if (associations_->inbound_bytes() > kLongBacklog) delivery.checksum();
+}
+
+void Mailbox::ChargeAll() const {
+  Walk({}, position_.last, [&](DeliveryNumber, const Delivery& delivery) {
+    delivery.Visit([&](const auto& content) { associations_->ChargeUnread(WindowOf(content), delivery.charge()); });
+    return true;
+  });
 }
 
 void Mailbox::Enter(const Delivery& delivery) {

@@ -48,7 +48,8 @@ class Mailbox {
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
   [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);
   WorkerId EndConnect(AssociationId id);  // returns who asked, if a worker did
-  [[nodiscard]] bool Commit(const Committed& commit, Removed& removed);
+  bool Fits(const Committed& commit) const;
+  void Commit(const Committed& commit, Removed& removed);  // one that fits
   void RestoreCheckpoints(const Removed& removed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
@@ -57,6 +58,8 @@ class Mailbox {
   // Restates the deliveries just before our oldest by moving them out of an earlier copy of this mailbox.
   [[nodiscard]] bool MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
   [[nodiscard]] bool MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
+
+  void ChargeAll() const;  // after sctp::Store::ClearUnread
 
   const Position& position() const { return position_; }
   size_t size() const { return deliveries_.size(); }

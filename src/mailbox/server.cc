@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/assert.h"
 #include "base/overloaded.h"
 #include "mailbox/connection.h"
 #include "mailbox/inspection.h"
@@ -98,7 +99,7 @@ void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<Read
   std::optional<Refusal> refusal;
   connection.window.OnRead(bytes);
   for (ReadFrame& read : frames) {
-    if ((refusal = Handle(connection, read))) break;
+    if ((refusal = HandleOrFail(connection, read))) break;
   }
   if (connection.attachment) connection.attachment->requests().Settle();
   if (!refusal) return;
@@ -112,6 +113,25 @@ void Server::OnFrames(Instant now, ConnectionId id, size_t bytes, std::span<Read
   OnHungUp(now, id);
   // A library that breaks the protocol would do so again, so nobody waits for it.
   if (refusal->fault != Fault::kVersion) succession_.OnDeparted(instance);
+}
+
+// The library repeats its requests to the survivor, so a crash that one can cause would take both machines. But a
+// request that has been begun must be carried out whole, and only the end of the process can take it back.
+std::optional<Refusal> Server::HandleOrFail(Connection& connection, ReadFrame& read) {
+  const auto last_begun = [&] {
+    return connection.attachment ? connection.attachment->last_request() : RequestNumber{};
+  };
+  const RequestNumber before = last_begun();
+  try {
+    const AssertionsThrow scope(config_.contains_faults);
+    return Handle(connection, read);
+  } catch (const BrokenInvariant& fault) {
+    if (last_begun() != before) AssertionFailed(fault.what(), __FILE__, __LINE__);
+    log_.Write(Severity::kAlarm, "engine_fault",
+               fmt::format("A bug of the gateway's fails a request of '{}'. Please report it: {}",
+                           connection.application, fault.what()));
+    return Refusal{Fault::kMalformed, "the gateway has a bug"};
+  }
 }
 
 std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {

@@ -105,6 +105,7 @@ class Server {
   };
   using Regrouping = std::variant<Asking, Postponed>;
 
+  std::optional<frame::Refusal> HandleOrFail(Connection& connection, ReadFrame& read);
   std::optional<frame::Refusal> Handle(Connection& connection, ReadFrame& read);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);

@@ -55,10 +55,11 @@ bool Store::Change(const Requested& fact) {
 }
 
 bool Store::Change(const Committed& fact) {
-  if (!Find(fact.application)) return false;
+  if (!Find(fact.application) || !Open(fact.application).Fits(fact)) return false;
   for (; consumed_.size() > fact.unreplicated_before; consumed_.pop_front()) Free(consumed_.front().deliveries);
   Mailbox& mailbox = Open(fact.application);
-  return mailbox.Commit(fact, consumed_.emplace_back(Consumed{{}, &mailbox}));
+  mailbox.Commit(fact, consumed_.emplace_back(Consumed{{}, &mailbox}));
+  return true;
 }
 
 void Store::StampCommits(uint64_t index) {
@@ -192,6 +193,15 @@ const Position& Store::PositionOf(std::string_view application) const {
   static const Position kStart;
   const Mailbox* mailbox = Find(application);
   return mailbox ? mailbox->position() : kStart;
+}
+
+bool Store::RecountIfWrong() {
+  const auto is_empty = [](const auto& named) { return named.second.size() + named.second.aside().size() == 0; };
+  const size_t counted = associations_->unread_bytes();
+  if (counted == 0 || (static_cast<ptrdiff_t>(counted) > 0 && !std::ranges::all_of(mailboxes_, is_empty))) return false;
+  associations_->ClearUnread();
+  for (const auto& [name, mailbox] : mailboxes_) mailbox.ChargeAll();
+  return true;
 }
 
 bool Store::lacks_deliveries() const {

@@ -36,6 +36,9 @@ class Store : public sctp::User {
   // its messages again, of which this is the second copy. So they are freed only by a later commit, which says that
   // this one is replicated.
   const std::deque<Consumed>& consumed() const { return consumed_; }
+  // Between turns. The count of unread bytes is wrong if it has fallen below zero, or stays above it with no delivery
+  // left. Returns whether it was.
+  bool RecountIfWrong();
   // At the end of each batch of the log.
   void StampCommits(uint64_t index);
   // For a whole copy that is to be spooled, whose successor had the log up to `index`. Of each commit in doubt it keeps

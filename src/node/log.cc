@@ -51,15 +51,18 @@ bool Log::TakeEach(ByteView facts) {
 bool Log::Take(const sctp::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Before(fact);
+  if (!replica_.associations.Apply(fact)) return false;
   if (!followers_.empty()) AppendRecord(encoded_, fact);
-  return replica_.associations.Apply(fact);
+  return true;
 }
 
 bool Log::Take(const mailbox::Fact& fact) {
+  const AssertionsThrow never(false);  // A fact is applied whole, or not at all.
   RecordNoOp();
+  if (!replica_.mailboxes.Apply(fact)) return false;
   if (!followers_.empty()) AppendRecord(encoded_, fact);
   if (std::holds_alternative<mailbox::Committed>(fact)) unreplicated_commits_.push_back(latest_);
-  return replica_.mailboxes.Apply(fact);
+  return true;
 }
 
 void Log::HandOut() {

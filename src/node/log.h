@@ -11,13 +11,14 @@ namespace hitless::node {
 
 class Follower;
 
-// The one way in which a node changes its state: each fact is encoded once for all followers, and is then applied.
+// The one way in which a node changes its state: each fact is applied, and is then encoded once for all followers.
 class Log final : public sctp::Recorder, public mailbox::Recorder {
  public:
   explicit Log(Replica& replica, replication::LogIndex latest = kInherited) : replica_(replica), latest_(latest) {}
 
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
+  bool RecordIfItFits(const sctp::Fact& fact) override { return Take(fact); }
   // Facts that have been applied already. None may be a commit, or need anything that a snapshot has yet to restate.
   void RecordEncoded(const SharedBytes& facts);
   bool takes_new_facts() const override { return takes_new_facts_; }

@@ -241,6 +241,7 @@ Instant Node::Turn(Instant now) {
     if (!stopping()) peer_counting_.Step(context_.watch.now(), primary()->log(), primary()->has_mate());
   }
   spooler_.EndTurn({*replica_, primary() ? &primary()->log() : nullptr, receive_memory_, stopping()});
+  CheckAccounts();
   ShareReceiveMemory();
   Steer();
   queue_ages_.Step(now, replica_->associations.table());
@@ -257,6 +258,15 @@ Instant Node::Turn(Instant now) {
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
   return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
+}
+
+// Both machines apply the same facts, so both would stop. A wrong count only misjudges the room, and reveals nothing.
+void Node::CheckAccounts() {
+  if (!replica_->mailboxes.RecountIfWrong()) return;
+  HITLESS_ASSERT(context_.config.sctp.contains_faults && "the unread bytes are counted right");
+  context_.environment.Write(
+      Severity::kAlarm, "engine_fault",
+      "A bug of the gateway's has miscounted the unread messages, so they are counted again. Please report it.");
 }
 
 // A node cannot tell a pause from the sleep that it asked for. So while it times its disk, its mate or the arbiter, it

@@ -115,6 +115,16 @@ TEST_F(Containment, BrokenInvariantAsAPeerRestartsEndsOnlyItsAssociation) {
   EXPECT_TRUE(gateway.store() == gateway.standby_store());
 }
 
+TEST_F(Containment, FactThatTheStoreRejectsEndsOnlyItsAssociationAndIsNotAcknowledged) {
+  gateway.rejects_next_fact = true;
+  peer.Send(peer.Data(1, "rejected"));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 12"});
+  gateway.Advance(5s);
+  other.Send(other.Data(1, "after"));
+  EXPECT_EQ(inbox().texts(), Lines{"after"});
+  EXPECT_TRUE(gateway.store() == gateway.standby_store());
+}
+
 TEST_F(Containment, BrokenInvariantOfTheStoreStillEndsTheProcess) {
   gateway.before_fact = [](const Fact&) { HITLESS_ASSERT(false); };
   EXPECT_DEATH(peer.Send(peer.Data(1, "x")), "broken invariant");

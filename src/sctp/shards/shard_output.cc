@@ -17,12 +17,16 @@ void ShardOutput::Join() {
   for (const Line& line : std::exchange(lines_, {})) outlets_.log.Write(line.severity, line.event, line.message);
 }
 
-// The store and the log are everybody's, so no fault in them can be contained.
-void ShardOutput::Record(const Fact& fact) {
+// A fact that the store rejects has changed nothing, so the fault is its association's alone.
+void ShardOutput::Record(const Fact& fact) { HITLESS_ASSERT(RecordIfItFits(fact)); }
+
+// The store and the log are everybody's, so no fault within them can be contained.
+bool ShardOutput::RecordIfItFits(const Fact& fact) {
   const AssertionsThrow never(false);
-  if (!is_forked_) return outlets_.recorder.Record(fact);
+  if (!is_forked_) return outlets_.recorder.RecordIfItFits(fact);
+  if (!outlets_.store.Apply(fact, part_)) return false;
   AppendRecord(facts_, fact);
-  HITLESS_ASSERT(outlets_.store.Apply(fact, part_));
+  return true;
 }
 
 void ShardOutput::Write(Severity severity, std::string_view event, std::string_view message) {

@@ -32,6 +32,7 @@ class ShardOutput final : public Recorder, public PacketSink, public Random, pub
   bool IsAwaitedBySnapshot(const Tcb& tcb) const { return outlets_.host->IsAwaitedBySnapshot(tcb); }
 
   void Record(const Fact& fact) override;
+  bool RecordIfItFits(const Fact& fact) override;
   void Send(const Datagram& datagram) override { sink_->Send(datagram); }
   void SendAfterBarrier(const Datagram& datagram) override { sink_->SendAfterBarrier(datagram); }
   GateMark MarkTurn() override { return sink_->MarkTurn(); }

@@ -90,6 +90,12 @@ void PeerAccounts::RefundBequest(AssociationId closed, size_t bytes) {
   bequests_.erase(found);
 }
 
+void PeerAccounts::ClearUnread() {
+  for (const auto& [name, account] : by_name_) account->unread = {};
+  for (const auto& [address, account] : by_address_) account->unread = {};
+  for (const auto& [id, bequest] : std::exchange(bequests_, {})) CloseIfEmpty(*bequest.tie.account);
+}
+
 // A snapshot may have restated a delivery before the association that it came from, and then it was never charged.
 void PeerAccounts::Refund(Unread& part, PeerUsage& account, size_t bytes) {
   const Unread refund = bytes >= part.bytes ? part : Unread{bytes, std::min<size_t>(part.messages, 1)};

@@ -135,6 +135,7 @@ class PeerAccounts {
   // What a closed association left unread stays on the account, or a peer could clear its debt by reconnecting.
   void Bequeath(AssociationId closed, const AccountTie& tie, Unread unread);
   void RefundBequest(AssociationId closed, size_t bytes);
+  void ClearUnread();  // bequests too
 
   // Takes one message of `bytes` off `part`, and off the account that it is part of.
   static void Refund(Unread& part, PeerUsage& account, size_t bytes);

@@ -239,6 +239,11 @@ class Recorder {
   virtual ~Recorder() = default;
   // For live facts: logs the fact, and applies it to the store before returning.
   virtual void Record(const Fact& fact) = 0;
+  // The same, but a fact that does not fit the store is no error here. It is not logged, and changes nothing.
+  [[nodiscard]] virtual bool RecordIfItFits(const Fact& fact) {
+    Record(fact);
+    return true;
+  }
 };
 
 // The first fact of a new lineage.

@@ -46,6 +46,8 @@ class Store {
   // While it is set, `defer` gets each refund, and must see to it that Refund follows in the same turn.
   void DeferRefunds(std::function<void(AssociationId, size_t)> defer) { defer_refund_ = std::move(defer); }
   void Refund(AssociationId id, size_t bytes, StorePart* part = nullptr);
+  // Zeroes every count of unread bytes, so that the user can charge all that it holds again.
+  void ClearUnread();
   // For a copy that is being taken apart, in which only the total still matters.
   void DisownUnread(size_t bytes) { totals_.unread_bytes -= bytes; }
 
@@ -78,6 +80,7 @@ class Store {
   bool lacks_sends() const { return queues_lacking_ > 0; }
   size_t associations() const { return associations_up_; }
   size_t inbound_bytes() const { return totals_.unread_bytes + totals_.held_bytes; }
+  size_t unread_bytes() const { return totals_.unread_bytes; }  // It wraps if more is refunded than was charged.
   size_t held_bytes() const { return totals_.held_bytes; }
   size_t outbound_bytes() const { return totals_.outbound_bytes; }
   size_t OutboundBytesOf(std::string_view application) const;

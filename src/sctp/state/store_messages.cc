@@ -221,6 +221,12 @@ void Store::ChargeUnread(AssociationId id, size_t bytes) {
   if (Tcb* const tcb = table_.Find(id)) AddUnread(*tcb, *tcb->account.account, bytes);
 }
 
+void Store::ClearUnread() {
+  totals_.unread_bytes = 0;
+  for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) table_.Find(tcb->id)->unread = {};
+  accounts_.ClearUnread();
+}
+
 void Store::ExpectRefund(AssociationId id) const {
   if (const Tcb* const tcb = defer_refund_ ? nullptr : table_.Find(id)) PrefetchLine(&tcb->unread);
 }
@@ -228,7 +234,6 @@ void Store::ExpectRefund(AssociationId id) const {
 void Store::Refund(AssociationId id, size_t bytes, StorePart* part) {
   Tcb* const tcb = table_.Find(id);
   if (!tcb && part) return part->refunds_of_closed_.push_back({id, bytes});
-  HITLESS_ASSERT(bytes <= totals_.unread_bytes);
   TotalsIn(part).unread_bytes -= bytes;
   tcb ? PeerAccounts::Refund(tcb->unread, UsageOf(*tcb, part), bytes) : accounts_.RefundBequest(id, bytes);
 }

@@ -5,8 +5,9 @@
 namespace hitless::mailbox::testing {
 
 void Replica::Record(const Fact& fact) {
+  HITLESS_ASSERT(!(rejects_commits && std::holds_alternative<Committed>(fact)) && mailboxes.Apply(fact));
   AppendRecord(log, fact);
-  HITLESS_ASSERT(mailboxes.Apply(fact));
+  HITLESS_ASSERT(may_miscount || !mailboxes.RecountIfWrong());
 }
 
 void Replica::Record(const sctp::Fact& fact) {

@@ -33,6 +33,8 @@ class Replica : public Recorder, public sctp::Recorder {
   Bytes log;
   size_t unreplicated = 0;
   bool has_old_follower = false;
+  bool rejects_commits = false;
+  bool may_miscount = false;
 };
 
 inline std::string Text(ByteView bytes) { return {bytes.begin(), bytes.end()}; }

@@ -79,10 +79,13 @@ void Gateway::StartEngine(const Startup& startup) {
   deadline_ = now_;
 }
 
-void Gateway::Record(const Fact& fact) {
+void Gateway::Record(const Fact& fact) { HITLESS_ASSERT(RecordIfItFits(fact)); }
+
+bool Gateway::RecordIfItFits(const Fact& fact) {
   if (before_fact) before_fact(fact);
+  if (std::exchange(rejects_next_fact, false) || !primary_->store.Apply(fact)) return false;
   standby_->Record(fact);
-  HITLESS_ASSERT(primary_->store.Apply(fact));
+  return true;
 }
 
 void Gateway::Join(size_t, const SharedBytes& facts) {

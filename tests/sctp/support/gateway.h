@@ -110,9 +110,11 @@ class Gateway : Recorder, PacketSink, Random, EventLog, ShardHost {
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
+  bool rejects_next_fact = false;
   std::function<void()> before_event = [] {};
 
  private:
+  bool RecordIfItFits(const Fact& fact) override;
   void Record(const Fact& fact) override;
   void Send(const Datagram& datagram) override;
   void SendAfterBarrier(const Datagram& datagram) override;

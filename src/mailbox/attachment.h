@@ -37,6 +37,7 @@ class Attachment {
 
   void OfferAtMost(uint64_t ahead) { offers_ahead_ = ahead; }  // of what it has been sent
   void AskToYield() { yielding_ = std::max(yielding_, Yielding::kToAsk); }
+  bool is_welcomed() const { return welcomed_; }
   bool is_asked_to_yield() const { return yielding_ != Yielding::kNo; }
   Duration IdleFor(Instant now);  // Call it at short intervals.
   void ExcuseIdleness() { idleness_.Restart(); }

@@ -13,6 +13,7 @@
 #include "mailbox/frame_reader.h"
 #include "mailbox/protocol.h"
 #include "mailbox/redeliveries.h"
+#include "mailbox/relief.h"
 #include "mailbox/retained_reads.h"
 #include "mailbox/send_memory.h"
 #include "mailbox/service.h"
@@ -102,6 +103,7 @@ class Server {
   // These have not yielded in time. The others have their seats back until the last of these has.
   struct Postponed {
     std::set<WorkerId> slow;
+    Relief relief;
   };
   using Regrouping = std::variant<Asking, Postponed>;
 
@@ -148,6 +150,8 @@ class Server {
   bool IsAskingWorkers(const std::string& application) const;
   void FillVacantSeats(const std::string& application, const Position& position, std::span<const WorkerId> staying,
                        std::span<const WorkerId> newcomers);
+  Instant Relieve(Instant now, const std::string& application, std::span<const WorkerId> staying, Postponed& postponed);
+  void AskToYield(const std::string& application, const std::set<WorkerId>& workers);
   void DeposeWorker(const std::string& application, WorkerId worker, Ending ending);
   void WatchConsumption(Instant now);
   bool Replace(Instant now, Connection& stuck, Ending ending);

@@ -89,30 +89,26 @@ Instant Server::ReviewWorkers(Instant now, const std::string& application, const
   const Asking from_now{now + frame::YieldAsked::kPatience};
   Regrouping& regrouping = regroupings_.try_emplace(application, from_now).first->second;
   const std::set<WorkerId> at_work = WorkersAtWork(application, position, staying);
-  const auto ask_to_yield = [&](const std::set<WorkerId>& those) {
-    for (const auto& [id, connection] : connections_) {
-      if (connection->attachment && connection->application == application && those.contains(connection->instance))
-        connection->attachment->AskToYield();
-    }
-  };
   if (auto* const postponed = std::get_if<Postponed>(&regrouping)) {
     std::erase_if(postponed->slow, [&](WorkerId worker) { return !at_work.contains(worker); });
     if (!postponed->slow.empty()) {
-      ask_to_yield(postponed->slow);  // One may have attached only since it was to be asked.
+      AskToYield(application, postponed->slow);  // One may have attached only since it was to be asked.
+      if (!service_->recorder.takes_new_facts() || staying.size() == position.seats.size()) return deadline;
+      if (newcomers.empty()) return std::min(deadline, Relieve(now, application, staying, *postponed));
       FillVacantSeats(application, position, staying, newcomers);
       return deadline;
     }
     regrouping = from_now;
   }
-  ask_to_yield(at_work);
+  AskToYield(application, at_work);
   const Instant due = std::get<Asking>(regrouping).until;
   if (!at_work.empty() && now < due) return std::min(deadline, due);
   if (!at_work.empty()) {
     regrouping = Postponed{at_work};
     log_.Write(Severity::kWarning, "worker_holds_up_change",
                fmt::format("A worker of '{}' has sent outside a commit, and has not consumed every message and notice "
-                           "that it had received by then. Until it has, no share changes, and that of a worker which "
-                           "has gone waits for a new one.",
+                           "that it had received by then. Until it has, the number of shares stays, and the "
+                           "others take turns at that of a worker which has gone.",
                            application));
     return now;
   }
@@ -137,6 +133,13 @@ std::set<WorkerId> Server::WorkersAtWork(const std::string& application, const P
   return at_work;
 }
 
+void Server::AskToYield(const std::string& application, const std::set<WorkerId>& workers) {
+  for (const auto& [id, connection] : connections_) {
+    if (connection->attachment && connection->application == application && workers.contains(connection->instance))
+      connection->attachment->AskToYield();
+  }
+}
+
 bool Server::IsAskingWorkers(const std::string& application) const {
   const auto found = regroupings_.find(application);
   return found != regroupings_.end() && std::holds_alternative<Asking>(found->second);
@@ -145,7 +148,6 @@ bool Server::IsAskingWorkers(const std::string& application) const {
 // This changes nobody else's share, so nobody need yield for it.
 void Server::FillVacantSeats(const std::string& application, const Position& position,
                              std::span<const WorkerId> staying, std::span<const WorkerId> newcomers) {
-  if (!service_->recorder.takes_new_facts()) return;
   for (uint32_t seat = 0; seat < position.seats.size() && !newcomers.empty(); ++seat) {
     if (std::ranges::count(staying, position.seats[seat].worker) > 0) continue;
     DeposeWorker(application, position.seats[seat].worker, Ending::kFailed);

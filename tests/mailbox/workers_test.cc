@@ -493,6 +493,30 @@ TEST_F(PlainWorker, ThatTakesLongKeepsItsShareWhileANewcomerTakesThatOfOneThatHa
   EXPECT_THAT(b().replica->Confirm(id), ElementsAre("answer"));
 }
 
+TEST_F(PlainWorker, ThatLeavesAnEventHoldsUpNoOtherShareWhileAnotherWorkerCanYield) {
+  Hire();
+  Run();
+  Finish();
+  ASSERT_EQ(a().replica->mailboxes.PositionOf("app").seats.size(), 3);
+  a().replica->Confirm(id);
+  id = FirstOf(workers.front());
+  a().replica->Arrive(id, "left");
+  Run();
+  plain->Drain();
+  ASSERT_EQ(plain->Send(id, "once"), Status::kOk);
+
+  Counter& other = *std::next(workers.begin());
+  const std::array both{FirstOf(other), FirstOf(workers.back())};
+  Fire(workers.back());
+  for (int round = 1; round <= 5; ++round) {
+    for (const AssociationId each : both) a().replica->Arrive(each, "ask");
+    for (const Instant end = now + 2s; now < end; Run()) other.Work();
+    for (const AssociationId each : both) EXPECT_THAT(a().replica->Confirm(each), ElementsAre(StartsWith("ask=")));
+  }
+  EXPECT_THAT(plain->Drain(), IsEmpty());
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("once"));
+}
+
 // Fails with: the share of the worker that has gone waits
 TEST_F(PlainWorker, KnownBugThatLeavesAnEventHoldsUpOnlyThatAssociation) {
   const AssociationId orphan = FirstOf(workers.back());

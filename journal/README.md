@@ -169,7 +169,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
-- [joins-count-as-crashes](bug-joins-count-as-crashes.md): Workers that merely started had good messages set aside as deadly.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
@@ -330,6 +329,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
 - [interrupted-receive](bug-interrupted-receive.md): A polite exit lost a batch.
+- [joins-count-as-crashes](bug-joins-count-as-crashes.md): Workers that merely started had good messages set aside as deadly.
 - [judge-strikes-returned-sends](bug-judge-strikes-returned-sends.md): The judge failed `twins-apart` by chance.
 - [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.

@@ -1,6 +1,6 @@
 # Workers that merely started had good messages set aside
 
-Review: new. Found by the outside tests of the libraries and of the core. Status: partly mended.
+Review: new. Found by the outside tests of the libraries and of the core. Status: mended.
 
 **How it showed.** With `max_deliveries = 3`, eight sound workers started 100 ms apart over a backlog. Two SACKed messages were set aside as deadly, and never answered. No process had ended.
 
@@ -21,9 +21,18 @@ A tester then found three faults in that fix.
 | Python's `finish()` amid a batch hid the exception that followed. | The `with` block closed the client. | A close while an exception is on its way up is no orderly end, in C++ too. |
 | One kill had sound workers called stuck up to 11 times, and a good message set aside. | The trial waited for a message that they had rightly put by, and held back all others. | `Ping` says how far the application has come back for more. One that has is not idle, and its trial ends after a second. |
 
-**What is left.** A deadly message is never set aside while an older one of its share stays unconsumed (`KnownBugDeadlyMessageIsSetAside`). To go on with the trial past that one could convict a good message, if the older one kills slowly.
+A deadly message was then never set aside while an older one of its share stayed unconsumed, because the trial ended at the older one. Now an instance whose trial has ended so is watched for another second.
+If it crashes, and its successor does too, the next ones search by halves for the first message that they do not outlive for 3 s. One among 1,000 is found within 15 crashes.
+
+| other ways past the older message | why not |
+| --- | --- |
+| Go on one by one, for a second each | A stuck peer's 1,000 messages would hold the share up for 1,000 s after one innocent kill. |
+| Go on as soon as the application comes back for more | A message that kills a moment later, in another thread, would have a good one convicted. |
+| Search after the first crash | Two innocent kills would hold traffic up for many seconds. It now takes three, each within seconds of the last. |
+
+**What is left.** A message that its instance outlives for over 2 s, while it goes on receiving, is not held to have killed it.
 An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.
 
-**Tests.** `Blame.*`, and `test_only_an_end_without_finish_counts*`.
+**Tests.** `Blame.*`, `BesideAStuckPeer.*`, and `test_only_an_end_without_finish_counts*`.
 
 **Cost.** Nine bytes at the end of `Ping` and one at the end of `Role`, which older ends ignore, and one more `Ping` at each `Resumed` and `Deposed`.

@@ -19,5 +19,6 @@ The library reports any other pair as `Refused`, which the review's test did not
 Then `Role` listed socket paths too, but a machine that holds a side of one pair may have that path for another.
 
 **Limits.** Nothing can tell an application that names no pair that all of its endpoints are wrong, or that the one socket which answers is of a pair in another network with the same addresses. Nor can it tell two pairs of one name, or a gateway of 1.0.0, which names none.
+To demand the name was weighed again. A program with another pair's key finds that pair's name in the key's first line, so it would gain nothing. It would help where pairs share a credential, and would stop every program that uses a local socket or a key made by hand. It stays a known issue.
 
 Attacked: a silent right endpoint, a start beside one machine, and shared addresses and paths each broke it, and are above. With one gateway killed, a twin, addresses, host names, `hitless exec` and a gateway of c223497 started. A stranger gets no `Role`. Certificates were only read.

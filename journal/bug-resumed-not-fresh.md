@@ -9,8 +9,16 @@ Review: new. Found by the outside test of the libraries. Status: mended.
 **Fix.** After `Lost`, the library sets `fresh` until the instance has committed in some batch, and all of that batch's commits are accepted. One accepted commit would not do, since a large table takes several.
 A sole owner is exempt if a twin has stored anything meanwhile, which would be newer than its own state.
 
-**What is left.** A worker that is seated late cannot tell an entry that nobody has restored from one that another has restored and then deleted. It puts both back (`KnownBugWorkerThatIsSeatedAfterADeletion*`). Before, it dropped both, which lost last copies.
+That fix let a worker that was seated late put back an entry that another had restored and then deleted. So the library marks the commits that restore, and the table keeps the tombstones of those keys for the whole lineage. A bid after `Lost` gets them with its part.
 
-**Tests.** `TableCopies.LateWorkerResumesFresh*`, `TableCopies.WorkerResumesFreshAgain*` and `TwinsAfterLost.*`.
+| where to keep the deletions | why not |
+| --- | --- |
+| Among the ordinary tombstones | Only the latest 65,536 are kept, which is seconds at the rated load. A worker may be paused for longer. |
+| By the version at which the restoration ended | An entry that is changed and then deleted has a later version. |
+| Charged to the table's limit | A table that was nearly full at the loss would stay so for good. They have a limit of their own, of the same size. |
 
-**Cost.** A fresh `Resumed` can now have a table.
+A gateway of 2.0.0 ignores the marks, so they are lost if it is the only holder of the table.
+
+**Tests.** `TableCopies.LateWorkerResumesFresh*`, `TableCopies.WorkerResumesFreshAgain*`, `TableCopies.WorkerThatIsSeatedAfterADeletion*`, `Table.TombstoneOfARestoredKey*` and `TwinsAfterLost.*`.
+
+**Cost.** A fresh `Resumed` can now have a table. In a lineage with restored keys, each change of the table takes one more search.

@@ -11,7 +11,7 @@ Found by the outside reading of the guards, and shown by the tests below. Both m
 | the same | the first call about spools | That call gets no answer, and is made again. |
 
 **The other assertions.** All of those in `src/` were listed, and those of `src/host/` followed to their callers. The rest of them there run only at a start, or fail only if a library cannot allocate memory.
-The core's assertions were not each proved unreachable. One in an association's own state ends that association alone. A fact that the store rejects, or a refund beyond the total of unread bytes, still ends the process, and nothing counts that total again. That is a known issue.
+The core's assertions were not each proved unreachable. One in an association's own state ends that association alone. So does [a fact that the store rejects](bug-one-packet-crashes-both.md).
 
 **Tests.** `Scarcity.*`. Each aborted before the fix.
 

@@ -53,7 +53,10 @@ The wait for the other notices is a limit. Take a worker that has received one, 
 The library sees the same calls. If the association moves and the notice comes again, the first history repeats a send. If it moves without, the second loses the answer. So it cannot move.
 The gateway logs `worker_holds_up_change`. A design that moved single associations would wait only with that one, at the price in the table of options above.
 
-We also considered letting a worker that has yielded hold several seats. All workers run the same program, so where one never yields, none does. Not built.
+The others need not wait with it. `Resumed` promises a worker the associations that leave one remainder, and programs compute with that. So no worker can hold two seats, and the number of seats cannot change under one that has not yielded.
+The workers that can yield therefore take turns at a vacant seat (`Relief`), by two `SeatPassed` facts, which a mate of 2.0.0 reads. Each turn lasts 0.5 s, and costs one worker a `Deposed` and a `Resumed`. None is taken while no message waits there.
+
+If no worker can yield, the vacant share still waits. To give it to one as `Up` events would hide its checkpoints from a program that takes `Up` for a new association, and would break that promise. `KnownBugThatLeavesAnEvent*` is the test.
 The library of 1.0.0 cannot yield, and is deposed as before.
 
 ## Answers

@@ -73,7 +73,7 @@ struct AsideChange {
   }
 };
 
-// An unsent message that is fed back reaches the application as a failed send with this context.
+// An unsent message that is fed back has this context, with which it reaches the application if it fails again.
 inline constexpr uint64_t kFedBackContext = UINT64_MAX;
 
 inline std::string NameOfMessage(uint64_t lineage, uint64_t tags, uint64_t tsn) {

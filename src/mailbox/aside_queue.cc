@@ -140,7 +140,10 @@ AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationI
   }
   const sctp::Message message{Payload(item->payload), item->payload_protocol, item->stream, item->unordered};
   if (item->reason == AsideItem::Reason::kUnsent) {
-    service_.recorder.Record(Returned{application_, *id, {{}, kFedBackContext, message}, /*may_have_left=*/true});
+    if (service_.associations.TakingOf(*id, application_, item->stream) == sctp::Store::Taking::kNo)
+      return fmt::format("the association of {} is closing, or has no stream {}", name, item->stream);
+    // It is relayed from a seat that no worker has, so it disturbs no owner's count of its own sends.
+    service_.engine.Send(*id, {sctp::RelayedNumber(kMaxWorkers, {number.value}), kFedBackContext, message});
   } else {
     service_.recorder.Record(FedBack{application_, {*id, message, {{number.value}, {number.value}}}});
   }

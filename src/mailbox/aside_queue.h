@@ -40,8 +40,9 @@ class AsideQueue {
   // One whose name is there changes nothing, unless that is parked. Returns false if there is no room for all.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
   void Remove(std::span<const std::string> names);
-  // Puts it at the end of the application's mailbox, on the association that has its peer's address and both its
-  // ports. Only the operator can tell a link's `successor` with another port from a parallel link.
+  // Puts it at the end of the application's mailbox, or of the send queue if it is unsent, on the association that has
+  // its peer's address and both its ports. Only the operator can tell a link's `successor` with another port from a
+  // parallel link.
   Objection FeedBack(const std::string& name, AssociationId successor = {});
   // Takes a message out of the application's mailbox. No instance may be attached, or be able to resume.
   bool Skip(Entry waiting, size_t most_bytes);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "mailbox/aside_queue.h"
 #include "sctp/containers/prefetch.h"
 #include "sctp/engine.h"
 #include "sctp/state/store.h"
@@ -173,13 +174,18 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   const Taking taking = service_.associations.TakingOf(outgoing.association, application_, outgoing.stream);
   const Sending sending =
       taking == Taking::kMayBeFull ? service_.associations.SendingOf(outgoing.association) : std::nullopt;
-  // Where workers relay, no one library knows all that is in a queue.
   if (sending && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer &&
-      !(mailbox_.position().generation > 0 && (relays_ || service_.store.FindTable(application_)))) {
+      KnowsWholeQueues()) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   if (IsSendMemoryFull(taking != Taking::kNo)) return Refusal{Fault::kOverrun, "the send memory is full"};
   return {};
+}
+
+// A library does not where workers relay, or where the operator may have fed sends back.
+bool Requests::KnowsWholeQueues() const {
+  const bool workers_relay = mailbox_.position().generation > 0 && (relays_ || service_.store.FindTable(application_));
+  return !workers_relay && !service_.store.Find(application_ + std::string(AsideQueue::kSuffix));
 }
 
 // An application is refused only for what it holds itself.

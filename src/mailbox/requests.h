@@ -36,6 +36,7 @@ class Requests {
   bool IsSpent(RequestNumber number);
   Outcome CheckNext(RequestNumber number) const;
   Outcome Check(const frame::Outgoing& outgoing) const;
+  bool KnowsWholeQueues() const;
   bool IsSendMemoryFull(bool for_association) const;
   Outcome CheckConsumed(DeliveryNumber through) const;
   void Expect(std::span<const frame::Outgoing> sends) const;

@@ -50,6 +50,34 @@ TEST_F(MailboxCommands, TheOperatorCanNameASuccessorButOnlyOfTheSamePeerAndServi
   EXPECT_EQ(PortsOfWhatWaits(), std::pair(5003, 2905));
 }
 
+TEST_F(MailboxCommands, UnsentMessagesGoToThePeerAndKeepNamesOfTheirOwn) {
+  const AssociationId id = Link(5000, 2905);
+  Application& owner = StartOwner();
+  const auto feed = [&](const std::string& name) {
+    const AsideItem item{.name = name,
+                         .reason = AsideItem::Reason::kUnsent,
+                         .peer_address = "192.0.2.10",
+                         .peer_port = 5000,
+                         .local_port = 2905,
+                         .payload = {'x'}};
+    ASSERT_TRUE(a().server.SetAside("app", {&item, 1}));
+    ASSERT_EQ(queue().FeedBack(name), std::nullopt);
+  };
+  for (const char* name : {"first", "second"}) feed(name);
+  const auto& sends = a().replica->associations.table().Find(id)->outbound.sends();
+  ASSERT_EQ(sends.size(), 2);
+  EXPECT_NE(DigestOfSend(id, sends[0].send), DigestOfSend(id, sends[1].send));
+  owner.Drain();
+  ASSERT_EQ(owner.Send(id, "own"), client::Status::kOk);
+  Run();
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("x", "x", "own"));
+
+  feed("third");
+  a().End(id);
+  Run();
+  EXPECT_THAT(owner.Drain(), ElementsAre(::testing::HasSubstr("x"), ::testing::StartsWith("down")));
+}
+
 TEST_F(MailboxCommands, EveryWaitingMessageIsListedHoweverManyThereAre) {
   constexpr size_t kMessages = frame::kMaxUncommitted + 10;
   const AssociationId association = Link(5000, 2905);

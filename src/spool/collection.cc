@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "spool/stripes.h"
 #include "spool/watched_folder.h"
 
 namespace hitless::spool {
@@ -121,13 +122,19 @@ bool Collection::Load(const std::vector<std::string>& names) {
     if (!id || spools_.contains(*id) || unremoved_.contains(*id)) continue;
     WatchedFolder folder(folder_);
     Index index = ReadIndex(folder, *id);
-    if (folder.failed() && MayPass(*id)) {
+    const bool lacks_some = index.is_damaged() || folder.FailedOn(CursorName(*id));
+    if (folder.failed() && lacks_some && MayPass(*id)) {
       complete = false;
       continue;
     }
     failing_since_.erase(*id);
     const Spool& spool = spools_[*id] = {.index = std::move(index), .serial = ++last_serial_};
     if (spool.index.is_damaged()) NoteDamage(spool);
+    if (spool.index.is_mended) {
+      log_.Write(
+          Severity::kWarning, "spool_mended",
+          fmt::format("Spool {} has a bad block, which its parity makes up for. Check the disk.", ToString(*id)));
+    }
   }
   return complete;
 }
@@ -167,11 +174,20 @@ Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {
   Index& index = spool.index;
   Spool::Draft& draft = *spool.draft;
   const std::string partial = PartialName(FileName(spool.id()));
+  Bytes stripes;
   Bytes frames;
+  const auto end_stripe = [&] {
+    EndStripe(frames, index.file_size, spool.id().value);
+    index.file_size += frames.size();
+    Append(stripes, std::exchange(frames, {}));
+  };
   if (index.file_size == 0) {
     // The disk may have kept what an earlier attempt wrote, and every offset would then be wrong.
     if (Folder::Error error = folder_.Remove(partial)) return error;
-    if (index.head) AppendFrame(frames, index.label, *index.head);
+    for (const Bytes& frame : index.head ? FramesOf(index.label, *index.head) : std::vector<Bytes>()) {
+      if (frames.size() >= kWrittenPerStep) end_stripe();
+      Append(frames, frame);
+    }
   }
   const uint64_t needed = draft.size - std::min(draft.size, index.file_size) + (draft.takes_room ? wal_room : 0);
   if (const std::optional<uint64_t> room = folder_.Room(); room && *room < needed) {
@@ -182,8 +198,8 @@ Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {
     next->second.offset = index.file_size + frames.size();
     AppendFrame(frames, index.label, draft.block(next->first));
   }
-  index.file_size += frames.size();
-  if (Folder::Error error = folder_.Append(partial, frames)) return error;
+  end_stripe();
+  if (Folder::Error error = folder_.Append(partial, stripes)) return error;
   if (next != index.blocks.end()) return {};
 
   if (Folder::Error error = PutInPlace(spool)) return error;

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "spool/stripes.h"
+
 namespace hitless::spool {
 namespace {
 
@@ -23,17 +25,29 @@ void AppendChecked(Bytes& out, SpoolId id, const auto&... fields) {
   std::ranges::copy(prefix, out.data() + start);
 }
 
-// The body of the frame at `offset`, if it is sound.
-std::optional<Bytes> ReadChecked(Folder& folder, const std::string& name, SpoolId id, uint64_t offset) {
-  const Bytes prefix = folder.Read(name, offset, kPrefixSize).value_or(Bytes());
+// The body of a frame, if it is sound. `read` is given an offset in the frame, and a size.
+std::optional<Bytes> CheckedBody(SpoolId id, auto&& read) {
+  const Bytes prefix = read(0, kPrefixSize);
   SpoolId marker;
   uint32_t size = 0;
   uint32_t checksum = 0;
   Decoder decoder(prefix);
   decoder(marker, size, checksum);
   if (!decoder.ok() || marker != id || size == 0 || size > kMaxBodySize) return std::nullopt;
-  std::optional<Bytes> body = folder.Read(name, offset + kPrefixSize, size);
-  return body && body->size() == size && Crc32c(*body) == checksum ? std::move(body) : std::nullopt;
+  Bytes body = read(kPrefixSize, size);
+  return body.size() == size && Crc32c(body) == checksum ? std::optional(std::move(body)) : std::nullopt;
+}
+
+std::optional<Bytes> ReadChecked(Folder& folder, const std::string& name, SpoolId id, uint64_t offset) {
+  return CheckedBody(id,
+                     [&](size_t at, size_t size) { return folder.Read(name, offset + at, size).value_or(Bytes()); });
+}
+
+std::optional<Bytes> ReadFromParity(Folder& folder, SpoolId id, uint64_t offset) {
+  const Bytes frames = ReadMended(folder, FileName(id), offset, id.value).value_or(Bytes());
+  return CheckedBody(id, [&](size_t at, size_t size) {
+    return at + size <= frames.size() ? Bytes(&frames[at], &frames[at] + size) : Bytes();
+  });
 }
 
 // The next place from `offset` on where a frame may begin. What the disk will not give up is stepped over.
@@ -58,12 +72,15 @@ struct Frame {
   std::variant<Head, mailbox::SpoolBlock> content;
   size_t size = 0;
   uint32_t release_pieces = 0;  // in all the frames of the head
+  bool is_mended = false;
 };
 
 std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
-  const std::optional<Bytes> body = ReadChecked(folder, FileName(id), id, offset);
+  std::optional<Bytes> body = ReadChecked(folder, FileName(id), id, offset);
+  const bool is_bad = !body;
+  if (is_bad) body = ReadFromParity(folder, id, offset);
   if (!body) return std::nullopt;
-  Frame frame{.size = kPrefixSize + body->size()};
+  Frame frame{.size = kPrefixSize + body->size(), .is_mended = is_bad};
   Kind kind{};
   Decoder decoder(*body);
   decoder(frame.label, kind);
@@ -144,15 +161,17 @@ std::optional<SpoolDigest> EditionOfRemoval(std::string_view name) {
   return name == RemovalName(edition) ? std::optional(edition) : std::nullopt;
 }
 
-void AppendFrame(Bytes& out, const Label& label, const Head& head) {
+std::vector<Bytes> FramesOf(const Label& label, const Head& head) {
+  std::vector<Bytes> frames;
   const auto pieces = static_cast<uint32_t>(head.releases.size());
   auto next = head.releases.begin();
   do {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
-    AppendChecked(out, label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch, some, pieces,
-                  head.is_partial, head.is_salvaged);
+    AppendChecked(frames.emplace_back(), label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch,
+                  some, pieces, head.is_partial, head.is_salvaged);
   } while (next != head.releases.end());
+  return frames;
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
@@ -165,9 +184,12 @@ Index ReadIndex(Folder& folder, SpoolId id) {
   for (std::optional<uint64_t> offset = 0; offset;) {
     std::optional<Frame> frame = ReadFrame(folder, id, *offset);
     if (!frame) {
-      offset = FindFrame(folder, id, *offset + 1);
+      const std::optional<uint64_t> next_stripe = EndOfStripe(folder, FileName(id), *offset, id.value);
+      index.file_size = next_stripe.value_or(index.file_size);
+      offset = next_stripe ? next_stripe : FindFrame(folder, id, *offset + 1);
       continue;
     }
+    index.is_mended |= frame->is_mended;
     index.label = frame->label;
     if (const auto* block = std::get_if<mailbox::SpoolBlock>(&frame->content)) {
       index.blocks[block->number] = Index::Entry::Of(*block, *offset);

@@ -9,8 +9,8 @@
 // A spool on the disk is ID.spool, which has the same name on every machine that has a copy of it.
 //
 // It is a series of frames: the head, and then each block. A frame begins with the spool's id, its length and its
-// CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows. A head with many
-// releases takes several frames, which differ only in those.
+// CRC32c, and repeats the label. So damage that the parity of stripes.h cannot mend costs only the frames that it
+// touches, and always shows. A head with many releases takes several frames, which differ only in those.
 //
 // ID.cursor says up to where all of it is known to have been released. The log decides that, so the file only spares
 // work, and informs whoever has nothing but the disk.
@@ -94,6 +94,7 @@ struct Index {
   std::map<uint32_t, Entry> blocks;  // those that are sound
   Cursor cursor;
   uint64_t file_size = 0;
+  bool is_mended = false;  // Some of it can be read only thanks to its parity.
 
   bool is_damaged() const { return !head || blocks.size() < label.blocks; }
   // The application must be told that something is missing, here or in the WAL that it stems from.
@@ -127,7 +128,7 @@ std::optional<SpoolId> IdOfFile(std::string_view name);
 std::string RemovalName(SpoolDigest edition);
 std::optional<SpoolDigest> EditionOfRemoval(std::string_view name);
 
-void AppendFrame(Bytes& out, const Label& label, const Head& head);
+std::vector<Bytes> FramesOf(const Label& label, const Head& head);
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block);
 
 // Reads and checks the whole file.

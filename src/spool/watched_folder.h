@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "spool/folder.h"
 
 namespace hitless::spool {
@@ -10,11 +12,12 @@ class WatchedFolder final : public Folder {
  public:
   explicit WatchedFolder(Folder& folder) : folder_(folder) {}
 
-  bool failed() const { return failed_; }
+  bool failed() const { return !failed_.empty(); }
+  bool FailedOn(const std::string& name) const { return failed_.contains(name); }
 
   std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
     std::optional<Bytes> bytes = folder_.Read(name, offset, size);
-    failed_ = failed_ || !bytes;
+    if (!bytes) failed_.insert(name);
     return bytes;
   }
   std::optional<std::vector<std::string>> List() override { return folder_.List(); }
@@ -25,7 +28,7 @@ class WatchedFolder final : public Folder {
 
  private:
   Folder& folder_;
-  bool failed_ = false;
+  std::set<std::string> failed_;
 };
 
 }  // namespace hitless::spool

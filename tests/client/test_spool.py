@@ -14,6 +14,7 @@ from bare_peer import DATA, BarePeer
 from rig import BIN, TIMEOUT_S, Gateway
 from test_examples import COUNTERS, ECHOES
 
+_PARITY_SIZE = 8192
 _STAMP_SIZE = 20
 _PAYLOADS = [b"one", b"two" * 30_000, b"three"]
 
@@ -94,6 +95,7 @@ def test_a_damaged_wal_gives_each_message_once_and_says_so(folder, near, peer, a
         file.write_bytes(content)
     damaged = bytearray(later.read_bytes())
     damaged[_STAMP_SIZE + 10] ^= 1
+    damaged[-_PARITY_SIZE:] = bytes(_PARITY_SIZE)
     later.write_bytes(damaged)
     _spool_and_restart(folder, near, later)
 
@@ -171,7 +173,7 @@ def test_operator_exports_and_removes_it_and_is_told_of_damage(folder, near, rec
     assert [line.split() for line in packets.splitlines()] == [["127.0.0.2", "1", "1", "0x0001"]] * 4
 
     file = folder / "near-state" / "spool" / f"{spool['id']}.spool"
-    file.write_bytes(file.read_bytes()[:-1])
+    file.write_bytes(file.read_bytes()[:-_PARITY_SIZE].rstrip(b"\0")[:-1])
     assert _listed(folder)[0]["damaged"]
     assert len(_spool(folder, "export", status=1).splitlines()) == 3
 

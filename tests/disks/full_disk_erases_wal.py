@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """usage: full_disk_erases_wal.py CHECKOUT [--control]
 
-A backlog is on both disks. The standby's disk then fills, both machines lose power, and one sector of the primary's WAL
-is damaged. The standby's WAL had the whole backlog, so the application should get it. With --control the standby's disk
+A backlog is on both disks. The standby's disk then fills, both machines lose power, and 8 KiB of the primary's WAL
+are damaged. The standby's WAL had the whole backlog, so the application should get it. With --control the standby's disk
 does not fill. Needs root and loop devices."""
 import glob
 import os
@@ -42,7 +42,7 @@ def script():
     site.power_cut("a", "b")
     sh("rm -f disk-b/filler")
     for path, at in list(holding("a", b"<early>"))[:1]:
-        sh(f"dd if=/dev/zero of={path} bs=512 seek={at // 512} count=1 conv=notrunc,fsync status=none")
+        sh(f"dd if=/dev/zero of={path} bs=512 seek={at // 512} count=16 conv=notrunc,fsync status=none")
     site.up()
     early = set(peers[0].sacked)
     events = drain(site.client(), 8)

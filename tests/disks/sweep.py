@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-"""usage: sweep.py CHECKOUT single|gateway|arbiter calls|sectors
+"""usage: sweep.py CHECKOUT single|gateway|arbiter calls|sectors|blocks
 
 A site dies with SACKed messages in a spool and in the WAL. It is started again from those files, once for every fault.
 With `calls`, each of the victim's calls on its files fails in turn. With `sectors`, each of its sectors is zeroed.
-The application must get every message. Only a single gateway's bad sector may cost the blocks that it touches,
-and the application must then be told."""
+With `blocks`, each of its blocks of 4 KiB is filled with noise.
+The application must get every message."""
 
 import os
+import random
 import shutil
 import sys
 from pathlib import Path
@@ -18,7 +19,8 @@ NODES = "a" if VICTIM == "single" else "ab"
 PROCESSES = [*NODES, "arbiter"] if len(NODES) > 1 else ["a"]
 PROCESS, FOLDER = ("arbiter", "arbiter") if VICTIM == "arbiter" else ("a", "disk-a/state")
 FOLDERS = ["arbiter"] + [name for node in NODES for name in (f"disk-{node}/state", f"run-{node}")]
-PEERS, EACH, SECTOR = 4, 12, 512
+PEERS, EACH, SECTOR = 4, 12, 4096 if FAULTS == "blocks" else 512
+spoilt = random.Random(1).randbytes if FAULTS == "blocks" else bytes
 
 
 def send(generation):
@@ -71,11 +73,10 @@ def recover(site, sacked):
     def is_done(events):
         for name in PROCESSES:
             if site.procs[name].poll() is not None:
-                if name == "arbiter" and FAULTS == "sectors":
+                if name == "arbiter" and FAULTS != "calls":
                     sh("rm -f arbiter/*")  # as the runbook says
                 site.start(name)
-        missing = sacked - set(payloads(events))
-        return not missing or (may_lose(missing) and is_told(events) and not site.status("a").get("spools", True))
+        return sacked <= set(payloads(events))
 
     site.start(*PROCESSES)
     site.prefix.clear()
@@ -83,10 +84,6 @@ def recover(site, sacked):
         events = drain(client, 20, is_done)
     site.kill(*PROCESSES)
     return sacked - set(payloads(events)), is_told(events)
-
-
-def may_lose(missing):
-    return (VICTIM, FAULTS) == ("single", "sectors") and len(missing) <= 2 * EACH  # A sector may lie across two blocks.
 
 
 def failed_calls(site):
@@ -110,7 +107,7 @@ def bad_sectors(_):
         for at in range(0, len(data), SECTOR):
             if any(data[at : at + SECTOR]):
                 with path.open("r+b") as file:
-                    os.pwrite(file.fileno(), bytes(len(data[at : at + SECTOR])), at)
+                    os.pwrite(file.fileno(), spoilt(len(data[at : at + SECTOR])), at)
                 yield f"{path} at {at}"
 
 
@@ -120,7 +117,7 @@ def script():
     for fault in (failed_calls if FAULTS == "calls" else bad_sectors)(site):
         missing, told = recover(site, sacked)
         cases, most = cases + 1, max(most, len(missing))
-        if missing and not (told and may_lose(missing)):
+        if missing:
             failures += 1
             print(
                 f"{fault}: {len(missing)} are missing; told: {told}", *site.log(PROCESS).splitlines()[:12], sep="\n  "

@@ -27,8 +27,8 @@ class SpoolsOfASpare : public testing::Test {
   DiskFolder Spool(const std::string& pair, bool provisional = false) {
     std::filesystem::create_directories(StateOf(pair));
     DiskFolder folder(SpoolPath(StateOf(pair)));
-    Bytes frame;
-    spool::AppendFrame(frame, {.id = kId, .lineage = kLineage, .blocks = 1, .provisional = provisional}, spool::Head{});
+    const spool::Label label{.id = kId, .lineage = kLineage, .blocks = 1, .provisional = provisional};
+    const Bytes frame = spool::FramesOf(label, {}).front();
     EXPECT_FALSE(folder.Append(spool::FileName(kId), frame));
     return folder;
   }

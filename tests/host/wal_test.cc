@@ -41,6 +41,21 @@ ssize_t ReadOrFail(int file, void* bytes, size_t size) {
   return next(file, bytes, size);
 }
 
+// In each file. Its parity always has room.
+static std::atomic<size_t> room_for_stream = SIZE_MAX;
+
+extern "C" ssize_t WriteOrFail(int file, const void* bytes, size_t size, size_t offset) asm("pwrite");
+ssize_t WriteOrFail(int file, const void* bytes, size_t size, size_t offset) {
+  if (offset < hitless::host::WalFile::kSize - hitless::host::ParityBlocks::kSize) {
+    if (offset >= room_for_stream) {
+      errno = ENOSPC;
+      return -1;
+    }
+    size = std::min(size, room_for_stream - offset);
+  }
+  return syscall(SYS_pwrite64, file, bytes, size, offset);
+}
+
 static std::atomic<bool> disk_is_full = false;
 
 extern "C" int statfs(const char* path, struct statfs* system) noexcept {
@@ -271,17 +286,13 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
 }
 
 TEST_F(WalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
-  rlimit usual;
-  getrlimit(RLIMIT_FSIZE, &usual);
-  const rlimit tiny = {4 * kKiB, usual.rlim_max};
-  std::signal(SIGXFSZ, SIG_IGN);
-  setrlimit(RLIMIT_FSIZE, &tiny);
+  room_for_stream = 4 * kKiB;
   Live([](Wal& wal) {
     wal.Append(1, AsAppend(Noise(5000, 1)), 1);
     wal.Append(1, {}, 2);
     wal.Append(2, AsAppend("fits"), 3);
   });
-  setrlimit(RLIMIT_FSIZE, &usual);
+  room_for_stream = SIZE_MAX;
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(synced_, std::vector<uint64_t>{3});
 }
@@ -305,11 +316,15 @@ TEST_F(WalTest, ReadThatFailsAFewTimesIsTriedAgain) {
 TEST_F(WalTest, BlockThatCannotBeReadHidesNothingBehindIt) {
   std::string bytes = Noise(20'000, 1);
   Live([&](Wal& wal) { wal.Append(1, AsAppend(bytes), 1); });
+  static size_t end_of_damage;
   on_read = [](int file, size_t size) {
     const auto at = static_cast<size_t>(lseek(file, 0, SEEK_CUR));
-    return at + size <= 4 * kKiB || at >= 8 * kKiB;
+    return at + size <= 4 * kKiB || at >= end_of_damage;
   };
-  bytes.replace(8 * 492, 8 * 492, 8 * 492, '\0');
+  end_of_damage = 8 * kKiB;
+  EXPECT_TRUE(Live() == (Contents{{1, bytes}}));
+  end_of_damage = 12 * kKiB;
+  bytes.replace(8 * 492, 16 * 492, 16 * 492, '\0');
   EXPECT_TRUE(Live() == (Contents{{1, "unreadable " + bytes}}));
 }
 
@@ -478,7 +493,7 @@ class RecycledFile : public WalTest {
   void SetUp() override {
     if (!FileStock(folder_.path()).IsShort()) GTEST_SKIP() << "Nothing is recycled in memory.";
     Live([&](Wal& wal) {
-      AppendAndWait(wal, 1, Noise(WalFile::kSize / kSector * 492, 1));
+      AppendAndWait(wal, 1, Noise((WalFile::kSize - ParityBlocks::kSize) / kSector * 492, 1));
       // No file is made from now on, so that the stock has only the recycled one.
       on_sync = [](int file) { return lseek(file, 0, SEEK_CUR) == 0; };
       before_ = Load(FileOf(1));
@@ -492,11 +507,13 @@ class RecycledFile : public WalTest {
     after_ = Load(path_);
   }
 
+  // The power cut has kept the parity back too.
   Contents RecoverFrom(const std::string& file) {
-    std::ofstream(path_, std::ios::in) << file.substr(0, 2 * kTouched);
+    std::ofstream(path_, std::ios::in) << file.substr(0, kParity) << before_.substr(kParity);
     return Live();
   }
 
+  static constexpr size_t kParity = WalFile::kSize - ParityBlocks::kSize;
   static constexpr size_t kTouched = 8 * kKiB;
   const std::string bytes_ = Noise(5000, 3);
   std::filesystem::path path_;

@@ -381,7 +381,7 @@ TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
   Lose();
   SpoolOnPrimary(first, /*exact=*/false);
-  const size_t whole = b().folder.files.begin()->second.size();
+  const size_t whole = SizeOfFrames(b().folder.files.begin()->second);
   application->Receive();
   Read();
   b().folder.full = true;
@@ -389,7 +389,7 @@ TEST_F(SplitSpoolsOnABadDisk, FileIsCutDownOnceTheDiskHasRoom) {
   b().folder.full = false;
   Run(3s);
   ASSERT_THAT(b().folder.files, SizeIs(2));  // with its cursor
-  EXPECT_LT(b().folder.files.rbegin()->second.size(), whole);
+  EXPECT_LT(SizeOfFrames(b().folder.files.rbegin()->second), whole);
 }
 
 TEST_F(SplitSpools, LeftoversOfTwoMachinesThatWereAwayInTurnAreJoined) {
@@ -708,7 +708,8 @@ TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
   const Bytes wal = Strand(Lines(5, std::string(70'000, 'x')));
   Lose();
   SpoolOnPrimary(wal, /*exact=*/true);
-  const sim::SpoolFolder sound = b().folder;
+  sim::SpoolFolder sound = b().folder;
+  DropParity(sound.files.begin()->second);
   const size_t size = sound.files.begin()->second.size();
   for (const size_t position : {size_t{0}, size_t{9}, size_t{40}, size / 2, size - 1, size}) {
     sim::SpoolFolder folder = sound;
@@ -768,6 +769,7 @@ TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
   const Bytes wal = Strand({"one"});
   Lose();
   SpoolOnPrimary(wal, /*exact=*/true);
+  DropParity(b().folder.files.begin()->second);
   b().folder.files.begin()->second.back() ^= 1;
   application->Receive();
   Read();

@@ -8,11 +8,28 @@ using client::Status;
 using ::testing::Contains;
 using ::testing::SizeIs;
 
-// Flips a bit of that text, wherever the folder has it.
+// Leaves a spool of one stripe as version 2.0.0 wrote it: without parity, and so with nothing after its last frame.
+inline Bytes& DropParity(Bytes& file) {
+  constexpr size_t kMarkerSize = 8;
+  size_t end = 0;
+  while (end < file.size() && std::equal(file.begin(), file.begin() + kMarkerSize, &file[end])) {
+    uint32_t size = 0;
+    Decoder{ByteView(file).subspan(end + kMarkerSize)}(size);
+    end += 2 * kMarkerSize + size;
+  }
+  file.resize(end);
+  return file;
+}
+
+inline size_t SizeOfFrames(Bytes file) { return DropParity(file).size(); }
+
+// Flips a bit of that text beyond repair, wherever the folder has it.
 inline void FlipBitOf(sim::SpoolFolder& folder, std::string_view text) {
   for (auto& [name, file] : folder.files) {
     const auto found = std::search(file.begin(), file.end(), text.begin(), text.end());
-    if (found != file.end()) *found ^= 1;
+    if (found == file.end()) continue;
+    *found ^= 1;
+    DropParity(file);
   }
 }
 

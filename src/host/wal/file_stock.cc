@@ -46,10 +46,7 @@ size_t FileStock::MostKept() const { return std::max(limit_.load(), keeps_reserv
 bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
 
 absl::Status FileStock::Recycle(const std::filesystem::path& path) {
-  std::error_code absent;
-  if (size() + renamed_.size() >= MostKept() || std::filesystem::file_size(path, absent) != WalFile::kSize) {
-    return RemoveFile(path);
-  }
+  if (size() + renamed_.size() >= MostKept() || !IsFilled(path)) return RemoveFile(path);
   std::filesystem::path renamed = NewWalFilePath(folder_);
   if (rename(path.c_str(), renamed.c_str()) != 0) return RemoveFile(path);
   renamed_.push_back(std::move(renamed));

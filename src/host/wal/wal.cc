@@ -44,7 +44,8 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
   const absl::Status names = segments_.empty() ? absl::OkStatus() : SyncFolder(folder_);
   for (auto& [segment, files] : segments_) {
     const SegmentNumbers numbers{segment, files.plain.value_or(segment)};
-    absl::Status read = files.Read(segment, [&](ByteView piece) { take(numbers, piece); });
+    absl::Status read = files.Read(
+        segment, [&](ByteView piece) { take(numbers, piece); }, log_);
     if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
     read.Update(names);
     files.suspect = !read.ok();

@@ -19,8 +19,9 @@ namespace {
 constexpr size_t kSectorSize = 512;  // the least that a disk writes at once
 constexpr size_t kStampSize = 20;
 constexpr size_t kBytesPerSector = kSectorSize - kStampSize;
-constexpr size_t kBlockSize = 4 * kKiB;
+constexpr size_t kBlockSize = kDiskBlockSize;
 constexpr size_t kBytesPerBlock = kBlockSize / kSectorSize * kBytesPerSector;
+constexpr size_t kParityOffset = WalFile::kSize - ParityBlocks::kSize;
 
 std::string WalFileName(uint32_t salt) { return fmt::format("{:08x}.wal", salt); }
 
@@ -76,8 +77,9 @@ absl::StatusOr<FileDescriptor> OpenToRead(const std::filesystem::path& path) {
       fmt::format("{}. It may hold messages, so {}", std::string(lost.message()), advice));
 }
 
-// Fills `bytes` from that offset on, with zeros for each block that the disk will not give up. Returns the last error.
-int ReadAround(int file, size_t offset, std::span<uint8_t> bytes, Retries& retries) {
+// Fills `bytes` from that offset on, with zeros for each block that the disk will not give up, which it counts.
+// Returns the last error.
+int ReadAround(int file, size_t offset, std::span<uint8_t> bytes, Retries& retries, size_t& unread_blocks) {
   int error = 0;
   for (size_t done = 0; done < bytes.size();) {
     const size_t wanted = std::min(bytes.size() - done, error != 0 ? kBlockSize - done % kBlockSize : SIZE_MAX);
@@ -91,11 +93,66 @@ int ReadAround(int file, size_t offset, std::span<uint8_t> bytes, Retries& retri
       size = static_cast<size_t>(result);
     } else {
       error = result < 0 ? errno : ENODATA;
+      ++unread_blocks;
       std::ranges::fill(bytes.subspan(done, size), 0);
     }
     done += size;
   }
   return error;
+}
+
+// A process that crashed may have left its last appends in memory only, and we are about to build on them. Linux
+// reports a failed write once, and from then on serves the unwritten pages from its cache as if they were on the disk.
+// So the cache is dropped, unless this very sync fails: it may then have the only copy of some messages.
+//
+// `unread_blocks` stays zero unless they are all that is wrong.
+absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take, size_t& unread_blocks) {
+  const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
+  if (!file.ok()) return file.status();
+  const bool is_synced = fdatasync(file->get()) == 0;
+  absl::Status status = is_synced ? absl::OkStatus() : Lost("sync " + path.string());
+  if (is_synced) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  Retries retries;
+  struct stat facts {};
+  if (retries.Of([&] { return fstat(file->get(), &facts); }) < 0) return Lost("read " + path.string());
+  Bytes piece;
+  for (size_t offset = 0, size = static_cast<size_t>(facts.st_size); offset < size; offset += piece.size()) {
+    piece.resize(std::min(kMiB, size - offset));
+    errno = ReadAround(file->get(), offset, piece, retries, unread_blocks);
+    if (errno != 0) status.Update(Lost("read " + path.string()));
+    take(piece);
+  }
+  if (!is_synced) unread_blocks = 0;
+  return status;
+}
+
+// It ends with the last sector that bears the stamp.
+Bytes StreamIn(ByteView file, ByteView stamp) {
+  Bytes stream;
+  stream.reserve(file.size());
+  for (size_t number = 0; file.size() >= kStampSize; ++number) {
+    const ByteView sector = file.first(std::min(kSectorSize, file.size()));
+    file = file.subspan(sector.size());
+    if (!BearsStamp(sector, stamp)) continue;
+    stream.resize(number * kBytesPerSector);
+    Append(stream, sector.subspan(kStampSize));
+  }
+  return stream;
+}
+
+// The next segment builds on this block, so the parity must be free for another. If the disk refuses, the next
+// recovery restores it again.
+void WriteBack(const std::filesystem::path& path, ByteView stamp, ByteView stream, size_t number) {
+  Bytes block;
+  for (ByteView rest = stream.subspan(number * kBytesPerBlock); block.size() < kBlockSize;) {
+    const ByteView piece = rest.first(std::min(kBytesPerSector, rest.size()));
+    rest = rest.subspan(piece.size());
+    Append(block, stamp);
+    Append(block, piece);
+    block.resize(block.size() + kBytesPerSector - piece.size());
+  }
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  std::ignore = pwrite(file.get(), block.data(), kBlockSize, static_cast<off_t>(number * kBlockSize));
 }
 
 }  // namespace
@@ -114,25 +171,14 @@ bool IsWalFile(const std::filesystem::path& path) {
 
 std::filesystem::path RevokedPath(std::filesystem::path path) { return path.replace_extension(".revoked"); }
 
-// A process that crashed may have left its last appends in memory only, and we are about to build on them. Linux
-// reports a failed write once, and from then on serves the unwritten pages from its cache as if they were on the disk.
-// So the cache is dropped, unless this very sync fails: it may then have the only copy of some messages.
 absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take) {
-  const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
-  if (!file.ok()) return file.status();
-  absl::Status status = fdatasync(file->get()) == 0 ? absl::OkStatus() : Lost("sync " + path.string());
-  if (status.ok()) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-  Retries retries;
-  struct stat facts {};
-  if (retries.Of([&] { return fstat(file->get(), &facts); }) < 0) return Lost("read " + path.string());
-  Bytes piece;
-  for (size_t offset = 0, size = static_cast<size_t>(facts.st_size); offset < size; offset += piece.size()) {
-    piece.resize(std::min(kMiB, size - offset));
-    errno = ReadAround(file->get(), offset, piece, retries);
-    if (errno != 0) status.Update(Lost("read " + path.string()));
-    take(piece);
-  }
-  return status;
+  size_t unread_blocks = 0;
+  return ReadSynced(path, take, unread_blocks);
+}
+
+bool IsFilled(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file.valid() && lseek(file.get(), 0, SEEK_HOLE) == WalFile::kSize;
 }
 
 // Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
@@ -149,32 +195,41 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
     Decoder{found}(place.segment, place.offset);
     if (found == Stamp(SaltOf(path), place)) return place;
   }
+  Bytes last(ParityBlocks::kSize);
+  for (size_t at = 0; at < last.size(); at += kBlockSize)
+    retries.Of([&] { return pread(file->get(), &last[at], kBlockSize, static_cast<off_t>(kParityOffset + at)); });
+  if (const std::optional<PlaceInWal> place = ParityBlocks(SaltOf(path), last).place()) return place;
   if (!unread.ok()) return unread;
   return std::nullopt;
 }
 
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take) {
+                         const TakePiece& take, EventLog& log) {
+  Bytes file;
+  file.reserve(WalFile::kSize);
+  size_t unread_blocks = 0;
+  absl::Status status = ReadSynced(path, std::bind_front(&hitless::Append, std::ref(file)), unread_blocks);
   const Bytes stamp = Stamp(SaltOf(path), place);
-  uint64_t left = size.value_or(UINT64_MAX);
-  size_t zeros = 0;  // that are due if a stamped sector follows
-  Bytes stream;
-  absl::Status status = ReadFromDisk(path, [&](ByteView piece) {
-    for (stream.clear(); piece.size() >= kStampSize; piece = piece.subspan(std::min(kSectorSize, piece.size()))) {
-      if (BearsStamp(piece, stamp)) {
-        stream.resize(stream.size() + std::exchange(zeros, 0));
-        Append(stream, piece.first(std::min(kSectorSize, piece.size())).subspan(kStampSize));
-      } else {
-        zeros += kBytesPerSector;
-      }
-    }
-    stream.resize(std::min<uint64_t>(stream.size(), left));
-    left -= stream.size();
-    take(stream);
-  });
+  Bytes stream = StreamIn(file, stamp);
+  const ParityBlocks parity(SaltOf(path), ByteView(file).subspan(std::min(kParityOffset, file.size())));
+  const ParityBlocks::Outcome outcome = parity.Mend(stream);
+  if (outcome.has_lost)
+    status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
+  // With one parity unread, a second bad block could hide the last sync.
+  const bool lacks_nothing = unread_blocks > 0 && outcome.has_all && (unread_blocks == 1 || parity.are_both_sound());
+  if (lacks_nothing) status = absl::OkStatus();
+  if (outcome.mended_block) WriteBack(path, stamp, stream, *outcome.mended_block);
+  if (outcome.mended_block || lacks_nothing) {
+    log.Write(Severity::kWarning, "wal_mended",
+              fmt::format("A block of {} was bad or unwritten, and its parity has made up for that. Check the disk, "
+                          "unless the gateway died as it wrote.",
+                          path.string()));
+  }
+  take(ByteView(stream).first(std::min<uint64_t>(stream.size(), size.value_or(UINT64_MAX))));
   // A file is synced before the next is begun.
-  if (!status.ok() || !size || left == 0) return status;
-  return absl::DataLossError(fmt::format("segment {} lacks {} bytes after {}", place.segment, left, path.string()));
+  if (!status.ok() || !size || stream.size() >= *size) return status;
+  return absl::DataLossError(
+      fmt::format("segment {} lacks {} bytes after {}", place.segment, *size - stream.size(), path.string()));
 }
 
 size_t WalFile::SizeFor(uint64_t bytes) { return (bytes + kBytesPerBlock - 1) / kBytesPerBlock * kBlockSize; }
@@ -198,13 +253,14 @@ WalFile::WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal pla
       place_(place),
       stamp_(Stamp(SaltOf(path_), place)),
       grows_(grows),
-      name_is_durable_(!grows) {
+      name_is_durable_(!grows),
+      parity_(kBytesPerBlock) {
   static_assert(sizeof(Block) == kBlockSize);
   fcntl(file_.get(), F_SETFL, O_DIRECT);
   AddBlock();
 }
 
-size_t WalFile::room() const { return kSize / kBlockSize * kBytesPerBlock - size_; }
+size_t WalFile::room() const { return kParityOffset / kBlockSize * kBytesPerBlock - size_; }
 
 void WalFile::AddBlock() {
   Block& block = blocks_.emplace_back();
@@ -214,6 +270,7 @@ void WalFile::AddBlock() {
 absl::Status WalFile::Append(ByteView bytes) {
   HITLESS_ASSERT(bytes.size() <= room());
   constexpr size_t kMostBlocks = 256;
+  parity_.Add(bytes);
   while (!bytes.empty()) {
     if (size_ == (first_block_ + blocks_.size()) * kBytesPerBlock) {
       if (absl::Status written = blocks_.size() < kMostBlocks ? absl::OkStatus() : WriteBlocks(); !written.ok()) {
@@ -230,11 +287,9 @@ absl::Status WalFile::Append(ByteView bytes) {
   return absl::OkStatus();
 }
 
-absl::Status WalFile::WriteBlocks() {
-  const auto* const bytes = reinterpret_cast<const uint8_t*>(blocks_.data());
-  for (size_t done = 0, size = blocks_.size() * kBlockSize; done < size;) {
-    const ssize_t written =
-        pwrite(file_.get(), bytes + done, size - done, static_cast<off_t>(first_block_ * kBlockSize + done));
+absl::Status WalFile::WriteAt(size_t offset, ByteView bytes) {
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t written = pwrite(file_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
     // A disk with larger blocks than ours refuses a direct write only now.
     if (written < 0 && errno == EINVAL && (fcntl(file_.get(), F_GETFL) & O_DIRECT) &&
         fcntl(file_.get(), F_SETFL, 0) == 0)
@@ -242,6 +297,25 @@ absl::Status WalFile::WriteBlocks() {
     if (written < 0) return SystemError("write " + path_.string());
     done += static_cast<size_t>(written);
   }
+  return absl::OkStatus();
+}
+
+// It goes through the cache, so that the disk takes it beside the stream's blocks, and not before them.
+absl::Status WalFile::BeginToWriteParity() {
+  Bytes blocks = ParityBlocks::Encode(SaltOf(path_), place_, parity_);
+  if (syncs_ == 0) hitless::Append(blocks, Bytes(blocks));
+  const size_t offset = kParityOffset + syncs_++ % 2 * kBlockSize;
+  const int flags = fcntl(file_.get(), F_GETFL);
+  fcntl(file_.get(), F_SETFL, 0);
+  absl::Status written = WriteAt(offset, blocks);
+  fcntl(file_.get(), F_SETFL, flags);
+  sync_file_range(file_.get(), kParityOffset, ParityBlocks::kSize, SYNC_FILE_RANGE_WRITE);
+  return written;
+}
+
+absl::Status WalFile::WriteBlocks() {
+  const ByteView bytes(reinterpret_cast<const uint8_t*>(blocks_.data()), blocks_.size() * kBlockSize);
+  if (absl::Status written = WriteAt(first_block_ * kBlockSize, bytes); !written.ok()) return written;
   const size_t full = size_ / kBytesPerBlock - first_block_;
   blocks_.erase(blocks_.begin(), blocks_.begin() + static_cast<ptrdiff_t>(full));
   first_block_ += full;
@@ -249,6 +323,7 @@ absl::Status WalFile::WriteBlocks() {
 }
 
 absl::Status WalFile::Sync() {
+  if (absl::Status begun = BeginToWriteParity(); !begun.ok()) return begun;
   if (absl::Status written = WriteBlocks(); !written.ok()) return written;
   if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
   return std::exchange(name_is_durable_, true) ? absl::OkStatus() : SyncFolder(path_.parent_path());

@@ -7,7 +7,9 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/event_log.h"
 #include "host/system/file_descriptor.h"
+#include "host/wal/parity_blocks.h"
 
 // A segment of the WAL is a stream of bytes, which lies in a chain of files. The files are used again and again,
 // because a sync that only overwrites does not wait for the file system's own log.
@@ -16,16 +18,10 @@
 // segment, the offset in it at which the file begins, and a CRC32c of both that starts from the salt. The stream's
 // bytes fill the rest. A sector without the file's stamp reads as zeros, so a used file is as good as a zeroed one once
 // it has been renamed, whichever sectors a power cut lets through. See journal/recycled-wal-files.md.
+// The file ends with its ParityBlocks. One that has not been filled beforehand has a hole before them.
 namespace hitless::host {
 
 using TakePiece = std::function<void(ByteView piece)>;
-
-struct PlaceInWal {
-  uint64_t segment = 0;
-  uint64_t offset = 0;
-
-  auto operator<=>(const PlaceInWal&) const = default;
-};
 
 // With a salt that no file in `folder` has.
 std::filesystem::path NewWalFilePath(const std::filesystem::path& folder);
@@ -41,8 +37,11 @@ absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& ta
 // Nothing, if the file has not been written under its present name. The errors are those of ReadFromDisk().
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path);
 // Hands over the stream's bytes, and perhaps zeros after them. `size` is known if another file continues this one.
+// One bad block is no error: it is restored, on the disk too, and logged.
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take);
+                         const TakePiece& take, EventLog& log);
+// Whether it has all its blocks on the disk, so that it needs no more room.
+bool IsFilled(const std::filesystem::path& path);
 
 // A file that is being written, past the page cache if that can be. After any failure it must be given up: the kernel
 // may have thrown away what it could not write, and would let the next sync succeed.
@@ -50,7 +49,7 @@ class WalFile {
  public:
   static constexpr size_t kSize = 4 * kMiB;
 
-  // Of one that has grown to hold so many bytes of the stream.
+  // Of one that version 2.0.0 has grown to hold so many bytes of the stream.
   static size_t SizeFor(uint64_t bytes);
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
@@ -76,7 +75,9 @@ class WalFile {
 
   WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, bool grows);
   void AddBlock();
+  absl::Status WriteAt(size_t offset, ByteView bytes);
   absl::Status WriteBlocks();
+  absl::Status BeginToWriteParity();
 
   FileDescriptor file_;
   std::filesystem::path path_;
@@ -88,6 +89,8 @@ class WalFile {
   // Those that have yet to be written, or to be filled. A block is written again whenever it has gained bytes.
   std::vector<Block> blocks_;
   size_t first_block_ = 0;
+  Parity parity_;
+  size_t syncs_ = 0;
 };
 
 }  // namespace hitless::host

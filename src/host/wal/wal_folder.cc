@@ -1,6 +1,7 @@
 #include "host/wal/wal_folder.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 namespace hitless::host {
 namespace {
@@ -35,8 +36,8 @@ absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-// A segment's first file may be so short that one bad block takes all its stamps. The segment would then pass for one
-// whose removal was cut short. But a removal leaves no short file behind, so its size tells it.
+// In version 2.0.0, a segment's first file may be so short that one bad block takes all its stamps. The segment would
+// then pass for one whose removal was cut short. But a removal leaves no short file behind, so its size tells it.
 void FindFirstFile(WalFolder& found, SegmentFiles& files) {
   const size_t size = WalFile::SizeFor(files.chain.begin()->first);
   if (size == 0 || size >= WalFile::kSize) return;
@@ -58,7 +59,7 @@ bool SegmentFiles::IsRevoked() const {
   return plain && IsRevokedPlainSegment(chain.at(0));
 }
 
-absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take) const {
+absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLog& log) const {
   take({});
   if (!chain.contains(0)) return absl::OkStatus();
   if (plain) return ReadPlainSegment(chain.at(0), take);
@@ -66,7 +67,7 @@ absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take) const {
   for (auto file = chain.begin(); file != chain.end(); ++file) {
     const auto next = std::next(file);
     const auto size = next == chain.end() ? std::nullopt : std::optional(next->first - file->first);
-    status.Update(ReadWalFile(file->second, {segment, file->first}, size, take));
+    status.Update(ReadWalFile(file->second, {segment, file->first}, size, take, log));
   }
   return status;
 }
@@ -94,8 +95,8 @@ size_t WalBytesIn(const std::filesystem::path& folder) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
     if (entry->path().extension() != ".wal" && entry->path() != RevokedPath(entry->path())) continue;
-    std::error_code gone;
-    if (const uintmax_t size = entry->file_size(gone); !gone) bytes += size;
+    struct stat file {};
+    if (stat(entry->path().c_str(), &file) == 0) bytes += std::min<size_t>(file.st_size, file.st_blocks * S_BLKSIZE);
   }
   return bytes;
 }

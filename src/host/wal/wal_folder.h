@@ -21,7 +21,7 @@ struct SegmentFiles {
 
   bool IsRevoked() const;
   // The errors are those of ReadFromDisk().
-  absl::Status Read(uint64_t segment, const TakePiece& take) const;
+  absl::Status Read(uint64_t segment, const TakePiece& take, EventLog& log) const;
 };
 
 // What a folder holds of a WAL.
@@ -35,7 +35,7 @@ struct WalFolder {
   std::map<std::filesystem::path, absl::Status> unreadable;  // so that not even their segment is known
 };
 
-// Of all the WAL's files, used or not.
+// What all the WAL's files take of the disk, used or not.
 size_t WalBytesIn(const std::filesystem::path& folder);
 // Removes the files that hold nothing.
 void RemoveUnusedWalFiles(const std::filesystem::path& folder);

@@ -20,6 +20,7 @@ class SpoolFolder final : public spool::Folder {
     if (unreadable) return std::nullopt;
     const auto found = files.find(name);
     if (found == files.end()) return Bytes();
+    if (unreadable_byte >= offset && unreadable_byte < offset + size) return std::nullopt;
     const ByteView rest = ByteView(found->second).subspan(std::min<size_t>(offset, found->second.size()));
     return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
   }
@@ -49,6 +50,7 @@ class SpoolFolder final : public spool::Folder {
   std::function<void(const std::string&)> before_removal;
   bool full = false;
   bool unreadable = false;
+  std::optional<uint64_t> unreadable_byte;  // of every file
   bool unlistable = false;
   bool unremovable = false;
 };

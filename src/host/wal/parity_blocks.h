@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/parity.h"
+
+// The last two blocks of a WAL's file hold the parity of its stream, as of the last two syncs. Each sync writes the one
+// that the last did not. So a power cut that tears a write leaves the parity of all that was synced.
+//
+// They bear no stamps, so version 2.0.0 takes them for unused. Its own files have none.
+namespace hitless::host {
+
+struct PlaceInWal {
+  uint64_t segment = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const PlaceInWal&) const = default;
+};
+
+class ParityBlocks {
+ public:
+  static constexpr size_t kSize = 2 * kDiskBlockSize;
+
+  struct Outcome {
+    bool has_all = false;   // that the latest parity knows of
+    bool has_lost = false;  // something that was certainly synced
+    std::optional<size_t> mended_block;
+  };
+
+  // One block, for the file of that salt and place.
+  static Bytes Encode(uint32_t salt, PlaceInWal place, const Parity& parity);
+  // Takes those of `blocks` that are sound.
+  ParityBlocks(uint32_t salt, ByteView blocks);
+
+  // They tell it even if a bad block has taken every stamp of a short file.
+  std::optional<PlaceInWal> place() const { return place_; }
+  // Then no sync can have written more than they know of.
+  bool are_both_sound() const { return parities_.size() == 2; }
+  // `stream` is what was read of the file.
+  Outcome Mend(Bytes& stream) const;
+
+ private:
+  std::optional<PlaceInWal> place_;
+  std::vector<Parity> parities_;  // the latest first
+};
+
+}  // namespace hitless::host

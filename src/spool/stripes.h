@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/parity.h"
+#include "spool/folder.h"
+
+// A spool's file is written in *stripes* of a few MiB. Each has whole frames, and then their parity. Both begin at a
+// block of the disk, so one bad block cannot touch them both, and costs nothing.
+//
+// Version 2.0.0 wrote no parity. It steps over ours as it searches for the next frame.
+namespace hitless::spool {
+
+// Completes the stripe of `frames`, which begins at that offset of the file. No peer may know the `secret`.
+void EndStripe(Bytes& frames, uint64_t offset, uint64_t secret);
+
+// The frames from `offset` to the end of their stripe, if a block of that is bad and its parity restores it.
+std::optional<Bytes> ReadMended(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret);
+
+// Where the stripe ends, if its frames end at `offset` and its parity can be read.
+std::optional<uint64_t> EndOfStripe(Folder& folder, const std::string& name, uint64_t offset, uint64_t secret);
+
+}  // namespace hitless::spool

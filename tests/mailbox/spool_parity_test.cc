@@ -1,0 +1,52 @@
+// One bad block in the only copy of a spool.
+#include "base/parity.h"
+#include "spools.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+class BadBlockInASpool : public Spools {
+ protected:
+  void SpoolMessages(size_t count, size_t size) {
+    const Bytes wal = Strand(Lines(messages_ = count, std::string(size, 'x')));
+    Lose();
+    SpoolOnPrimary(wal, /*exact=*/true);
+    sound_ = b().folder;
+  }
+  size_t file_size() const { return sound_.files.begin()->second.size(); }
+  sim::SpoolFolder WithZerosAt(std::initializer_list<size_t> offsets) const {
+    sim::SpoolFolder folder = sound_;
+    Bytes& file = folder.files.begin()->second;
+    for (const size_t offset : offsets) std::fill_n(&file[offset], std::min(kDiskBlockSize, file.size() - offset), 0);
+    return folder;
+  }
+  bool GivesAll(sim::SpoolFolder folder) {
+    RestartPrimaryWith(std::move(folder));
+    Succeed();
+    names.clear();
+    EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+    Read();
+    return status == Status::kEndOfSpool && names.size() == messages_;
+  }
+
+  sim::SpoolFolder sound_;
+  size_t messages_ = 0;
+};
+
+TEST_F(BadBlockInASpool, AnywhereCostsNothing) {
+  SpoolMessages(100, 700);
+  for (size_t offset = 0; offset < file_size(); offset += kDiskBlockSize) {
+    ASSERT_TRUE(GivesAll(WithZerosAt({offset}))) << offset;
+    sim::SpoolFolder failing = sound_;
+    failing.unreadable_byte = offset;
+    ASSERT_TRUE(GivesAll(failing)) << offset;
+  }
+}
+
+TEST_F(BadBlockInASpool, InEachStripeCostsNothing) {
+  SpoolMessages(80, 70'000);
+  EXPECT_TRUE(GivesAll(WithZerosAt({kMiB, 5 * kMiB})));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

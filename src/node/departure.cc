@@ -39,7 +39,7 @@ Departure::Step Departure::AsPrimary(const Belongings& belongings) {
   // A swap that landed after we had gone could void the WAL. Its messages would be spooled, but its associations end.
   const bool swapping = context_.arbiter.unsettled() && !context_.arbiter.lost();
   const bool patient = context_.watch.AwakeSince(since_) < pair::kSwitchoverTimeout;
-  if (hands_over && patient) return Step::kWait;
+  if ((hands_over || MayYetHandOver()) && patient) return Step::kWait;
   if (belongings.copy) return Step::kWriteWal;
   return swapping && patient ? Step::kWait : Step::kLeave;
 }
@@ -85,6 +85,12 @@ bool Departure::MateServesOurState() const {
 bool Departure::MateMayNotKeepIt() const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   return mate.stopping || (mate.fitness.lacks_disk && !mate.has_whole_wal);
+}
+
+// An election or a slow sync makes the arbiter fall silent for a moment. Nobody could take over if we left meanwhile.
+bool Departure::MayYetHandOver() const {
+  return context_.membership.primary()->gating_mate() && context_.arbiter.record()->standby && context_.mate.alive() &&
+         !context_.mate.node_status().stopping && context_.arbiter.lost_for() < pair::kSwitchoverTimeout;
 }
 
 // As primary it can write a WAL, which keeps the associations too.

@@ -44,6 +44,7 @@ class Departure {
   Step SaveCopy(const Belongings& belongings);
   bool MateServesOurState() const;
   bool MateMayNotKeepIt() const;
+  bool MayYetHandOver() const;
   bool MayYetTakeOver() const;
 
   Context& context_;

@@ -45,6 +45,26 @@ class Stopping : public ::testing::Test {
   uint32_t last_tsn = 0;
 };
 
+// With its mate the machine resumes. Without, it cannot know that the mate has not taken over, and spools all.
+class StoppingAndReturning : public Stopping, public ::testing::WithParamInterface<bool> {
+ protected:
+  void ExpectEveryMessage(Side side) {
+    if (GetParam()) return ExpectToResume(side, /*with_mate=*/true);
+    for (const Side each : kSides) pair.Kill(each);
+    pair.arbiter_away = false;
+    pair.sync_takes = 0s;
+    pair.spooled_messages = 0;
+    pair.Start(side);
+    pair.RunFor(15s);
+    EXPECT_EQ(pair.node(side).role(), Role::kPrimary);
+    EXPECT_EQ(pair.node(side).status().reading.record->reason, pair::Reason::kColdStart);
+    EXPECT_EQ(pair.spooled_messages, kMessages);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, StoppingAndReturning, ::testing::Bool(),
+                         [](const auto& each) { return each.param ? "WithItsMate" : "Alone"; });
+
 TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
   for (const Side side : kSides) pair.Kill(side);
   pair.wal_always = true;
@@ -60,19 +80,19 @@ TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
   EXPECT_EQ(pair.spooled_bytes, 0);
 }
 
-TEST_F(Stopping, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
+TEST_P(StoppingAndReturning, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
   pair.Stop(Side::kB);
   ASSERT_TRUE(AwaitExit(Side::kB));
   EXPECT_EQ(pair.spooled_bytes, 0);
-  ExpectToResume(Side::kA, /*with_mate=*/true);
+  ExpectEveryMessage(Side::kA);
 }
 
-TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
+TEST_P(StoppingAndReturning, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
   pair.sync_takes = 30ms;
   pair.Stop(Side::kA);
   ASSERT_TRUE(AwaitExit(Side::kA));
   EXPECT_EQ(pair.spooled_bytes, 0);
-  ExpectToResume(Side::kB, /*with_mate=*/true);
+  ExpectEveryMessage(Side::kB);
 }
 
 TEST_F(Stopping, WalThatTheStandbyHasReliedOnIsNotGivenUp) {
@@ -136,6 +156,28 @@ TEST_F(Stopping, PrimaryHandsOverAndWritesNothing) {
   EXPECT_TRUE(pair.wal(Side::kA).empty());
 }
 
+// For how long the arbiter has been silent at the signal, and for how long it stays so.
+class StoppingInASilenceOfTheArbiter : public Stopping,
+                                       public ::testing::WithParamInterface<std::pair<Duration, Duration>> {};
+
+TEST_P(StoppingInASilenceOfTheArbiter, PrimaryServesOnAndThenHandsOver) {
+  pair.arbiter_away = true;
+  pair.RunFor(GetParam().first);
+  pair.Stop(Side::kA);
+  ASSERT_FALSE(AwaitExit(Side::kA, GetParam().second - 50ms));
+  const size_t sacks = pair.sacks;
+  Send();
+  pair.RunFor(50ms);
+  EXPECT_GT(pair.sacks, sacks);
+  pair.arbiter_away = false;
+  ASSERT_TRUE(AwaitExit(Side::kA));
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kSwitchover);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StoppingInASilenceOfTheArbiter,
+                         ::testing::Values(std::pair(0ms, 700ms), std::pair(0ms, 1500ms), std::pair(1500ms, 300ms)));
+
 TEST_F(Stopping, RoleIsNotTakenBackFromASuccessorThatGivesWay) {
   pair.on_heartbeat = [](Bytes& bytes) {
     ByteView rest = bytes;
@@ -150,20 +192,20 @@ TEST_F(Stopping, RoleIsNotTakenBackFromASuccessorThatGivesWay) {
   EXPECT_EQ(pair.node(Side::kB).status().reading.record->epoch, Epoch{2});
 }
 
-TEST_F(Stopping, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
+TEST_P(StoppingAndReturning, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
   pair.arbiter_away = true;
   pair.RunFor(3s);
   pair.Stop(Side::kA);
   ASSERT_TRUE(AwaitExit(Side::kA));
-  ExpectToResume(Side::kA, /*with_mate=*/true);
+  ExpectEveryMessage(Side::kA);
 }
 
-TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
+TEST_P(StoppingAndReturning, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
   pair.arbiter_away = true;
   for (const Side side : kSides) pair.Stop(side);
   for (const Side side : kSides) ASSERT_TRUE(AwaitExit(side));
   EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
-  ExpectToResume(Side::kA, /*with_mate=*/true);
+  ExpectEveryMessage(Side::kA);
 }
 
 TEST_F(Stopping, PrimaryThatHandedOverToADeadStandbyTakesTheRoleBack) {
@@ -201,7 +243,7 @@ TEST_F(Stopping, NodeWhoseSpoolIsOnlyInMemoryStaysAndCallsTheOperator) {
   EXPECT_EQ(alarms, 3);
 }
 
-TEST_F(Stopping, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
+TEST_P(StoppingAndReturning, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
   pair.arbiter_away = true;
   pair.RunFor(3s);
   pair.sync_takes = Departure::kAlarmInterval / 4;
@@ -212,7 +254,7 @@ TEST_F(Stopping, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
   EXPECT_FALSE(AwaitExit(Side::kA, 2 * Departure::kAlarmInterval));
   EXPECT_EQ(pair.node(Side::kA).status().inbound_bytes, held);
   ASSERT_TRUE(AwaitExit(Side::kA, 20 * Departure::kAlarmInterval));
-  ExpectToResume(Side::kA, /*with_mate=*/true);
+  ExpectEveryMessage(Side::kA);
 }
 
 TEST_F(Stopping, PrimaryWhoseDiskTakesNothingStaysUntilThereIsRoom) {

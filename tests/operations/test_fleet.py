@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 
 import pytest
 from rig import Gateway, Host, await_protection, eventually, start_etcd
@@ -18,9 +19,11 @@ class Fleet:
         self.gateways = {}
         self.restarted = []
         self.broken = set()
+        self.silences_etcd = set()
 
     def start(self):
         start_etcd(self.host, ETCD)
+        self.etcd = self.host.processes[-1]
         for number, pair in enumerate(PAIRS, 1):
             self._start_pair(pair, number)
         await_protection(*self.gateways.values())
@@ -56,7 +59,12 @@ class Fleet:
             gateway = self.gateways[pair, node]
             assert address == gateway.management
             self.restarted.append((pair, node))
+            if (pair, node) in self.silences_etcd:
+                self.etcd.send_signal(signal.SIGSTOP)
             gateway.process.terminate()
+            if (pair, node) in self.silences_etcd:
+                time.sleep(0.7)
+                self.etcd.send_signal(signal.SIGCONT)
             gateway.process.wait()
             if (pair, node) not in self.broken:
                 gateway.start()
@@ -93,6 +101,12 @@ def test_roll_restarts_every_standby_before_its_primary_and_no_failure_is_seen(f
     for pair in PAIRS:
         assert [node for name, node in fleet.restarted if name == pair] == ["b", "a"]
         assert [each["reason"] for each in fleet.gateways[pair, "a"].ask("history")] == ["first-start", "switchover"]
+
+
+def test_a_roll_bears_a_silence_of_etcd_as_a_primary_is_stopped(fleet):
+    fleet.silences_etcd.add(("east", "a"))
+    assert fleet.roll("--pairs", "east")["done"] == ["east"]
+    assert [each["reason"] for each in fleet.gateways["east", "a"].ask("history")] == ["first-start", "switchover"]
 
 
 def test_roll_stops_at_the_first_pair_that_does_not_regain_protection(fleet):

@@ -221,6 +221,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [blocks-through-upgrades](bug-blocks-through-upgrades.md): An upgrade from 1.0.0 revived a lifted block, or lost a stored one.
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
+- [checker-overlooks-narrow-disks](bug-checker-overlooks-narrow-disks.md): The simulator's checker overlooked disks that its own plan had made slow.
 - [checker-misorders-workers](bug-checker-misorders-workers.md): The check of the promises reported false disorder among workers.
 - [clean-gives-messages-to-another-pair](bug-clean-gives-messages-to-another-pair.md): A machine that changed pairs gave its former pair's messages to the new one.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
@@ -427,6 +428,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
 - [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
+- [stop-in-a-silence-of-the-arbiter](bug-stop-in-a-silence-of-the-arbiter.md): A moment of the arbiter's silence turned a planned stop into a takeover.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.
 - [stuttering-machine](bug-stuttering-machine.md): A machine that was paused again and again kept its role.

@@ -15,4 +15,4 @@ Found by the outside test of the disks. Status: mended.
 | seed | what happened |
 | --- | --- |
 | `disks` 80003628, at 90b246e2 | A lone primary's WAL was damaged, and the checker found the lost message on the mate's disk. That was an earlier transmission, never acknowledged, in a segment that a whole copy had replaced. The checker is unchanged. It can still say so, but only if the damage hits that message's own batch. |
-| `disks` 770010443, at c1eee994 | A send was accepted that no disk had. The run has `wal.optional`, and both disks were slow, so the primary had logged `wal_given_up`. That looked like the checker's fault, but why they were slow with no fault announced is not traced. The checker is as it was, and this stays open. |
+| `disks` 770010443, at c1eee994 | A send was accepted that no disk had. The run has `wal.optional`, and both disks were slow, so the primary had logged `wal_given_up`. [The plan itself had made them slow](bug-checker-overlooks-narrow-disks.md). |

@@ -50,6 +50,18 @@ TEST_F(BehindAFlood, LaterMessageOvertakesAllThatHasNotBeenOffered) {
   EXPECT_LT(std::ranges::find(texts, "quiet") - texts.begin(), 4096);
 }
 
+// Fails with: (1000)
+TEST_F(BehindAFlood, KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent) {
+  Application& application = StartOwner({.receive_buffer = 64 * kKiB});
+  for (int number = 0; number < 5000; ++number) a().replica->Arrive(loud, std::string(250, 'x'));
+  Run(50ms);
+  a().replica->Arrive(quiet, "quiet");
+  Run(200ms);
+  const Lines texts = ReadAll(application);
+  ASSERT_EQ(texts.size(), 5001U);
+  EXPECT_LT(std::ranges::find(texts, "quiet") - texts.begin(), 1000);
+}
+
 TEST_F(BehindAFlood, ManyMessagesOfOthersKeepTheirOrderToo) {
   Flood();
   Lines expected;

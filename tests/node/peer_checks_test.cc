@@ -200,6 +200,16 @@ TEST_F(Probes, LightLossIsReportedSteadilyAndMovesNoRole) {
   EXPECT_TRUE(site_->Ever(is_protected_, 4s));
 }
 
+// Fails with: is_protected_, 2s
+TEST_F(Probes, KnownBugLightLossIsClearedWithinTwoSeconds) {
+  Form(1);
+  Lose(12, 0);
+  site_->Run(45s);
+  ASSERT_TRUE(Fails(Side::kA, Check::kLightLoss)());
+  Lose(0, 0);
+  EXPECT_TRUE(site_->Ever(is_protected_, 2s));
+}
+
 TEST_F(Probes, LossOfOneProbeInThirtyIsReported) {
   Form(1);
   site_->is_answered = [count = 0](const Probe& probe) mutable {

@@ -18,8 +18,12 @@ class Probing : public testing::Test {
     site.on_tick = [&] { site.SendHeartbeat(); };
     site.Run(1s);
   }
-  static bool IsCutOffWithin(ProbedPair& site, Side side, Duration limit) {
-    return site.Ever([&] { return site.verdict().Fails(side, pair::Check::kPeers); }, limit);
+  static bool GivesWayWithin(ProbedPair& site, Duration limit) {
+    bool gives_way = false;
+    site.pair.on_event = [&](std::string_view event) { gives_way |= event == "giving_way"; };
+    site.Run(limit);
+    site.pair.on_event = [](std::string_view) {};
+    return gives_way;
   }
 
   ProbedPair site_;
@@ -33,16 +37,13 @@ TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
   site.on_tick = [&] {
     if (site.now % 10ms == 0ms) site.pair.Recheck(Side::kA);
   };
-  EXPECT_TRUE(IsCutOffWithin(site, Side::kA, 120ms));
+  EXPECT_TRUE(GivesWayWithin(site, 120ms));
 }
 
 TEST_F(Probing, BusyPrimaryThatIsCutOffGivesWayInATenthOfASecond) {
   RunUnderLoad(site_);
   Cut(site_, Side::kA);
-  bool gives_way = false;
-  site_.pair.on_event = [&](std::string_view event) { gives_way |= event == "giving_way"; };
-  site_.Run(110ms);
-  EXPECT_TRUE(gives_way);
+  EXPECT_TRUE(GivesWayWithin(site_, 110ms));
 }
 
 TEST_F(Probing, IdlePairReportsAStandbyThatIsCutOffWithinTwoSecondsAndItsReturnSooner) {
@@ -87,7 +88,15 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
   RunUnderLoad(site_);
   Cut(site_, Side::kA);
   site_.on_tick = [&] { site_.RepeatLastAnswer(Side::kA); };
-  EXPECT_TRUE(IsCutOffWithin(site_, Side::kA, 250ms));
+  EXPECT_TRUE(GivesWayWithin(site_, 230ms));  // as docs/failures.md says
+}
+
+// Fails with: GivesWayWithin(site_, 200ms)
+TEST_F(Probing, KnownBugRepeatedAnswerHoldsUpNoVerdictForOver200Ms) {
+  RunUnderLoad(site_);
+  Cut(site_, Side::kA);
+  site_.on_tick = [&] { site_.RepeatLastAnswer(Side::kA); };
+  EXPECT_TRUE(GivesWayWithin(site_, 200ms));
 }
 
 }  // namespace

@@ -357,5 +357,17 @@ TEST_F(SendBehindABacklog, IsCalledNeverSentByASingleGateway) {
   EXPECT_TRUE(IsCalledNeverSentAfterAReset());
 }
 
+// The shelf calls a read error damage after so many inspections. Until then, no spool of that lineage can be read.
+TEST(Leftover, IsInspectedThoughNothingIsOnOffer) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const size_t before = pair.inspections;
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.inspections, before);
+  pair.OnSpoolReport(Side::kA, {.has_files = true});
+  pair.RunFor(3s);
+  EXPECT_GT(pair.inspections, before);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -180,6 +180,9 @@ TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsNotSaidToHavePassed) 
   only_inbound_ = true;
   IsEverProtected(2s);
   EXPECT_EQ(ResultOfStandby(pair::Check::kSomePeers), pair::Result::kNothingToTest);
+  for (int look = 0; look < 125; ++look, IsEverProtected(8ms)) {
+    for (const Side side : kSides) ASSERT_NE(pair_.node(side).status().verdict.Word(), "protected");
+  }
 }
 
 TEST_F(StandbyWhosePeerHasLeft, PortThatBreaksOnlyInboundIsReportedFromThePeersReturnOn) {
@@ -275,6 +278,9 @@ TEST_F(StandbyWhoseServicePortIsFiltered, IsNotSaidToHavePassedWhileNoAssociatio
   pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
   IsEverProtected(2s);
   EXPECT_EQ(ResultOfStandby(pair::Check::kSomePeers), pair::Result::kNothingToTest);
+  for (int look = 0; look < 125; ++look, IsEverProtected(8ms)) {
+    for (const Side side : kSides) ASSERT_NE(pair_.node(side).status().verdict.Word(), "protected");
+  }
 }
 
 // Only the primary has seen the peer answer on the association, so only the standby turns to stateless probes.

@@ -169,10 +169,20 @@ TEST_F(TwoDisks, ThatAreBothSlowConfirmWhatTheFasterHasAndKeepTheStandby) {
   }
 }
 
-TEST_F(TwoDisks, OfALonePrimaryOnlyItsOwnCountsAndIsResumedAlone) {
+// After a boot nothing proves that such a log is the latest, so it must be spooled whole instead.
+class UnequalDisks : public TwoDisks, public testing::WithParamInterface<bool> {
+ protected:
+  static bool boots() { return GetParam(); }
+  void ExpectSpool(Side side, size_t messages) { EXPECT_EQ(SpooledBy(side), messages); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Boots, UnequalDisks, testing::Bool());
+
+TEST_P(UnequalDisks, OfALonePrimaryOnlyItsOwnCountsAndIsResumedAlone) {
   pair.Kill(Side::kB);
   ASSERT_TRUE(IsSackedWithin(1s));
-  KillBoth(/*boots=*/false);
+  KillBoth(boots());
+  if (boots()) return ExpectSpool(Side::kA, tsn);
   pair.Start(Side::kA);
   pair.RunFor(200ms);
   EXPECT_EQ(MessagesResumed(), tsn);
@@ -191,27 +201,29 @@ TEST_F(TwoDisks, OfAPrimaryThatWasLateAsItLostItsStandbyIsNotResumedAlone) {
 }
 
 // A's log is the longer, but its tail never reached B.
-TEST_F(TwoDisks, OfTwoEpochsTheLaterIsResumed) {
+TEST_P(UnequalDisks, OfTwoEpochsTheLaterIsResumed) {
   pair.on_link = [](Bytes& bytes) { bytes.clear(); };
   for (int turn = 0; turn < 10; ++turn) IsSackedWithin(1ms);
   pair.Kill(Side::kA);
   pair.on_link = [](Bytes&) {};
   pair.RunFor(200ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  KillBoth(/*boots=*/false);
+  KillBoth(boots());
+  if (boots()) return ExpectSpool(Side::kB, 2);
   pair.arbiter().record->wal = {.id = 7};  // So its own WAL is no proof by itself.
   StartBoth();
   EXPECT_EQ(MessagesResumed(), 2u);
   EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
 }
 
-TEST_F(TwoDisks, AreComparedThoughASuccessorDiesBeforeItsFirstSync) {
+TEST_P(UnequalDisks, AreComparedThoughASuccessorDiesBeforeItsFirstSync) {
   pair.disk_stalls = Side::kB;
   ASSERT_TRUE(IsSackedWithin(100ms));
   pair.Kill(Side::kA);
   pair.RunFor(200ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
-  KillBoth(/*boots=*/false);
+  KillBoth(boots());
+  if (boots()) return ExpectSpool(Side::kA, tsn);
   StartBoth();
   EXPECT_EQ(MessagesResumed(), tsn);
 }
@@ -391,7 +403,7 @@ TEST_F(StandbyThatJoinsABacklog, AndTakesOverFromALateDiskServesOnlyOnceItsWalIs
 }
 
 // The primary's disk is full, and the standby's writes a second's burst in four.
-TEST_F(TwoDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
+TEST_P(UnequalDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
   pair.sound_disk = Side::kB;
   pair.sound_kib_takes = 4ms;
   pair.disk_full = true;
@@ -409,7 +421,8 @@ TEST_F(TwoDisks, SuccessorHasNoQueueOfConfirmedMessagesBeforeItsOwn) {
     pair.FromPeer(Side::kB, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
   pair.RunFor(1s);
   ASSERT_EQ(sacked, tsn);
-  KillBoth(/*boots=*/false);
+  KillBoth(boots());
+  if (boots()) return ExpectSpool(Side::kB, tsn);
   pair.Start(Side::kB);
   pair.RunFor(1s);
   EXPECT_EQ(MessagesResumed(), tsn);

@@ -47,6 +47,22 @@ TEST_F(BesideVersionOne, ThePrimarysWalStaysSoleAndIsResumedOnceTheMateIsDropped
   EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kResumed);
 }
 
+// Fails with: kResumed
+TEST_F(BesideVersionOne, KnownBugThePrimarysWalIsResumedAfterBothHaveCrashed) {
+  for (const Side side : kSides) pair.Kill(side);
+  for (const Side side : kSides) pair.Start(side);
+  pair.RunFor(2s);
+  EXPECT_EQ(pair.arbiter().record->reason, pair::Reason::kResumed);
+}
+
+TEST_F(BesideVersionOne, ThePrimarysWalIsSpooledWholeIfItReturnsAloneAfterBothHaveCrashed) {
+  for (const Side side : kSides) pair.Kill(side);
+  pair.Start(Side::kA);
+  pair.RunFor(15s);
+  EXPECT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+  EXPECT_EQ(pair.spooled_messages, tsn);
+}
+
 TEST_F(BesideVersionOne, APrimaryWhoseDiskHangsConfirmsNothingAndGivesWay) {
   pair.RunFor(2s);
   pair.disk_stalls = Side::kA;

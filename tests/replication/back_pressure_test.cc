@@ -72,6 +72,16 @@ TEST_F(Pressure, CommitsStayWithinAPeersTimeoutOnALinkOfAnyRate) {
   }
 }
 
+TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileTheLinkCanCarryThePeers) {
+  packet_rate_ = request_rate_ = 20'000;
+  Run(1s);
+  longest_excess_ = 0s;
+  Run(2s);
+  EXPECT_EQ(packets_, 0);
+  EXPECT_EQ(longest_excess_, 0s);
+  EXPECT_NEAR(requests_, 3000 * 10'000, 1e6);
+}
+
 TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileThePeersNeedLittleOfTheLink) {
   packet_rate_ = 5000;
   request_rate_ = 40'000;
@@ -111,6 +121,15 @@ TEST_F(Pressure, RequestsKeepTwoThirdsWhileWorkThatWasTakenOnWaitsLongForThem) {
 TEST_F(Pressure, LargeCommitsAreNotHeldAgainstThePeers) {
   packet_rate_ = 5000;
   request_rate_ = 40'000;
+  commit_size_ = kMiB;
+  Run(1s);
+  int turns_against_peers = 0;
+  for (int turn = 0; turn < 2000; ++turn, Run(1ms)) turns_against_peers += pressure_.PeersExcess(backlog_) > 20ms;
+  EXPECT_EQ(turns_against_peers, 0);
+}
+
+TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {
+  packet_rate_ = request_rate_ = 20'000;
   commit_size_ = kMiB;
   Run(1s);
   int turns_against_peers = 0;

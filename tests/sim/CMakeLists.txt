@@ -20,6 +20,8 @@ add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --s
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
 add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --class verdicts --seeds 150 --reach
          "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
+add_test(NAME sim.finds_a_latent_fault_unasked COMMAND hitless-sim --class unasked --seeds 20 --reach
+         "verdict: crash behind a fault that it calls harmless")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
 add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 40
          --reach "fault: port loses half" "fault: struck a node that was standby" "event: unfit")
@@ -76,6 +78,9 @@ add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-s
          "load: a slow link was shown")
 add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --class storms --seeds 60 --reach
          "load: packets waited" "event: starved" "event: overloaded")
+add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60
+         --known-bug "packets go on waiting for longer than the peers' timers")
+add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036

@@ -59,6 +59,7 @@ class Faults {
   void CutManagement(Machine& machine);
   void ResetConnections(Machine& machine);
   void Storm(Machine& machine);
+  void ChokeLink(Machine& machine);
   void Switchover(Machine& machine);
   void HandBack(Machine& machine);
   void LoseArbiter(Machine& machine);

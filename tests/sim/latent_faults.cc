@@ -7,15 +7,17 @@ namespace hitless::sim {
 namespace {
 
 constexpr Duration kLatentFaultLasts = 12s;
+constexpr Duration kUnaskedFaultLasts = 140s;  // longer than the check of the way in holds
 constexpr Duration kSoundPairIsProtectedWithin = 5s;
 constexpr Duration kBetweenLooksAtVerdict = 20ms;
 
-// But for that of the way in, which is minutes. An operator's command has that check made again.
-Duration LongestStatedAge(const pair::Verdict& verdict) {
+// That of the way in is minutes, and does not count once an operator has had the check made again.
+Duration LongestStatedAge(const Site& site) {
+  const pair::Verdict verdict = site.primary()->gateway()->status().verdict;
   Duration longest{};
   for (const Side side : kSides) {
     pair::Findings findings = verdict.of(side);
-    findings.Set(pair::Check::kWayIn, {});
+    if (site.plan.asks_for_trials) findings.Set(pair::Check::kWayIn, {});
     for (const pair::Finding& finding : findings.list()) longest = std::max(longest, finding.lasts());
   }
   return longest;
@@ -38,7 +40,8 @@ void Faults::CrashBehindLatentFault() {
   AwaitAssociations(site_);
   run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
 
-  const Instant ends = run_.now() + kLatentFaultLasts;
+  const Duration lasts = site_.plan.asks_for_trials ? kLatentFaultLasts : kUnaskedFaultLasts;
+  const Instant ends = run_.now() + lasts;
   auto fault = dice_.OneOf<Fault>({nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk,
                                    &Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
   Machine* machine = site_.machines[dice_.Below(2)];
@@ -48,17 +51,17 @@ void Faults::CrashBehindLatentFault() {
       continue;
     peer.profile().barred ? void(machine = site_.machines[Index(*peer.profile().barred)]) : void(fault = &Faults::Cut);
   }
-  least_length_ = kLatentFaultLasts;
+  least_length_ = lasts;
   if (fault != nullptr) (this->*fault)(*machine);
   least_length_ = 0s;
-  if (machine->gateway() != nullptr) machine->gateway()->AskForTrials();
+  if (site_.plan.asks_for_trials && machine->gateway() != nullptr) machine->gateway()->AskForTrials();
 
   for (Instant unprotected_at = run_.now(); run_.now() < ends; run_.Until(run_.now() + kBetweenLooksAtVerdict)) {
     if (!WhyUnprotected(site_).empty()) {
-      run_.Require(fault != nullptr || run_.now() < ends - kLatentFaultLasts + kSoundPairIsProtectedWithin,
+      run_.Require(fault != nullptr || run_.now() < ends - lasts + kSoundPairIsProtectedWithin,
                    "a sound pair says that {}", WhyUnprotected(site_));
       unprotected_at = run_.now();
-    } else if (run_.now() > unprotected_at + LongestStatedAge(site_.primary()->gateway()->status().verdict)) {
+    } else if (run_.now() > unprotected_at + LongestStatedAge(site_)) {
       run_.Count(fault != nullptr ? "verdict: crash behind a fault that it calls harmless"
                                   : "verdict: crash of a sound pair");
       PowerOff(*site_.machines[dice_.Below(2)]);

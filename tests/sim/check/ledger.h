@@ -196,6 +196,7 @@ class Ledger : public Witness {
   // The letter, by stream and then by the rank of the reading.
   std::map<std::pair<Conversation, uint16_t>, std::map<Instant, uint32_t>> latest_from_spools_;
   std::map<Conversation, std::map<Instant, Duration>> probes_;  // what each has cost, by when it was taken
+  std::map<std::pair<Conversation, bool>, Instant> moved_at_;   // under overload, and by whether it is inbound
   Instant told_of_wal_at_ = kLongAgo;
   Duration worst_stall_{};
 };

@@ -355,6 +355,8 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
+  if (Circumstances& circumstances = machine_.around.circumstances; event == "wal_given_up")
+    circumstances.may_do_without_wal |= circumstances.may_outrun_optional_wal;
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

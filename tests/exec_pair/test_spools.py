@@ -34,8 +34,9 @@ def spools(lab):
     return json.loads(lab.command("t", "spool", "list", "--json") or "null")
 
 
-def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside, name):
-    first, association = run(READER, "--one-way"), peer.connect(port)
+@pytest.mark.parametrize("mode", [(), ("--one-way",)], ids=["default", "one-way"])
+def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, port, aside, name, mode):
+    first, association = run(READER, *mode), peer.connect(port)
     peer.send(association, b"finished")
     first.await_saying("read")
     first.stop()
@@ -48,7 +49,9 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
 
     second = run(READER)
     assert aside.await_payloads(len(messages), "state_lost") == messages
-    eventually(lambda: [each["application"] for each in spools(lab)] == [f"{name}/retained/aside"])
+    left = [*([] if mode else [f"{name}/aside"]), f"{name}/retained/aside"]  # The first has the unanswered message.
+    ours = lambda: [each["application"] for each in spools(lab) if each["application"].split("/")[0] == name]
+    eventually(lambda: sorted(ours()) == left)
     peer.connect(port)
     aside.feed_on_successor(port, "--all")
     assert [each.encode() for each in second.await_saying("read", len(messages))] == messages

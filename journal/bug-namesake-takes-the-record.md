@@ -17,3 +17,6 @@ A lead of the same test held too. With the longest names a swap did not fit the 
 **Cost.** The record has the key `key`, which earlier versions ignore. A pair cannot change its key and both addresses in one step.
 
 **What the outside test of the fix found.** An idle pair never rewrote its record after a change of key, so it refused that record after a later change of `ports.admin`. The primary now renews it: `test_the_record_of_an_idle_pair_names_its_new_key`.
+
+The outside test of the operator's tools then restored etcd from a snapshot that was older than both a change of key and one of `ports.admin`. The pair refused its own record, and could no longer take over.
+A foreign record that was written to another store now counts as none, as no pair trusts it anyway. A record of the cluster that the client last read is ours, whatever it names. `ARestoredRecordWithAFormerKey*` is the test.

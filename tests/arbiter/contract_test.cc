@@ -152,14 +152,27 @@ TEST_P(ArbiterTest, ARecordIsAnotherPairsIfNeitherItsKeyNorAnAddressIsOurs) {
   other.machines[0].admin = "203.0.113.3:7412";
   other.machines[1].admin = "203.0.113.4:7412";
   const auto is_refused = [](const Config& config) { return !Must(Connect(config))->Read().ok(); };
-  const pair::Reading of_earlier_version = Swap(empty_, 1);
+  pair::Record record = RecordOfEpoch(1);
+  record.arbiter = empty_.arbiter;
+  const pair::Reading of_earlier_version = Must(TrySwap(*Must(Connect(server_->ConfigFor("pair"))), empty_, record));
   EXPECT_TRUE(is_refused(other));
 
-  Must(TrySwap(*Must(Connect(ours)), of_earlier_version, RecordOfEpoch(2)));
+  Must(TrySwap(*Must(Connect(ours)), of_earlier_version, record));
   EXPECT_FALSE(is_refused(other)) << "it has only been renumbered";
   other.key_names = ours.key_names = {"another"};
   EXPECT_TRUE(is_refused(other));
   EXPECT_FALSE(is_refused(ours)) << "it has only changed its key";
+}
+
+TEST_P(ArbiterTest, ARestoredRecordWithAFormerKeyAndFormerAddressesCountsAsNone) {
+  Config config = server_->ConfigFor("pair");
+  config.key_names = {"former"};
+  const pair::Record of_another_store = RecordOfEpoch(1);
+  ASSERT_NE(of_another_store.arbiter, empty_.arbiter);
+  Must(TrySwap(*Must(Connect(config)), empty_, of_another_store));
+  config.key_names = {"present"};
+  for (Machine& machine : config.machines) machine.admin += "0";
+  EXPECT_EQ(Must(Must(Connect(config))->Read()).record, std::nullopt);
 }
 
 TEST_P(ArbiterTest, TheLargestRecordFits) {

@@ -112,6 +112,14 @@ def test_an_expired_authority_is_not_hidden_by_another_unless_that_is_its_renewa
     assert _check(certified.a).startswith("Good")
 
 
+def test_an_expired_authority_lets_no_invalid_certificate_in_at_a_reload(certified):
+    _certify(certified, "former")
+    certified.office.shell("cd site/a; openssl x509 -in former.pem -key former.key -days -1 >>ca.pem")
+    certified.start()
+    _redate(certified, -1)
+    assert "gateway.pem" in certified.a.ask("reload", expect=1)["error"]
+
+
 def test_check_warns_of_a_change_that_reload_would_refuse(make_site):
     site = make_site()
     site.start()

@@ -80,7 +80,7 @@ class JsonArbiter : public Arbiter {
     return swap;
   }
 
-  absl::StatusOr<pair::Reading> ToReading(const Stored& stored) const {
+  absl::StatusOr<pair::Reading> ToReading(const Stored& stored) {
     if (stored.revision == 0) return pair::Reading{stored.identity};
     // Nodes take that for a reset, and the primary writes its record again.
     if (IsDamagedRecord(stored.record)) return pair::Reading{stored.identity, stored.revision};
@@ -88,11 +88,19 @@ class JsonArbiter : public Arbiter {
     if (!named.ok()) return named.status();
     const auto& [a, b] = named->machines;
     if (!IsOurs(*named)) {
+      // A snapshot may be older than both our key and our addresses. No pair trusts a record that comes from one.
+      if (HasOurNodes(*named) && named->record.arbiter != stored.identity)
+        return pair::Reading{stored.identity, stored.revision};
       return absl::FailedPreconditionError(
           fmt::format("the record belongs to nodes {} and {}, at {} and {}: give each pair a name of its own", a.name,
                       b.name, a.admin, b.admin));
     }
+    cluster_ = named->record.lineage.cluster_id;
     return pair::Reading{stored.identity, stored.revision, named->record};
+  }
+
+  bool HasOurNodes(const NamedRecord& named) const {
+    return named.machines[0].name == machines_[0].name && named.machines[1].name == machines_[1].name;
   }
 
   // A pair may change its key or its addresses, but not both at once. Where the record names no key, the hosts must do,
@@ -102,13 +110,15 @@ class JsonArbiter : public Arbiter {
       return named.key_name.empty() ? machine.admin.substr(0, machine.admin.rfind(':')) : machine.admin;
     };
     const auto& [a, b] = named.machines;
-    if (a.name != machines_[0].name || b.name != machines_[1].name) return false;
+    if (!HasOurNodes(named)) return false;
+    if (cluster_ != 0 && cluster_ == named.record.lineage.cluster_id) return true;
     return std::ranges::count(key_names_, named.key_name) > 0 || place(a) == place(machines_[0]) ||
            place(b) == place(machines_[1]);
   }
 
   const Machines machines_;
   const std::vector<std::string> key_names_;
+  std::atomic<uint64_t> cluster_ = 0;  // of the last record that was ours
   std::atomic<int> reads_waiting_ = 0;
   std::atomic<int> swaps_waiting_ = 0;
   std::unique_ptr<Store> store_;  // last, so that its thread ends first

@@ -104,20 +104,21 @@ void Certificates::Inspect() {
   }
 }
 
-absl::Status Certificates::Try(Use use, WallTime now) const {
-  absl::Status status;
+std::vector<absl::Status> Certificates::Try(Use use, WallTime now) const {
+  std::vector<absl::Status> outcomes;
   for (const std::filesystem::path* file : {&ca_file, &certificate_file}) {
     if (file->empty()) continue;
     const std::vector<Certificate> certificates = CertificatesIn(*file);
-    if (certificates.empty())
-      return Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends");
-    if (certificates.size() < CountBeginnings(*file)) {
-      return Unusable(*file, "a certificate in it cannot be read; each must begin on a line of its own");
+    if (certificates.empty()) {
+      outcomes.push_back(Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends"));
+    } else if (certificates.size() < CountBeginnings(*file)) {
+      outcomes.push_back(Unusable(*file, "a certificate in it cannot be read; each must begin on a line of its own"));
+    } else if (file == &certificate_file) {
+      outcomes.push_back(TryOwn(*this, certificates.front().get(), use));
     }
-    if (file == &certificate_file) status.Update(TryOwn(*this, certificates.front().get(), use));
   }
-  for (const Validity& validity : validities) status.Update(validity.At(now));
-  return status;
+  for (const Validity& validity : validities) outcomes.push_back(validity.At(now));
+  return outcomes;
 }
 
 }  // namespace hitless::host

@@ -28,7 +28,7 @@ struct Certificates {
   // Fills in what the files hold now.
   void Inspect();
   // Whether TLS would work with them at that time.
-  absl::Status Try(Use use, WallTime now) const;
+  std::vector<absl::Status> Try(Use use, WallTime now) const;  // one for each check, so that no flaw hides another
 
   friend bool operator==(const Certificates&, const Certificates&) = default;
 

@@ -30,6 +30,14 @@ If it crashes, and its successor does too, the next ones search by halves for th
 | Go on as soon as the application comes back for more | A message that kills a moment later, in another thread, would have a good one convicted. |
 | Search after the first crash | Two innocent kills would hold traffic up for many seconds. It now takes three, each within seconds of the last. |
 
+The outside test of the clients then found three more.
+
+| what happened | why | now |
+| --- | --- | --- |
+| A message that killed after over 1 s of work ended ten instances in a row. | The library's pings acquitted it, though the application had not come back from it. | Only the time since it has come back counts. A library of 2.0.0 cannot say, and is judged as before. |
+| With a limit of 2, one kill with 1,000 messages in hand held the other peers up for over 40 s. | Each was a suspect, and went alone. | That ends after a second, and the instance is watched. |
+| A C program that returned from `main` after `hitless_finish` had crashed. | It had not closed the client. | The library takes `exit` for a close. |
+
 **What is left.** A message that its instance outlives for over 2 s, while it goes on receiving, is not held to have killed it.
 An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.
 

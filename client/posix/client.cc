@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "core/request_checks.h"
+#include "posix/at_exit.h"
 #include "posix/bell.h"
 #include "posix/sockets.h"
 
@@ -269,6 +270,16 @@ class ThreadedClient : public Client {
     Sockets::Push(streams);
   }
 
+  // A signal's handler may call `exit` while its own thread has the lock, so this does not wait for long.
+  void OnExit() {
+    std::unique_lock lock(mutex_, std::defer_lock);
+    for (const auto deadline = After(100ms); !lock.try_lock(); std::this_thread::yield()) {
+      if (SteadyClock::now() >= deadline) return;
+    }
+    core_.OnClosing();
+    Flush(lock);
+  }
+
   void Decode() {
     left_to_caller_ = false;
     sockets_->Serve(Now(), core_);
@@ -334,6 +345,7 @@ class ThreadedClient : public Client {
   mutable std::atomic<bool> bell_shared_ = false;
   bool stopping_ = false;
   std::thread thread_;
+  AtExit at_exit_{[this] { OnExit(); }};
 };
 
 }  // namespace

@@ -48,6 +48,7 @@ class Attachment {
   bool Deliver(DeliveryNumber limit = {UINT64_MAX});
   DeliveryNumber delivered() const { return delivered_; }
   DeliveryNumber last_given() const { return last_given_; }
+  bool is_watched() const { return trial_.watches(); }
   Trial& trial() { return trial_; }
   std::optional<DeliveryNumber> in_trial_of() const { return trial_.awaited(); }
   InHand in_hand() const { return trial_.InHandAt(share_, delivered_); }

@@ -20,7 +20,7 @@ struct Connection {
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;                            // the time before that
   frame::Occupation occupation = frame::Occupation::kAtWork;  // as its last Ping said
-  DeliveryNumber outlived;                                    // likewise
+  std::optional<DeliveryNumber> outlived;                     // likewise
   std::optional<InHand> earlier_work;  // what it had when it was last deposed, until it is at rest
   RequestDelay delay;
   RequestWindow window;
@@ -34,7 +34,7 @@ struct Connection {
 
   void OnPing(const frame::Ping& ping) {
     occupation = ping.occupation;
-    outlived = ping.outlived;
+    outlived = ping.tells_outlived ? std::optional(ping.outlived) : std::nullopt;
     if (occupation == frame::Occupation::kAtRest) earlier_work.reset();
   }
   // The messages of which its application could die now.

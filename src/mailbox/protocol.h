@@ -89,9 +89,11 @@ struct Ping {
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp
   Occupation occupation = Occupation::kAtWork;
-  DeliveryNumber outlived;  // The application has taken this delivery, and has come back for more.
+  DeliveryNumber outlived;      // The application has taken this delivery, and has come back for more.
+  bool tells_outlived = false;  // A library of 2.0.0 does not.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.instance, self.sent_at, self.echo, Appended(self.occupation), Appended(self.outlived));
+    visit(self.instance, self.sent_at, self.echo, Appended(self.occupation), Appended(self.outlived),
+          Appended(self.tells_outlived));
   }
 };
 
@@ -321,7 +323,7 @@ struct Role {
   std::optional<uint64_t> request_window;
   // How much the requests after `last_read` may add to the table. Nothing beside a mate of version 1.
   std::optional<uint64_t> table_room;
-  bool holds_back = false;  // deliveries, behind one that may be deadly. The application should show that it lives.
+  bool is_watching = false;  // A message may be deadly, so the application should show that it lives.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -329,7 +331,7 @@ struct Role {
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
           Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
-          Appended(self.table_room), Appended(self.holds_back));
+          Appended(self.table_room), Appended(self.is_watching));
   }
 };
 

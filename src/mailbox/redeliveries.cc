@@ -35,7 +35,7 @@ const InHand* Redeliveries::FindUnexplained() const {
   return latest.stage == Stage::kWatched || latest.stage == Stage::kSearching ? &latest : nullptr;
 }
 
-Trial::Limit Trial::Look(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
+Trial::Limit Trial::Look(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
                          uint32_t max_deliveries) {
   if (!crash_) {
     const InHand* const unexplained = redeliveries.FindUnexplained();
@@ -43,7 +43,7 @@ Trial::Limit Trial::Look(const Mailbox& mailbox, Share share, const Redeliveries
     if (unexplained != nullptr) stage_ = Stage::kSearching;
   }
   if (stage_ == Stage::kSearching) return NextHalf(mailbox, share);
-  return stage_ == Stage::kOneByOne ? NextSuspect(mailbox, share, redeliveries, max_deliveries) : Limit{};
+  return stage_ == Stage::kOneByOne ? NextSuspect(now, mailbox, share, redeliveries, max_deliveries) : Limit{};
 }
 
 // A search holds traffic up for seconds. So its first instance is given everything, and must confirm the crash. Each
@@ -73,7 +73,7 @@ Trial::Limit Trial::NextHalf(const Mailbox& mailbox, Share share) {
   return {*tried_};
 }
 
-Trial::Limit Trial::NextSuspect(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
+Trial::Limit Trial::NextSuspect(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
                                 uint32_t max_deliveries) {
   const std::optional<DeliveryNumber> awaited_before = std::exchange(awaited_, std::nullopt);
   alone_.reset();
@@ -89,13 +89,22 @@ Trial::Limit Trial::NextSuspect(const Mailbox& mailbox, Share share, const Redel
   const OldestMessage::Finding oldest = oldest_.Find(mailbox, share, suspect.number);
   if (oldest.is_found()) awaited_ = oldest.number;
   if (awaited_ != awaited_before) held_since_ = kNever;
+  if (awaited_before && awaited_ != awaited_before) {
+    constexpr Duration kLongestStepping = 1s;  // All other traffic of the share waits meanwhile.
+    stepping_since_ = std::min(stepping_since_, now);
+    if (now - stepping_since_ >= kLongestStepping) {
+      stage_ = Stage::kWatched;
+      awaited_.reset();
+      return {};
+    }
+  }
   if (awaited_ == suspect.number) alone_ = awaited_;
   return {alone_.value_or(DeliveryNumber{suspect.number.value - 1}), !oldest.is_found()};
 }
 
 std::optional<DeliveryNumber> Trial::OnHolderHeard(Instant at, Duration survival) {
-  constexpr int kSurvivalsInSearch = 3;  // longer than a watched instance has had any of its messages
-  if (!awaited_ && !first_ && stage_ != Stage::kWatched) return std::nullopt;
+  constexpr int kSurvivalsInSearch = 3;  // longer than a watched instance has outlived any of its messages
+  if (!watches()) return std::nullopt;
   held_since_ = std::min(held_since_, at);
   if (at - held_since_ < (stage_ == Stage::kSearching ? kSurvivalsInSearch : 1) * survival) return std::nullopt;
   held_since_ = kNever;

@@ -10,8 +10,9 @@
 // batches, so that convicts none of them. A message that has had all but the last of its allowed crashes is a
 // *suspect*, and is delivered alone. If its instance then crashes, it is deadly.
 //
-// An instance may rightly leave that suspect unconsumed. It is then given the others too, and is watched. If it crashes
-// at once, its successors *search* by halves for the first message that they do not outlive.
+// An instance may rightly leave that suspect unconsumed, or there may be too many to take one by one. It is then given
+// the others too, and is watched. If it crashes at once, its successors *search* by halves for the first message that
+// they do not outlive.
 namespace hitless::mailbox {
 
 enum class Stage : uint8_t {
@@ -68,17 +69,21 @@ class Trial {
     bool is_unfinished = false;          // so the next call may allow more
   };
 
-  Limit Look(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries, uint32_t max_deliveries);
+  Limit Look(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
+             uint32_t max_deliveries);
   // The instance has been given all that the limit allows, and has been heard. Returns a message whose crashes are no
   // longer in a row.
   std::optional<DeliveryNumber> OnHolderHeard(Instant at, Duration survival);
+  void OnHolderBusy() { held_since_ = kNever; }  // with a message, of which it may yet die
+  bool watches() const { return awaited_ || first_ || stage_ == Stage::kWatched; }
   std::optional<DeliveryNumber> awaited() const { return awaited_; }
   InHand InHandAt(Share share, DeliveryNumber delivered) const {
     return {share, delivered, alone_ == delivered ? alone_ : std::nullopt, stage_, outlived_};
   }
 
  private:
-  Limit NextSuspect(const Mailbox& mailbox, Share share, const Redeliveries& redeliveries, uint32_t max_deliveries);
+  Limit NextSuspect(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
+                    uint32_t max_deliveries);
   Limit NextHalf(const Mailbox& mailbox, Share share);
 
   Stage stage_ = Stage::kOneByOne;
@@ -88,6 +93,7 @@ class Trial {
   std::optional<DeliveryNumber> awaited_;  // the oldest message that matters, while later ones are held back
   std::optional<DeliveryNumber> alone_;    // the same, if it is the suspect
   Instant held_since_ = kNever;
+  Instant stepping_since_ = kNever;  // when the first that was awaited had been consumed
 
   // The search.
   std::optional<InHand> crash_;  // that it is to explain; set at the first look

@@ -484,7 +484,7 @@ void Server::Announce(const Connection& connection) {
   if (connection.attachment) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
-    role.holds_back = connection.attachment->in_trial_of().has_value();
+    role.is_watching = connection.attachment->is_watched();
   }
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));

@@ -35,14 +35,18 @@ bool Server::DeliverTo(Connection& connection) {
   if (counted == redeliveries_.end() || !config_.max_deliveries.contains(connection.application))
     return attachment.Deliver();
   const Mailbox& mailbox = *service_->store.Find(connection.application);
-  const Trial::Limit limit = attachment.trial().Look(mailbox, attachment.share(), counted->second,
-                                                     config_.max_deliveries.at(connection.application));
+  const Trial::Limit limit =
+      attachment.trial().Look(connection.last_heard, mailbox, attachment.share(), counted->second,
+                              config_.max_deliveries.at(connection.application));
   const bool more = attachment.Deliver(limit.through);
-  if (attachment.delivered() >= limit.through && connection.occupation == frame::Occupation::kAtWork) {
+  const DeliveryNumber last_blamed = counted->second.last_blamed();
+  if (attachment.delivered() >= std::min(limit.through, last_blamed) &&
+      connection.occupation == frame::Occupation::kAtWork) {
     const auto stuck_after = config_.stuck_after.find(connection.application);
     // One that has come back for more has only put the message by. It is idle because the others are held back.
-    const bool has_come_back = connection.outlived >= attachment.last_given();
+    const bool has_come_back = connection.outlived >= std::min(attachment.last_given(), last_blamed);
     if (has_come_back && attachment.in_trial_of()) attachment.ExcuseIdleness();
+    if (connection.outlived && !has_come_back) attachment.trial().OnHolderBusy();
     const Duration survival =
         1s + (has_come_back || stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
     if (const std::optional<DeliveryNumber> outlived =

@@ -129,6 +129,8 @@ TEST_F(SettingAside, AnInstanceThatOutlivesAMessageWithoutCommittingGetsTheRest)
   for (const char* text : {"bad", "1"}) a().replica->Arrive(id, text);
   Live();
   Application& patient = StartOwner({.auto_commit = false});
+  Run();
+  ASSERT_EQ(Bare(patient.Drain()).back(), "bad");
   Run(1500ms);
   EXPECT_EQ(Bare(patient.Drain()).back(), "1");
   Kill(patient);

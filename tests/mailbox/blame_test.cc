@@ -192,6 +192,33 @@ TEST_F(Blame, WorkerThatDiesOfItsBatchAfterTheSharesHaveChangedHasCrashedWithIt)
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
+TEST_F(Blame, MessageThatKillsAfterSecondsOfWorkIsSetAside) {
+  a().replica->Arrive(even, "bad");
+  for (int count = 0; count < 3; ++count) {
+    Application& instance = Start({.auto_commit = false});
+    Run(300ms);
+    instance.Receive();
+    Run(5s);
+    Kill(instance);
+  }
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+TEST_F(Blame, OneCrashWithAThousandInHandHoldsLaterMessagesUpForASecond) {
+  for (int count = 0; count < 1000; ++count) a().replica->Arrive(even, "good");
+  Application& victim = StartOwner({.auto_commit = false});
+  Hold();
+  Kill(victim);
+  a().replica->Arrive(odd, "later");
+  Application& owner = StartOwner({.auto_commit = false});
+  for (const Instant end = now + 1200ms; now < end; Run(20ms)) {
+    owner.Commit({}, "");
+    owner.Receive();
+  }
+  EXPECT_EQ(a().replica->mailboxes.Find("app")->size(), 0);
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
 // An instance leaves the messages of a peer that does not read, and receives only when its descriptor says so.
 class BesideAStuckPeer : public Blame {
  protected:
@@ -245,9 +272,9 @@ TEST_F(BesideAStuckPeer, MessageThatKillsSlowlyIsSetAsideAndNoLaterOne) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
-TEST_F(BesideAStuckPeer, TwoQuickKillsBeginNoSearch) {
+TEST_F(BesideAStuckPeer, NeitherLateKillsNorTwoQuickOnesBeginASearch) {
   for (int count = 0; count < 100; ++count) a().replica->Arrive(even, "put by");
-  for (int count = 0; count < 2; ++count) Live(1500ms);
+  for (const Duration life : {1500ms, 1500ms, 4000ms, 4000ms, 4000ms, 1500ms}) Live(life);
   a().replica->Arrive(odd, "new");
   Application& worker = Start({.worker = true});
   Run(300ms);

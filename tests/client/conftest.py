@@ -77,6 +77,6 @@ def dialler(folder, near, attach):
             answer = dialler.next((hitless.Up, hitless.Answered))
         return answer.association
 
-    dialler.dial = dial
+    dialler.dial, dialler.gateway = dial, gateway
     yield dialler
     gateway.kill()

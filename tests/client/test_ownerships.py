@@ -38,6 +38,7 @@ def test_a_request_that_waits_for_room_ends_with_its_generation(near, dialler, a
     await_workers(1, client)
     dialler.dial()
     message = Message(client.receive(TIMEOUT_S)[0].association, bytes(1 << 20))
+    dialler.gateway.signal(signal.SIGSTOP)  # Otherwise it may take more after a retransmission.
     with pytest.raises(hitless.QueueFull):
         for _ in range(100):
             client.commit([message] * 4, timeout=1)

@@ -301,6 +301,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
 - [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [exec-writes-that-meet-an-abort](bug-exec-writes-that-meet-an-abort.md): Under `hitless exec`, writes that met the peer's ABORT did not come back.
+- [expired-authority-masks-a-reload](bug-expired-authority-masks-a-reload.md): An expired authority let `reload` take any invalid certificate.
 - [expired-authority-unseen](bug-expired-authority-unseen.md): One valid authority hid another's expiry.
 - [export-is-not-synced](bug-export-is-not-synced.md): A power cut after `spool export` and `spool remove` lost the messages.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path had failed was listed as exposed only after half a minute.
@@ -326,6 +327,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
 - [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
+- [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.

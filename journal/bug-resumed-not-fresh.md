@@ -17,6 +17,9 @@ That fix let a worker that was seated late put back an entry that another had re
 | By the version at which the restoration ended | An entry that is changed and then deleted has a later version. |
 | Charged to the table's limit | A table that was nearly full at the loss would stay so for good. They have a limit of their own, of the same size. |
 
+The outside test of the clients then showed a late worker overwrite 2,400 newer values. The others' changes waited behind a backlog of messages, so its table seemed to lack them.
+To fold all waiting changes into `Resumed` would leave those that are still on their way. So a restoring commit names the version that it is based on, and one that would undo a later write deposes its sender, which resumes fresh again.
+
 A gateway of 2.0.0 ignores the marks, so they are lost if it is the only holder of the table.
 
 **Tests.** `TableCopies.LateWorkerResumesFresh*`, `TableCopies.WorkerResumesFreshAgain*`, `TableCopies.WorkerThatIsSeatedAfterADeletion*`, `Table.TombstoneOfARestoredKey*` and `TwinsAfterLost.*`.

@@ -85,6 +85,7 @@ class Core {
   void Bid(Lineage lineage, bool incumbent);
   Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
                 ByteView changes);
+  Session::Restoring restoring() const;
   Result AdmitChanges(ByteView changes) const;
   Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
                   std::optional<ByteView> checkpoint);

@@ -17,6 +17,7 @@ void Restoration::OnResumed(Resumed& resumed, const Inbox& inbox) {
   if (is_restored || (resumed.workers == 0 && has_state)) state_ = State::kDone;
   if (state_ == State::kDone) return;
   state_ = State::kDue;
+  ++tries_;
   resumed.fresh = true;
 }
 

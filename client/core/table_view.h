@@ -36,7 +36,8 @@ class TableView {
   bool HasRoomFor(ByteView changes) const;
 
   std::optional<uint64_t> version() const { return version_; }  // nothing unless the table is known to exist
-  size_t waiting_bytes() const { return waiting_bytes_; }       // which take credit
+  uint64_t loaded_version() const { return load_.version.value_or(0); }
+  size_t waiting_bytes() const { return waiting_bytes_; }  // which take credit
 
  private:
   struct Load {

@@ -174,9 +174,11 @@ struct RelayCommit : Commit {
   static constexpr uint8_t kType = 11;
   ByteView changes;       // see table_entry.h
   bool restores = false;  // They may be entries of a lost lineage.
+  // A version of the table. If the changes would undo a later one of another worker's, their sender is deposed instead.
+  std::optional<uint64_t> based_on;
   static void Fields(auto& self, auto&& visit) {
     Commit::Fields(self, visit);
-    visit(self.changes, Appended(self.restores));
+    visit(self.changes, Appended(self.restores), Appended(self.based_on));
   }
 };
 

@@ -35,7 +35,11 @@ std::optional<frame::Refusal> Server::OnRelayCommit(Connection& connection, cons
   const size_t charge = TableChargeOf(service_->store, connection.application) + changes.charge;
   const bool fits = changes.charge == 0 || charge <= 2 * config_.TableMemoryOf(connection.application);
   const bool is_repeat = commit.first <= connection.attachment->last_request();
-  if (is_repeat || (fits && MayRelay())) return connection.attachment->requests().Execute(commit, payloads);
+  const Table* const table = service_->store.FindTable(connection.application);
+  const bool is_stale = commit.based_on && table != nullptr &&
+                        table->WouldUndo(commit.changes, *commit.based_on, connection.attachment->share().seat);
+  if (is_repeat || (fits && !is_stale && MayRelay()))
+    return connection.attachment->requests().Execute(commit, payloads);
   is_relaying_barred_ = !MayRelay();
   Depose(connection, Ending::kAsked);
   Announce(connection);

@@ -44,6 +44,19 @@ TableChanged Table::Prepare(std::string application, Share writer, ByteView chan
   return {std::move(application), writer, version_, forgotten, Bytes(changes.begin(), changes.end())};
 }
 
+bool Table::WouldUndo(ByteView changes, uint64_t after, uint32_t seat) const {
+  while (!changes.empty()) {
+    const ByteView packed = TakePacked(changes);
+    const Key key(packed);
+    const Keys& keys = keys_[PlaceOf(key)];
+    const auto known = keys.find(key);
+    if (known == keys.end() || known->version <= after) continue;
+    const Row& row = rows_.at(known->version);
+    if (row.writer != seat && !std::ranges::equal(row.bytes(), packed)) return true;
+  }
+  return false;
+}
+
 bool Table::Apply(const TableChanged& fact, Before& before) {
   if (!ChangesMeasured(fact.changes).are_sound) return false;
   uint64_t version = before.version = fact.after;

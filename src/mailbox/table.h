@@ -84,6 +84,8 @@ class Table {
   [[nodiscard]] bool Apply(const TableRestated& fact);
   void Undo(const Before& before);  // the latest commit first
   TableChanged Prepare(std::string application, Share writer, ByteView changes) const;
+  // Whether one of them differs from what another seat has written to its key after that version.
+  bool WouldUndo(ByteView changes, uint64_t after, uint32_t seat) const;
 
   // Each takes a bounded step from the row after that version, and returns the version that it has reached.
   uint64_t Pack(uint64_t after, const View& view, Bytes& out) const;
@@ -117,7 +119,8 @@ class Table {
   // One hash table of millions would stall the loop whenever it grew.
   static constexpr int kKeyTableBits = 10;
 
-  Keys& KeysWith(const Key& key) { return keys_[key.hash >> (64 - kKeyTableBits)]; }
+  static size_t PlaceOf(const Key& key) { return key.hash >> (64 - kKeyTableBits); }
+  Keys& KeysWith(const Key& key) { return keys_[PlaceOf(key)]; }
   void Set(uint64_t version, uint16_t writer, ByteView packed, Trace trace, Before* before = nullptr);
   void Remove(uint64_t version, Before* before = nullptr);  // but not its key
   void RemoveWithKey(uint64_t version);

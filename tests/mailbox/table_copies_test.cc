@@ -112,6 +112,18 @@ TEST_F(TableCopies, WorkerThatIsSeatedAfterADeletionHearsOfItBeforeItRestores) {
   EXPECT_THAT(second.Receive(), Contains("table first deleted"));
 }
 
+TEST_F(TableCopies, RestorationThatWouldUndoAnothersLaterWriteIsDroppedAndAskedForAgain) {
+  LoseTheStateAndLetTheFirstCommit();
+  ASSERT_TRUE(ResumesFresh(second));
+  ResumesFresh(first);
+  ASSERT_TRUE(first.Commit(Put({}, "shared", "newer")));
+  Run();
+  const client::Result stale = second.Commit(Put({}, "shared", "older"));
+  ASSERT_TRUE(stale);
+  EXPECT_TRUE(ResumesFresh(second));
+  EXPECT_EQ(second.application->core.Acceptance(stale.ticket), client::Status::kNotOwner);
+}
+
 using TwinsAfterLost = Site;
 
 TEST_F(TwinsAfterLost, FormerOwnerIsNotToldToReplaceWhatItsTwinHasCommitted) {

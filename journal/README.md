@@ -190,7 +190,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [protected-without-a-disk](bug-protected-without-a-disk.md): A pair said "protected", and `drain` let the standby go, while the primary had given up its disk.
 - [reload-splits-the-pair](bug-reload-splits-the-pair.md): A reload split the pair while the mate could not be asked.
 - [renumbering-splits-the-segment](bug-renumbering-splits-the-segment.md): While the service addresses were changed, the machines missed each other.
-- [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
 - [replayed-rejection](bug-replayed-rejection.md): A successor replayed an old rejection, and ended the association.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair said "protected" though its router refuses its routes, or BFD was not up.
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
@@ -389,6 +388,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
+- [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
 - [request-refused-for-ever](bug-request-refused-for-ever.md): The gateway refused a request that the library repeats for ever.
 - [restarted-node-with-shorter-timers](bug-restarted-node-with-shorter-timers.md): A restarted node did not wait for a mate with longer timers.

@@ -21,6 +21,10 @@ class FurthestCopies {
     const auto found = by_cluster_.find(record.lineage.cluster_id);
     return found != by_cluster_.end() && found->second > Rank(record.lineage.first_epoch, record.epoch);
   }
+  Epoch EpochIn(uint32_t cluster_id) const {
+    const auto found = by_cluster_.find(cluster_id);
+    return found == by_cluster_.end() ? Epoch{} : found->second.second;
+  }
   // Of any cluster. No lineage may be founded in it, or below it.
   Epoch latest_epoch() const { return latest_epoch_; }
 

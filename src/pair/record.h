@@ -110,6 +110,9 @@ struct Record {
   static constexpr uint64_t kOfNoStore = 0;
 
   bool is_posted_offer() const { return arbiter == kOfNoStore; }
+  // A *void* record names nobody and ends nothing. It says only that the cluster has reached `epoch`, which the store
+  // had forgotten. So it deposes a primary of any earlier epoch, and any other primary replaces it as after a reset.
+  bool is_void() const { return primary.incarnation == Incarnation{} && reason == Reason::kTakeover; }
   // The sequence number of what it says. A knock changes nothing, so failsafe mode outlasts it.
   uint64_t edition() const { return sequence - knocked; }
   friend bool operator==(const Record&, const Record&) = default;

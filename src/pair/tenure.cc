@@ -11,8 +11,10 @@ void Tenure::Step(bool is_lone_primary) {
   const Instant now = context_.watch.now();
   const Instant wanted = (is_lone_primary || arbiter.after_reset() ? now : ConfirmedAt()) + context_.config.tenure();
   const bool has_record = arbiter.record() && !arbiter.after_reset();
-  const bool may_hold_without = MayHoldWithoutRecord(!has_record && now < wanted);
-  until_ = (has_record ? !is_displaced() : may_hold_without) ? wanted : kLongAgo;
+  const bool wants_side = now < wanted && !(has_record && is_displaced());
+  WatchRivals(wants_side);
+  const bool is_free = context_.watch.AwakeSince(unused_since_) >= Search::kAnswerLasts || (has_record && MateAgrees());
+  until_ = wants_side && !is_contested_ && (holds() || is_free) ? wanted : kLongAgo;
 }
 
 Duration Tenure::held_for() const {
@@ -34,29 +36,36 @@ Instant Tenure::ConfirmedAt() const {
   return latest;
 }
 
-bool Tenure::MayHoldWithoutRecord(bool wants_to) {
-  const bool contested = wants_to && std::ranges::any_of(search_.answers(), std::bind_front(&Tenure::Outranks, this));
-  if (!std::exchange(is_contested_, contested) && contested) {
+// The node searches for as long as it lacks the addresses.
+void Tenure::WatchRivals(bool wants_side) {
+  const bool has_rival = std::ranges::any_of(search_.answers(), std::bind_front(&Tenure::Outranks, this));
+  if (has_rival || holds()) unused_since_ = context_.watch.awake();
+  if (!std::exchange(is_contested_, wants_side && has_rival) && is_contested_) {
     context_.log.Write(Severity::kAlarm, "side_in_use",
-                       "Another machine serves this side, and this node's arbiter lacks the record. This node waits.");
+                       "Another machine serves this side, and this node's arbiter does not say so. This node waits.");
   }
-  if (!wants_to || contested) {
-    unused_since_ = context_.watch.awake();
-    return false;
-  }
-  return holds() || context_.watch.AwakeSince(unused_since_) >= Search::kAnswerLasts;
 }
 
-// If both have the addresses, the one that the later record names keeps them.
+// The one that the later record names gets the addresses, but not before the other has given them up.
 bool Tenure::Outranks(const Search::Answer& other) const {
   const Side side = context_.config.side;
-  if (other.member.side != side || !other.uses_side) return false;
-  if (!holds()) return true;
+  if (other.member.side != side) return false;
+  if (other.uses_side && !holds()) return true;
   const std::optional<Record>&ours = context_.arbiter.record(), &theirs = other.reading.record;
-  if (!theirs || theirs->holders.of(side) != other.machine) return false;
-  return !ours || (theirs->lineage.cluster_id == ours->lineage.cluster_id &&
-                   std::pair(theirs->epoch, theirs->sequence) >= std::pair(ours->epoch, ours->sequence) &&
-                   other.machine != context_.config.machine);
+  if (!theirs || theirs->holders.of(side) != other.machine || other.machine == context_.config.machine) return false;
+  if (!ours) return true;
+  const auto order = std::pair(theirs->epoch, theirs->sequence) <=> std::pair(ours->epoch, ours->sequence);
+  return theirs->lineage.cluster_id == ours->lineage.cluster_id && (is_displaced() ? order >= 0 : order > 0);
+}
+
+// No side changes hands without the other side's knowing. So an ordinary restart waits for only one answer.
+bool Tenure::MateAgrees() const {
+  return std::ranges::any_of(search_.answers(), [&](const Search::Answer& other) {
+    const std::optional<Record>& theirs = other.reading.record;
+    const Record& ours = *context_.arbiter.record();
+    return other.member.side != context_.config.side && other.machine == ours.holders.of(other.member.side) && theirs &&
+           theirs->lineage == ours.lineage && theirs->holders.names == ours.holders.names;
+  });
 }
 
 bool Tenure::is_displaced() const {

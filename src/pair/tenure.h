@@ -11,7 +11,8 @@ namespace hitless::pair {
 // needs no such word, since it cannot lose its side but by losing its lineage.
 //
 // A store without the record says nothing of who holds a side, and is restored only when the primary hears a mate. A
-// machine that has the addresses then keeps them. Any other takes them only once a Search has found them unused.
+// machine that has the addresses then keeps them. And a store that has gone back, or that the pair has left, may name a
+// former holder. So whatever the record says, a machine takes the addresses only once a Search has found them unused.
 class Tenure {
  public:
   Tenure(const Context& context, const Search& search) : context_(context), search_(search) {}
@@ -22,13 +23,14 @@ class Tenure {
   bool holds() const { return !context_.config.has_spares() || context_.watch.now() < until_; }
   // Without a break. The mate's silence before that may have been our own deafness.
   Duration held_for() const;
-  // Another machine uses the addresses, and no record says which of the two should.
+  // Another machine uses the addresses, or has a better right to them.
   bool is_contested() const { return is_contested_; }
 
  private:
   Instant ConfirmedAt() const;
   bool Outranks(const Search::Answer& other) const;
-  bool MayHoldWithoutRecord(bool wants_to);
+  void WatchRivals(bool wants_side);
+  bool MateAgrees() const;
   bool is_displaced() const;
 
   const Context context_;

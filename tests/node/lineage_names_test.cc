@@ -83,12 +83,11 @@ TEST_F(ForgetfulArbiter, MakesNoMachineGiveUpALaterCopyForAStalePrimary) {
   pair.arbiter() = earlier;
   pair.Start(Side::kB);
   pair.RunFor(200ms);
-  EXPECT_EQ(pair.spooled_messages, 9U);
   ExpectLineageToEndAsAWakes();
+  EXPECT_EQ(pair.spooled_messages, 9U + 2U);  // B's copy, and A's
 }
 
-// Fails with: the lineage has ended
-TEST_F(ForgetfulArbiter, KnownBugLetsNoBootingMachineEndTheLineageOfThePrimaryThatIsAhead) {
+TEST_F(ForgetfulArbiter, LetsNoBootingMachineEndTheLineageOfThePrimaryThatIsAhead) {
   pair.PowerOff(Side::kA);
   pair.RunFor(1s);
   pair.Start(Side::kA);

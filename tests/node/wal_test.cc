@@ -277,7 +277,7 @@ class WalOfAFormerPrimary : public WalBesideItsStandby {
     if (single) pair.configure_sctp = [](sctp::Config& config) { config.addresses[Index(Side::kB)].clear(); };
     pair.Start(Side::kA);
     pair.RunFor(single ? 1s : 20s);
-    ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+    ASSERT_GE(pair.node(Side::kA).role(), Role::kStandby);  // If both are there, either may begin the next lineage.
     EXPECT_NE(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
   }
   pair::Reading before_takeover;

@@ -145,8 +145,7 @@ TEST_F(ReplacedMachine, ThatAsksAFormerArbiterBeginsNothing) {
   EXPECT_FALSE(world_.other_store.record);
 }
 
-// Fails with: third_had_addresses_
-TEST_F(ReplacedMachine, KnownBugThatAFormerRecordStillNamesTakesNoAddresses) {
+TEST_F(ReplacedMachine, ThatAFormerRecordStillNamesTakesNoAddresses) {
   world_.other_store.revision = 1;
   Record& former = world_.other_store.record.emplace(formed_);
   former.arbiter = world_.other_store.arbiter;

@@ -13,10 +13,13 @@
 namespace hitless::cli {
 namespace {
 
-// All of them, if `wanted` is empty.
-absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, const std::vector<std::string>& wanted) {
-  const std::optional<std::vector<std::string>> names = folder.List();
+// All of them, if `wanted` is empty. Those `in_memory` are named as their files would be.
+absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, const std::vector<std::string>& wanted,
+                                                       const std::set<std::string>& in_memory = {}) {
+  std::optional<std::vector<std::string>> names = folder.List();
   if (!names) return absl::PermissionDeniedError("cannot read the folder `spool` in state_dir; try as root");
+  std::erase_if(*names, [&](const std::string& name) { return in_memory.contains(name); });
+  names->insert(names->end(), in_memory.begin(), in_memory.end());
   std::vector<spool::SpoolId> ids;
   for (const std::string& name : *names) {
     const std::optional<spool::SpoolId> id = spool::IdOfFile(name);
@@ -41,6 +44,17 @@ Json SpoolsInMemory(const host::Config& config) {
   return spools;
 }
 
+void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, SpoolExporter& exporter) {
+  if (block.number < start.block) return;
+  if (!block.checkpoint.empty()) return exporter.AddCheckpoint(block.association, block.checkpoint);
+  for (const mailbox::SpooledFragment& fragment : block.fragments) exporter.Add(block.association, fragment);
+  const size_t messages = block.messages.size();
+  for (size_t item = block.number == start.block ? start.item : 0; item < messages + block.sends.size(); ++item) {
+    item < messages ? exporter.Add(block.association, block.messages[item])
+                    : exporter.Add(block.association, block.sends[item - messages]);
+  }
+}
+
 // Returns whether all of it could be read.
 bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& exporter) {
   const spool::Index index = spool::ReadIndex(folder, id);
@@ -49,21 +63,34 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
   for (auto entry = index.blocks.lower_bound(index.cursor.before.block); entry != index.blocks.end(); ++entry) {
     const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, id, entry->second.offset);
     sound = sound && block;
-    if (!block) continue;
-    if (!block->checkpoint.empty()) {
-      exporter.AddCheckpoint(block->association, block->checkpoint);
-      continue;
-    }
-    for (const mailbox::SpooledFragment& fragment : block->fragments) exporter.Add(block->association, fragment);
-    const size_t messages = block->messages.size();
-    for (size_t item = block->number == index.cursor.before.block ? index.cursor.before.item : 0;
-         item < messages + block->sends.size(); ++item) {
-      item < messages ? exporter.Add(block->association, block->messages[item])
-                      : exporter.Add(block->association, block->sends[item - messages]);
-    }
+    if (block) ExportBlock(*block, index.cursor.before, exporter);
   }
   exporter.End();
   return sound;
+}
+
+// Likewise.
+absl::StatusOr<bool> ExportFromGateway(const host::Config& config, spool::SpoolId id, SpoolExporter& exporter) {
+  spool::Index index;
+  for (std::optional<spool::exchange::Want> next = spool::exchange::Want{}; next;) {
+    const Json asked = {{"id", id.value}, {"from", next->from}};
+    const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/excerpt", asked.dump());
+    spool::Excerpt excerpt;
+    if (!reply.ok() || !DecodeFields(AsBytes(*reply), excerpt)) {
+      return absl::UnavailableError(
+          fmt::format("The export is incomplete: spool {} is only in the gateway's memory, which did not give it. {}",
+                      spool::ToString(id), std::string(reply.status().message())));
+    }
+    if (next->from == 0) {
+      index = {.label = excerpt.label, .head = excerpt.piece.head, .cursor = excerpt.piece.cursor};
+      for (const auto& [number, count] : excerpt.contents) index.blocks[number] = {count};
+      exporter.Begin(index);
+    }
+    for (const mailbox::SpoolBlock& block : excerpt.piece.blocks) ExportBlock(block, index.cursor.before, exporter);
+    next = excerpt.piece.next;
+  }
+  exporter.End();
+  return !index.is_damaged();
 }
 
 }  // namespace
@@ -100,7 +127,9 @@ Outcome SpoolList(const host::Config& config, Format format) {
 
 Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
-  const auto ids = FindSpools(folder, options.ids);
+  std::set<std::string> in_memory;
+  for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
+  const auto ids = FindSpools(folder, options.ids, in_memory);
   if (!ids.ok()) return ids.status();
   std::error_code not_a_file;
   if (options.file != "-" && std::filesystem::file_size(options.file, not_a_file) > 0 && !not_a_file) {
@@ -114,15 +143,15 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   const auto exporter = options.format == "pcap" ? ExportAsPcap(file.get(), config) : ExportAsJsonLines(file.get());
   std::string damaged;
   for (const spool::SpoolId id : *ids) {
-    if (!ExportSpool(folder, id, *exporter)) damaged += " " + spool::ToString(id);
+    const absl::StatusOr<bool> is_sound = in_memory.contains(spool::FileName(id))
+                                              ? ExportFromGateway(config, id, *exporter)
+                                              : ExportSpool(folder, id, *exporter);
+    if (!is_sound.ok()) return is_sound.status();
+    if (!*is_sound) damaged += " " + spool::ToString(id);
   }
   if (!SaveExport(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);
   if (!damaged.empty())
     return absl::DataLossError("All that can be read is exported, but these are damaged:" + damaged);
-  if (const Json absent = options.ids.empty() ? SpoolsInMemory(config) : Json(); !absent.empty()) {
-    return absl::UnavailableError(fmt::format("Spool {} is not on this disk, and is left out. Export it on the mate.",
-                                              Text(absent.front().at("id"))));
-  }
   return Exit::kDone;
 }
 

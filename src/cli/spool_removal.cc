@@ -82,8 +82,10 @@ absl::StatusOr<std::vector<std::string>> RemoveSpools(const host::Config& config
   Pair pair = config.away ? Pair{} : Pair::Around(config);
   const bool is_running = !config.away && pair.nodes.front().status.ok();
   const bool is_single = config.node.pair.single;
+  const Permit permit = *PermitRemoval(proof::OwnersWord{.is_given = true});  // by this very command
   for (const spool::Index& each : spools) {
-    spool::Folder::Error error = spool::RemoveFiles(folder, each.label.id);  // first, because the disk may be full
+    spool::Folder::Error error =
+        spool::RemoveFiles(folder, each.label.id, permit);  // first, because the disk may be full
     if (!error && is_running && !is_single) error = folder.Append(spool::RemovalName(each.Edition()), {});
     if (error) return absl::UnavailableError(*error);
   }

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "mailbox/names.h"
+#include "mailbox/share.h"
 #include "sctp/state/reassembly_queue.h"
 #include "sctp/types/user.h"
 
@@ -11,6 +12,18 @@ namespace hitless::mailbox {
 
 using SpoolId = Strong<struct SpoolIdTag, uint64_t>;  // drawn at random
 
+// How far the workers' requests had got in that copy.
+struct Seating {
+  uint64_t generation = 0;
+  std::vector<Seat> seats;
+
+  const Seat* Find(InstanceId instance) const {
+    const auto seat = std::ranges::find(seats, instance, &Seat::instance);
+    return seat == seats.end() ? nullptr : &*seat;
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.generation, self.seats); }
+};
+
 // Where the application stood in that copy.
 struct SpoolSummary {
   bool exact = false;  // the copy was its lineage's last whole state
@@ -19,6 +32,7 @@ struct SpoolSummary {
   DeliveryNumber last;
   RequestNumber last_request;
   Bytes checkpoint;
+  Seating seating;  // Whatever carries a summary appends this.
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.exact, self.owner, self.committed, self.last, self.last_request, self.checkpoint);

@@ -36,7 +36,8 @@ SpoolDigest DigestOfCheckpoint(const SpoolBlock& block) {
 }
 
 SpoolDigest DigestOfEntry(const TableEntry& entry) {
-  return DigestOfBytes(entry.value.value_or(ByteView()), AssociationId{}, entry.association, entry.key);
+  if (!entry.value) return DigestOfBytes({}, TableEntry::kDeleted, entry.association, entry.key);
+  return DigestOfBytes(*entry.value, AssociationId{}, entry.association, entry.key);
 }
 
 void ReleasedNames::AddMessage(uint64_t tags, sctp::Extent tsns) {

@@ -63,6 +63,7 @@ bool Store::Change(const Committed& fact) {
 }
 
 void Store::StampCommits(uint64_t index) {
+  last_stamp_ = index;
   for (auto commit = consumed_.rbegin(); commit != consumed_.rend() && commit->index == UINT64_MAX; ++commit)
     commit->index = index;
 }
@@ -71,6 +72,7 @@ void Store::SettleCommits(uint64_t index) {
   for (; !consumed_.empty() && consumed_.front().index <= index; consumed_.pop_front())
     Free(consumed_.front().deliveries);
   for (auto commit = consumed_.rbegin(); commit != consumed_.rend(); ++commit) {
+    has_undone_commits_ = true;
     commit->mailbox->RestoreCheckpoints(*commit);
     if (commit->table) commit->table->Undo(commit->table_before);
   }

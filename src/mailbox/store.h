@@ -41,9 +41,11 @@ class Store : public sctp::User {
   bool RecountIfWrong();
   // At the end of each batch of the log.
   void StampCommits(uint64_t index);
+  uint64_t last_stamp() const { return last_stamp_; }
   // For a whole copy that is to be spooled, whose successor had the log up to `index`. Of each commit in doubt it keeps
   // either the checkpoints, if that took effect, or else the messages.
   void SettleCommits(uint64_t index);
+  bool has_undone_commits() const { return has_undone_commits_; }
   const Releases& releases() const { return releases_; }
   void RestateReleases(ReleasesImage image) { releases_.Restate(std::move(image)); }  // at the end of a snapshot
   const std::map<std::string, Table, std::less<>>& tables() const { return tables_; }
@@ -98,6 +100,8 @@ class Store : public sctp::User {
   Mailboxes mailboxes_;  // None is ever removed.
   Mailboxes::value_type* last_opened_ = nullptr;
   std::deque<Consumed> consumed_;
+  uint64_t last_stamp_ = 0;
+  bool has_undone_commits_ = false;
   Releases releases_;
   std::map<std::string, Table, std::less<>> tables_;  // None is ever removed.
   ConfirmationWatcher watcher_;

@@ -44,7 +44,8 @@ void Durability::OnMatesDisk(const link::OnDisk& report) {
 
 void Durability::MatchWalToRules() {
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
-  if (wal() && !rules().wal()) local_.EraseWal();
+  const auto needless = PermitRemoval(proof::MemoryInstead{rules().wal().has_value(), log().replica().whole});
+  if (wal() && needless) local_.EraseWal(*needless);
   if (!wal() && rules().wal()) {
     StartWal();
     if (was_gated) wal()->RestateFirst(unreplicated());
@@ -82,8 +83,9 @@ void Durability::ChooseClaim() {
 // A former store would still resume it, so until it is gone the record may neither admit a standby nor waive the disks.
 void Durability::VoidWalIfItCannotMove() {
   if (!wal()->has_failed() || !wal()->moves_home()) return;
-  const bool is_replaced = is_sole() && relief().on_mates_disk > wal()->Holds();
-  if (is_replaced || rules().asks_for_waiver()) wal()->Void();
+  std::optional<Permit> permit = is_sole() ? wal()->PermitBy(relief()) : std::nullopt;
+  if (!permit) permit = PermitRemoval(proof::MemoryInstead{!rules().asks_for_waiver(), log().replica().whole});
+  if (permit) wal()->Void(*permit);
 }
 
 Wal::Relief Durability::relief() const {

@@ -29,10 +29,10 @@ class FollowerDisk {
   bool awaits_disk() const;
   // With memory alone: true once, when a WAL that this node wrote earlier is no longer needed.
   bool PollWalNeedless();
+  bool writes() const { return context_.config.pair.wal_always || primary_always_; }
 
  private:
   void ReadSaved();
-  bool writes() const { return context_.config.pair.wal_always || primary_always_; }
 
   Context& context_;
   LocalLog& local_;

@@ -37,9 +37,9 @@ void LocalLog::Resume(bool is_proved) {
   if (recovered || !is_proved) wal_.emplace(context_, log_, recovered, /*begins_probation=*/!is_proved);
 }
 
-void LocalLog::EraseWal() {
+void LocalLog::EraseWal(Permit permit) {
   wal_.reset();
-  Wal::Erase(context_);
+  Wal::Erase(context_, permit);
 }
 
 size_t LocalLog::EndTurn(Wal::Relief relief, uint64_t sole) {

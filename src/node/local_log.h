@@ -35,7 +35,7 @@ class LocalLog {
   void OnWitnessed() { needs_witness_ = {}; }
   replication::LogIndex needs_witness() const { return needs_witness_; }  // zero for nothing
   void StartWal() { wal_.emplace(context_, log_, std::nullopt); }
-  void EraseWal();
+  void EraseWal(Permit permit);
   // Hands the turn's facts to the WAL, and returns their size. With `sole`, they say that only this disk counts.
   size_t EndTurn(Wal::Relief relief, uint64_t sole = 0);
 

@@ -24,7 +24,7 @@ void Node::Recover(uint64_t segment, ByteView piece, std::optional<uint64_t> wri
 
 void Node::OnSegmentRevoked() { std::get<Joining>(work_).recovery->OnRevoked(); }
 
-void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadable(); }
+void Node::OnSegmentUnreadable(bool has_end) { std::get<Joining>(work_).recovery->OnUnreadable(has_end); }
 
 // A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
 void Node::FinishRecovery(Joining& joining) {

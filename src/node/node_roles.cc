@@ -145,8 +145,12 @@ void Node::ShedExcessCopies() {
 }
 
 void Node::EraseWal() {
-  HITLESS_RULE(WalOutlastsKeptCopies, kept_.empty() || replica_->whole);
-  local_->EraseWal();
+  const bool has_copy = !kept_.empty() || replica_->associations.founded();
+  const bool is_disk_required = standby() == nullptr || standby()->disk().writes();
+  std::optional<Permit> permit = PermitRemoval(proof::CopiesSaved{has_copy});
+  if (!permit) permit = PermitRemoval(proof::MemoryInstead{is_disk_required, replica_->whole});
+  HITLESS_RULE(WalOutlastsKeptCopies, permit.has_value());
+  local_->EraseWal(*permit);
 }
 
 void Node::SpoolCopies(pair::LineageEnd end) {

@@ -65,12 +65,14 @@ void Recovery::BeginSalvage() {
   const Replica nothing;
   salvage_.emplace(has_header_ ? *latest_->replica : nothing);
   behind_flaw_ = {};
+  index_behind_flaw_.reset();
 }
 
 void Recovery::TakeBehindFlaw(const replication::WalBatch& batch) {
   BeginSalvage();
   salvage_->Take(batch);
   behind_flaw_ = {.lineage = batch.lineage, .epoch = batch.epoch};
+  index_behind_flaw_ = batch.has_stamp() ? std::optional(batch.index.value) : std::nullopt;
 }
 
 // What is intact behind a torn write may have been confirmed too, if the tear is really damage to the last sync.
@@ -92,6 +94,8 @@ void Recovery::EndSalvage(bool is_corrupt) {
     salvage_->KeepOnlyMessages();
   }
   Keep(salvage_->ToCopy(is_corrupt ? applications_ : std::set<std::string>()));
+  if (!may_lack_end_ && reader_->ends_with_batch_behind_flaw())
+    latest_->salvaged.back()->loss_ends_at = index_behind_flaw_;
   salvage_.reset();
 }
 
@@ -109,7 +113,7 @@ void Recovery::EndSegment() {
   }
   if (ending == Ending::kCorrupt || salvage_) EndSalvage(ending == Ending::kCorrupt);
   reader_.reset();
-  has_header_ = false;
+  has_header_ = may_lack_end_ = false;
 }
 
 // A chain that never became whole, and on which no output has relied, hides nothing: the WAL ends before it. But it may

@@ -30,8 +30,12 @@ class Recovery {
       : log_(log), applications_(std::move(applications)) {}
 
   void Read(uint64_t segment, ByteView piece, std::optional<uint64_t> written_as = {});
-  void OnUnreadable() { misfit_ = true; }  // what is missing of this segment may have been confirmed
-  void OnRevoked() { OnDamage(); }         // by version 1; so may what no segment has
+  // What is missing of this segment may have been confirmed. With `has_end`, its last bytes are known to be there.
+  void OnUnreadable(bool has_end = false) {
+    misfit_ = true;
+    may_lack_end_ = !has_end;
+  }
+  void OnRevoked() { OnDamage(); }  // by version 1; so may what no segment has
   // After the last segment. A lone primary reveals only what its own disk has, so a shorter WAL has lost something.
   void HoldAgainst(const pair::Revealed& note);
   // Every copy that no whole, later one has replaced, in the order of their lineages. Only the last can be sound.
@@ -55,10 +59,12 @@ class Recovery {
   EventLog& log_;
   std::set<std::string> applications_;
   std::vector<uint64_t> damaged_segments_;
-  uint64_t segment_ = 0;              // that is being read
-  bool has_header_ = false;           // of that one
-  std::optional<Salvage> salvage_;    // likewise
-  replication::WalName behind_flaw_;  // what the batches there say of it
+  uint64_t segment_ = 0;                       // that is being read
+  bool has_header_ = false;                    // of that one
+  std::optional<Salvage> salvage_;             // likewise
+  replication::WalName behind_flaw_;           // what the batches there say of it
+  std::optional<uint64_t> index_behind_flaw_;  // of the last of them
+  bool may_lack_end_ = false;
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;
   std::vector<Found> earlier_;  // each followed by a gap

@@ -30,6 +30,9 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
     if (count % sctp::kLookAhead == 0) ExpectNext(facts);
     const auto raw = TakeRecord(facts);
     if (!raw) return false;
+    if (!whole) {
+      if (const auto changed = DecodeRecordAs<mailbox::TableChanged>(*raw)) deletions.Note(*changed);
+    }
     if (raw->type == SnapshotEnded::kType) {
       auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
       if (!ended) return false;
@@ -38,6 +41,7 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       for (const auto& [name, counters] : ended->named_counters) ended->counters.peers.push_back({name, {}, counters});
       if (!associations.Apply(ended->counters)) return false;
       whole = true;
+      deletions = {};
     } else if (raw->type == ReleasesRestated::kType) {
       auto restated = DecodeRecordAs<ReleasesRestated>(*raw);
       if (!restated) return false;

@@ -2,6 +2,7 @@
 
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
+#include "spool/deletions.h"
 #include "spool/wal_reach.h"
 
 namespace hitless::node {
@@ -43,8 +44,10 @@ struct Replica {
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
-  bool whole = false;        // it has had the end of a snapshot
-  bool is_salvaged = false;  // It is what a WAL had behind a flaw, and that WAL has lost something.
+  bool whole = false;                    // it has had the end of a snapshot
+  bool is_salvaged = false;              // It is what a WAL had behind a flaw, and that WAL has lost something.
+  std::optional<uint64_t> loss_ends_at;  // as in spool::Head
+  spool::Deletions deletions;            // until it is whole
   // Of the log that its last fact came from.
   Lineage lineage;
   Epoch epoch;

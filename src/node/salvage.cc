@@ -201,7 +201,10 @@ std::unique_ptr<Replica> Salvage::ToCopy(const std::set<std::string>& applicatio
     std::ignore = copy->mailboxes.Apply(mailbox::PositionRestated{name, application.position});
     consumed[name] = ConsumedBy(application);
   }
-  for (const mailbox::Fact& fact : table_facts_) std::ignore = copy->mailboxes.Apply(fact);
+  for (const mailbox::Fact& fact : table_facts_) {
+    std::ignore = copy->mailboxes.Apply(fact);
+    if (const auto* const changed = std::get_if<mailbox::TableChanged>(&fact)) copy->deletions.Note(*changed);
+  }
 
   sctp::Orphans fragments;
   for (auto& [id, association] : associations_) {

@@ -22,7 +22,7 @@ class Salvage {
   // These are for the end. The first is for batches that may never have been synced, so that no commit in them counts.
   void KeepOnlyMessages();
   void DropConsumedFrom(Replica& before) const;
-  // A spool has no word for a deletion, so the earlier copy must not have those entries either.
+  // The earlier copy's table may be the one that is read.
   void UpdateTablesOf(Replica& before) const;
   // The copy has a mailbox for each of `applications`, so that each is told of the damage.
   std::unique_ptr<Replica> ToCopy(const std::set<std::string>& applications);

@@ -1,5 +1,7 @@
 #include "node/spooler.h"
 
+#include "node/wal.h"
+
 namespace hitless::node {
 namespace {
 
@@ -30,6 +32,8 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
                             ended.provisional, ended.no_successor});
     order.copies.back().is_partial = !copy->whole;
     order.copies.back().is_salvaged = copy->is_salvaged;
+    order.copies.back().loss_ends_at = copy->loss_ends_at;
+    order.copies.back().deletions = &copy->deletions;
     consignment.bytes += order.copies.back().bytes();
   }
   coordinator_.Hand(std::move(order));
@@ -48,9 +52,9 @@ void Spooler::OnReport(const spool::Report& report) {
                   .in_memory = report.in_memory,
                   .gathered = report.gathered,
                   .fetched_in_memory = report.fetched_in_memory};
-  for (const spool::Consignment number : report.safe) {
+  for (const auto& [number, permit] : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
-    context_.environment.RemoveWal(safe.first_segment, safe.end_segment);
+    Wal::Remove(context_, safe.first_segment, safe.end_segment, permit);
   }
   if (unsafe_.empty()) return largest_sizes_.clear();
   for (const spool::Status& spool : last_report_.spools) {
@@ -86,8 +90,9 @@ pair::SpoolsHeld Spooler::held() const {
 
 void Spooler::OnWholeCopy(const Lineage& lineage) {
   std::erase_if(last_report_.spools, [&](const spool::Status& spool) {
-    const bool replaced = spool.provisional && spool.lineage == lineage && spool.state != spool::State::kWriting;
-    if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
+    const std::optional<Permit> permit = PermitRemoval(proof::LaterCopy{spool.provisional, spool.lineage == lineage});
+    const bool replaced = permit && spool.state != spool::State::kWriting;
+    if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id, *permit});
     return replaced;
   });
 }
@@ -105,7 +110,7 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   if (situation.view.standing == spool::Standing::kPrimary) {
     if (circumstances.log && circumstances.log->takes_new_facts()) situation.log = circumstances.log;
     situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
-    situation.custody = CustodyOf(circumstances, situation.more_to_come);
+    situation.view.custody = CustodyOf(circumstances, situation.more_to_come);
   }
   coordinator_.Step(context_.watch.now(), situation);
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/removal.h"
 #include "node/context.h"
 #include "node/follower.h"
 #include "node/status.h"
@@ -45,8 +46,13 @@ class Wal {
   // With `recovered`, it continues the chain that the log's state was read from.
   Wal(Context& context, Log& log, const std::optional<WalEnd>& recovered, bool begins_probation = false);
 
-  // Removes every segment: for when they are void.
-  static void Erase(Context& context) { context.environment.RemoveWal(context.first_segment, context.next_segment); }
+  // The only way in which segments leave the disk.
+  static void Remove(Context& context, uint64_t first, uint64_t end, Permit) {
+    context.environment.RemoveWal(first, end);
+  }
+  static void Erase(Context& context, Permit permit) {
+    Remove(context, context.first_segment, context.next_segment, permit);
+  }
 
   // For the batches from now on: see replication::WalBatch.
   void SetTerms(uint64_t sole, bool comparable) { sole_ = sole, comparable_ = comparable; }
@@ -58,7 +64,10 @@ class Wal {
   // The node is stopping, so there is no live traffic that the snapshot could delay.
   void Hurry() { is_saving_ = true; }
   // Of one that has failed: removes its segments, so that no store, however old, can have them resumed.
-  void Void();
+  void Void(Permit permit);
+
+  // If the mate's disk has a whole WAL that is later than this one.
+  std::optional<Permit> PermitBy(const Relief& relief) const;
 
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
@@ -127,6 +136,7 @@ class Wal {
   bool IsQuickerToBeginAnew() const;
   size_t window() const { return context_.config.wal_window; }
   bool IsOvertaken() const { return relief_.on_mates_disk > held_; }
+  void EraseFailed(Permit permit);
   size_t snapshot_size() const { return follower_->snapshot_size() + underestimate_; }
   bool FitsSnapshot(size_t room) const { return room / 2 >= snapshot_size() + kMiB; }
   bool HasRoomForSnapshot() const { return FitsSnapshot(context_.disk_room); }

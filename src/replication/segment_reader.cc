@@ -73,12 +73,19 @@ std::optional<WalBatch> SegmentReader::NextBehindFlaw(bool has_all) {
   constexpr size_t kLookAhead = 64 * kMiB;  // well above what is ever written between two syncs
   if (!has_all && (!flawed_ || aftermath_.size() < kLookAhead)) return std::nullopt;
   if (searched_ == 0 && !IsBlank(aftermath_) && BeginsWithFlippedEntry(segment_, aftermath_)) is_corrupt_ = true;
-  if (searched_ >= kLookAhead)
+  if (searched_ >= kLookAhead) {
     aftermath_.erase(aftermath_.begin(), aftermath_.begin() + static_cast<ptrdiff_t>(std::exchange(searched_, 0)));
+    end_of_found_.reset();
+  }
   const std::optional<WalBatch> batch =
       FindBatch(searched_, aftermath_.size() - std::min(aftermath_.size(), has_all ? 0 : kLookAhead));
   if (batch && ProvesLoss(*batch)) is_corrupt_ = true;
+  if (batch) end_of_found_ = searched_;
   return batch;
+}
+
+bool SegmentReader::ends_with_batch_behind_flaw() const {
+  return end_of_found_ && IsBlank(ByteView(aftermath_).subspan(*end_of_found_));
 }
 
 // Unsynced writes can reach the disk in any order, so an intact batch proves nothing by itself; what it says about the

@@ -31,6 +31,7 @@ class SegmentReader {
 
   // Once all has been fed.
   Ending ending() const;
+  bool ends_with_batch_behind_flaw() const;
   uint64_t segment() const { return segment_; }
 
  private:
@@ -46,9 +47,10 @@ class SegmentReader {
   size_t sound_ = 0;  // bytes up to the end of the last good entry
   bool flawed_ = false;
   ByteView piece_;
-  Bytes aftermath_;          // what follows the last good entry, less some of what has been searched
-  size_t searched_ = 0;      // of that
-  bool is_corrupt_ = false;  // by what has been searched
+  Bytes aftermath_;                     // what follows the last good entry, less some of what has been searched
+  size_t searched_ = 0;                 // of that
+  std::optional<size_t> end_of_found_;  // in that, of the last batch behind the flaw
+  bool is_corrupt_ = false;             // by what has been searched
 };
 
 }  // namespace hitless::replication

@@ -21,6 +21,10 @@ std::string Describe(const Index& index) {
                      index.label.application, messages, sends);
 }
 
+bool IsWritten(const Index& index, const Spool::Draft& draft) {
+  return index.blocks.upper_bound(draft.written) == index.blocks.end();
+}
+
 }  // namespace
 
 Status StatusOf(const Index& index, State state) {
@@ -96,7 +100,7 @@ void Collection::Inspect() {
     if (spool.is_cursor_unwritten) MoveCursor(spool, spool.index.cursor.before);
   }
   std::erase_if(unremoved_, [&](const auto& entry) {
-    return !(entry.second ? SetAside(folder_, entry.first) : RemoveFiles(folder_, entry.first));
+    return !(entry.second ? RemoveFiles(folder_, entry.first, *entry.second) : SetAside(folder_, entry.first));
   });
 
   const std::optional<std::vector<std::string>> names = folder_.List();
@@ -170,14 +174,12 @@ void Collection::Step(uint64_t wal_room) {
 
 // Only an owner reads spools, and a primary whose WAL has no room confirms none. So a spool that took that room would
 // never be read. One that stays in memory is.
-Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {
-  Index& index = spool.index;
-  Spool::Draft& draft = *spool.draft;
-  const std::string partial = PartialName(FileName(spool.id()));
+Folder::Error Collection::WriteStep(Index& index, Spool::Draft& draft, uint64_t wal_room) {
+  const std::string partial = PartialName(FileName(index.label.id));
   Bytes stripes;
   Bytes frames;
   const auto end_stripe = [&] {
-    EndStripe(frames, index.file_size, spool.id().value);
+    EndStripe(frames, index.file_size, index.label.id.value);
     index.file_size += frames.size();
     Append(stripes, std::exchange(frames, {}));
   };
@@ -199,26 +201,48 @@ Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {
     AppendFrame(frames, index.label, draft.block(next->first));
   }
   end_stripe();
-  if (Folder::Error error = folder_.Append(partial, stripes)) return error;
-  if (next != index.blocks.end()) return {};
+  return folder_.Append(partial, stripes);
+}
 
-  if (Folder::Error error = PutInPlace(spool)) return error;
-  if (!index.is_leftover())
-    log_.Write(Severity::kWarning, "spooled", Describe(index) + " is on the disk, and waits to be read.");
+Folder::Error Collection::WriteSome(Spool& spool, uint64_t wal_room) {
+  if (Folder::Error error = WriteStep(spool.index, *spool.draft, wal_room)) return error;
+  if (!IsWritten(spool.index, *spool.draft)) return {};
+  if (Folder::Error error = PutInPlace(spool.index)) return error;
   DropDraft(spool);
   return {};
 }
 
-Folder::Error Collection::PutInPlace(const Spool& spool) {
-  const std::string name = FileName(spool.id());
-  // The copy that a damaged one replaces may have parts which the disk gives up later.
-  const bool replaces = spool.index.is_damaged() && !folder_.Read(name, 0, 1).value_or(Bytes(1)).empty();
-  if (Folder::Error error = replaces ? SetAside(folder_, spool.id()) : Folder::Error()) return error;
-  const Cursor& cursor = spool.index.cursor;
-  if (cursor.before != Place{} || !cursor.companions.empty() || spool.index.is_leftover()) {
-    if (Folder::Error error = WriteCursor(folder_, spool.index)) return error;
+bool Collection::WriteArriving(Index& index, const Blocks& blocks, bool is_last, uint64_t wal_room) {
+  const SpoolId id = index.label.id;
+  Spool::Draft draft{.block = [&](uint32_t number) { return blocks.at(number); },
+                     .size = index.file_size,
+                     .written = index.blocks.empty() ? 0 : index.blocks.rbegin()->first};
+  for (const auto& [number, block] : blocks) {
+    index.blocks[number] = Index::Entry::Of(block);
+    draft.size += SizeOf(block);
   }
-  return folder_.Rename(PartialName(name), name);
+  Folder::Error error;
+  while (!error && !IsWritten(index, draft)) error = WriteStep(index, draft, wal_room);
+  if (!error && is_last) error = PutInPlace(index);
+  if (error) AbandonArriving(id);
+  if (error || !is_last) return !error;
+  unremoved_.erase(id);
+  spools_[id] = {.index = std::move(index), .serial = ++last_serial_};
+  return true;
+}
+
+Folder::Error Collection::PutInPlace(const Index& index) {
+  const std::string name = FileName(index.label.id);
+  // The copy that a damaged one replaces may have parts which the disk gives up later.
+  const bool replaces = index.is_damaged() && !folder_.Read(name, 0, 1).value_or(Bytes(1)).empty();
+  if (Folder::Error error = replaces ? SetAside(folder_, index.label.id) : Folder::Error()) return error;
+  if (index.cursor.before != Place{} || !index.cursor.companions.empty() || index.is_leftover()) {
+    if (Folder::Error error = WriteCursor(folder_, index)) return error;
+  }
+  if (Folder::Error error = folder_.Rename(PartialName(name), name)) return error;
+  if (!index.is_leftover())
+    log_.Write(Severity::kWarning, "spooled", Describe(index) + " is on the disk, and waits to be read.");
+  return {};
 }
 
 void Collection::OnWriteFailed(Spool& spool, const std::string& why) {
@@ -240,7 +264,8 @@ void Collection::NoteIfSafe(Consignment consignment) {
   const auto awaited = [&](const auto& entry) {
     return entry.second.draft && entry.second.draft->consignment == consignment;
   };
-  if (std::ranges::none_of(spools_, awaited)) safe_.push_back(consignment);
+  if (const auto permit = PermitRemoval(proof::CopiesSaved{std::ranges::any_of(spools_, awaited)}))
+    safe_.emplace_back(consignment, *permit);
 }
 
 void Collection::NoteDamage(const Spool& spool) {
@@ -277,17 +302,17 @@ void Collection::MoveCursor(Spool& spool, Place before) {
   spool.is_cursor_unwritten = !spool.draft && WriteCursor(folder_, spool.index);
 }
 
-void Collection::Remove(SpoolId id, bool may_have_unread) {
+void Collection::Remove(SpoolId id, Permit permit, bool may_have_unread) {
   Spool& spool = spools_.at(id);
   const bool sets_aside = may_have_unread && spool.index.is_damaged() && !spool.draft;
   if (spool.draft) {
     folder_.Remove(PartialName(FileName(id)));
     DropDraft(spool);
   }
-  if (const Folder::Error error = sets_aside ? SetAside(folder_, id) : RemoveFiles(folder_, id)) {
+  if (const Folder::Error error = sets_aside ? SetAside(folder_, id) : RemoveFiles(folder_, id, permit)) {
     log_.Write(Severity::kAlarm, "spool_failed",
                fmt::format("Spool {} cannot be removed: {}. That is tried again.", ToString(id), *error));
-    unremoved_[id] = sets_aside;
+    unremoved_[id] = sets_aside ? std::nullopt : std::optional(permit);
   }
   failing_since_.erase(id);
   spools_.erase(id);

@@ -23,7 +23,7 @@ struct Spool {
   // Of one that is not on the disk yet.
   struct Draft {
     std::function<mailbox::SpoolBlock(uint32_t)> block;
-    uint64_t size = 0;
+    uint64_t size = 0;                       // of all that is written or to be written
     std::optional<Consignment> consignment;  // nothing, unless it was made of the node's own copy
     bool takes_room = true;
     uint32_t written = 0;  // the last block, in this attempt
@@ -62,6 +62,10 @@ class Collection {
   void Add(const Keep& keep);
   // Of `index` it takes the label, the head and the cursor. It replaces any spool of that id.
   void Add(Index index, Blocks blocks);
+  // For a new spool that arrives in parts. Writes the next `blocks`, and enters them in `index`. With the last it joins
+  // the collection. False, if the disk fails or would have less than `wal_room` left: nothing of it is then there.
+  bool WriteArriving(Index& index, const Blocks& blocks, bool is_last, uint64_t wal_room);
+  void AbandonArriving(SpoolId id) { folder_.Remove(PartialName(FileName(id))); }
   // Notices what the operator has done, and tries again what the disk has failed.
   void Inspect();
   // Writes a little of some spool, unless all of that would leave less than `wal_room` free.
@@ -73,7 +77,7 @@ class Collection {
   std::variant<mailbox::SpoolBlock, Absence> Read(Spool& spool, uint32_t number);
   void MoveCursor(Spool& spool, Place before);
   // The file of a damaged one stays under another name, for the operator, if it may have what nobody has read.
-  void Remove(SpoolId id, bool may_have_unread);
+  void Remove(SpoolId id, Permit permit, bool may_have_unread);
   void ForgetRemoval(SpoolDigest edition);
 
   std::map<SpoolId, Spool>& spools() { return spools_; }
@@ -83,13 +87,14 @@ class Collection {
   const std::set<SpoolDigest>& removals() const { return removals_; }
   bool is_loaded() const { return loaded_; }
   bool has_files() const { return !spools_.empty() || !unremoved_.empty() || !removals_.empty(); }
-  std::vector<Consignment> TakeSafe() { return std::exchange(safe_, {}); }
+  std::vector<SafeConsignment> TakeSafe() { return std::exchange(safe_, {}); }
 
  private:
   bool Load(const std::vector<std::string>& names);  // false if it must be tried again
   bool MayPass(SpoolId id);
   Folder::Error WriteSome(Spool& spool, uint64_t wal_room);
-  Folder::Error PutInPlace(const Spool& spool);
+  Folder::Error WriteStep(Index& index, Spool::Draft& draft, uint64_t wal_room);
+  Folder::Error PutInPlace(const Index& index);
   void OnWriteFailed(Spool& spool, const std::string& why);
   void DropDraft(Spool& spool);
   void NoteIfSafe(Consignment consignment);
@@ -102,9 +107,10 @@ class Collection {
   uint64_t last_serial_ = 0;
   std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
   std::map<SpoolId, Spool> spools_;
-  std::map<SpoolId, bool> unremoved_;  // The disk has failed to remove these, or to set them aside if true.
+  // The disk has failed to remove these, or to set aside those that have no permit.
+  std::map<SpoolId, std::optional<Permit>> unremoved_;
   std::set<SpoolDigest> removals_;
-  std::vector<Consignment> safe_;
+  std::vector<SafeConsignment> safe_;
 };
 
 }  // namespace hitless::spool

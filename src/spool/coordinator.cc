@@ -88,11 +88,17 @@ void Coordinator::Settle(const Situation& situation) {
 
 // One lineage in a turn.
 void Coordinator::Forget(const Situation& situation) {
-  if (nothing_to_forget_ == situation.custody) return;
-  const auto chosen = NextToForget(situation.store->releases(), situation.custody, lineages_, *situation.view.living);
-  nothing_to_forget_ = chosen ? std::nullopt : std::optional(situation.custody);
-  if (!chosen) return;
+  if (nothing_to_forget_ == situation.view.custody) return;
+  const mailbox::Releases& releases = situation.store->releases();
+  const auto chosen = NextToForget(releases, situation.view.custody, lineages_, *situation.view.living);
+  nothing_to_forget_ = chosen ? std::nullopt : std::optional(situation.view.custody);
+  if (!chosen || (!chosen->kept.empty() && releases.settled() < releases.last())) return;
   situation.log->Record(chosen->fact);
+  // Every successor has these names, with this batch or without it. So they need not wait for the gate.
+  if (!chosen->kept.empty()) {
+    Record(situation, {.application = chosen->fact.application, .names = chosen->kept});
+    situation.log->Record(mailbox::ReleasesSettled{releases.last()});
+  }
   if (!chosen->may_be_needed) return;
   log_.Write(Severity::kWarning, "releases_forgotten",
              fmt::format("There is no room to remember what '{}' has released of lineage {}. If a machine that is "

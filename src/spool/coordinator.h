@@ -40,7 +40,6 @@ class Coordinator {
     // A machine within reach has a copy that the shelf has not got yet. It may have earlier messages, or releases.
     bool more_to_come = false;
     bool is_concerned = false;  // Some machine has spools, or may have. Otherwise the shelf is left alone.
-    Custody custody;
   };
 
   Coordinator(mailbox::Outbox& gate, EventLog& log, Outlets outlets)

@@ -5,9 +5,10 @@
 namespace hitless::spool {
 namespace {
 
-// Most are of messages that a crash left unfinished, and no spool with the rest will ever come.
+// Most are of messages that a crash left unfinished, and no spool with the rest will ever come. Once no
+// machine can have one, so much is still kept in case a backup does.
 constexpr size_t kMostLeftovers = 8;
-constexpr size_t kLargestLeftover = 4 * kMiB;
+constexpr size_t kMostBytesOfLeftovers = 32 * kMiB;
 constexpr size_t kMostFinishedRemembered = 4096;
 
 }  // namespace
@@ -53,17 +54,16 @@ void Disposal::Step() {
   for (const SpoolId id : ids) {
     Spool& spool = *collection_.Find(id);
     spool.is_finished = spool.is_finished || IsSpent(spool);
-    if (!spool.is_finished) {
+    if (const std::optional<Permit> permit = PermitRemoval(proof::OwnersWord{spool.is_finished}); !permit) {
       if (advanced_.insert(spool.serial).second) AdvanceCursor(spool);
     } else if (spool.index.is_leftover() || KeepFragments(spool)) {
       if (!spool.index.is_leftover())
         log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} is no longer needed.", ToString(id)));
       const bool may_have_unread = !IsFinished(spool.index.label, DigestOf(Mark::kRead, id));
       OnFinished(spool.index.Edition());
-      collection_.Remove(id, may_have_unread);
+      collection_.Remove(id, *permit, may_have_unread);
     }
   }
-  LimitLeftovers();
   if (collection_.spools().empty()) filters_ = outdated_filters_ = {};
   for (const SpoolDigest edition : std::set(collection_.removals())) {
     if (HasMark(*releases_, {}, edition)) collection_.ForgetRemoval(edition);
@@ -95,13 +95,12 @@ bool Disposal::KeepFragments(Spool& spool) {
   if (finished_.contains(DigestOf(Mark::kRead, id))) return true;
   const ReleaseFilter& released = FilterOf(label);
   Blocks blocks;
-  size_t size = 0;
-  for (uint32_t number = 1; number <= label.blocks && size < kLargestLeftover; ++number) {
+  for (uint32_t number = 1; number <= label.blocks; ++number) {
     if (!spool.index.blocks.contains(number) || !released.Awaits(spool.index.blocks.at(number))) continue;
     auto read = collection_.Read(spool, number);
     if (auto* const block = std::get_if<mailbox::SpoolBlock>(&read)) {
       const uint32_t new_number = block->number = static_cast<uint32_t>(blocks.size() + 1);
-      size += SizeOf(blocks[new_number] = std::move(*block));
+      blocks[new_number] = std::move(*block);
     } else if (std::get<Collection::Absence>(read) == Collection::Absence::kForNow) {
       return false;
     }
@@ -115,16 +114,28 @@ bool Disposal::KeepFragments(Spool& spool) {
   return false;
 }
 
-// Every machine drops the same ones.
-void Disposal::LimitLeftovers() {
+// Only a primary knows the custody. It tells the others as it does of any spool that is finished.
+void Disposal::LimitLeftovers(const Custody& custody, const std::set<std::string>& unread) {
   std::vector<std::pair<LineageRank, SpoolId>> by_age;
   for (const auto& [id, spool] : collection_.spools()) {
-    if (spool.index.is_leftover()) by_age.emplace_back(RankOf(spool.index.label.lineage), id);
+    const Label& label = spool.index.label;
+    if (spool.index.is_leftover()) by_age.emplace_back(RankOf(label.lineage), id);
   }
   std::ranges::sort(by_age, std::greater());
-  for (; by_age.size() > kMostLeftovers; by_age.pop_back()) {
-    OnFinished(DigestOf(Mark::kRead, by_age.back().second));
-    collection_.Remove(by_age.back().second, /*may_have_unread=*/false);
+  size_t count = 0;
+  size_t bytes = 0;
+  for (const auto& [rank, id] : by_age) {
+    const Index& index = collection_.Find(id)->index;
+    const auto permit = PermitRemoval(
+        proof::NoOtherPart{unread.contains(index.label.application) || custody.MayBeElsewhere(index.label.lineage)});
+    if (!permit) continue;
+    if (count < kMostLeftovers && bytes + index.file_size <= kMostBytesOfLeftovers) {
+      ++count;
+      bytes += index.file_size;
+    } else {
+      OnFinished(DigestOf(Mark::kRead, id));
+      collection_.Remove(id, *permit, /*may_have_unread=*/false);
+    }
   }
 }
 

@@ -22,12 +22,13 @@ class Disposal {
   bool IsFinished(const Label& label, SpoolDigest edition) const;
   // After any of those, and after any change to the collection.
   void Step();
+  // It spares those of the applications that have spools `unread`.
+  void LimitLeftovers(const Custody& custody, const std::set<std::string>& unread);
 
  private:
   bool IsSpent(const Spool& spool);
   void AdvanceCursor(Spool& spool);
   bool KeepFragments(Spool& spool);  // false if it must be tried again
-  void LimitLeftovers();
 
   Collection& collection_;
   EventLog& log_;

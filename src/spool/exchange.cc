@@ -4,12 +4,14 @@ namespace hitless::spool {
 namespace {
 
 constexpr size_t kPieceSize = 512 * kKiB;
+constexpr size_t kFetchedPerWrite = 3 * kMiB;
 constexpr int kInspectionsWithoutPiece = 5;
 
 void CutHead(const Index& index, exchange::Piece& piece) {
   piece.cursor = index.cursor;
   if (!index.head) return;
-  piece.head = {index.head->summary, index.head->branch, {}, index.head->is_partial, index.head->is_salvaged};
+  const Head& head = *index.head;
+  piece.head = {head.summary, head.branch, {}, head.is_partial, head.is_salvaged, head.index, head.loss_ends_at};
   uint32_t next = piece.answers.release_piece;
   for (size_t size = 0; next < index.head->releases.size() && size < kPieceSize; ++next)
     size += piece.head->releases.emplace_back(index.head->releases[next]).bytes();
@@ -56,14 +58,15 @@ std::optional<exchange::Want> Fetcher::Choose(std::span<const exchange::Listed> 
     if (same == lacking.end()) return std::nullopt;  // It comes from another machine.
     if (same->edition == incoming_->want.edition) return incoming_->want;
     if (incoming_->idle == 0) return std::nullopt;  // So it does, or else it has just been found damaged.
-    incoming_.reset();
+    Abandon();
   }
   if (lacking.empty() || bytes_in_memory() >= memory) return std::nullopt;
   incoming_ = {.want = {lacking.front().edition}, .index = {.label = lacking.front().label}};
+  incoming_->stays_in_memory = collection_.Find(lacking.front().label.id) != nullptr;  // to be merged with that
   return incoming_->want;
 }
 
-void Fetcher::OnPiece(exchange::Piece piece) {
+void Fetcher::OnPiece(exchange::Piece piece, uint64_t wal_room) {
   if (!incoming_ || piece.answers != incoming_->want) return;
   ++pieces_;
   incoming_->idle = 0;
@@ -78,8 +81,25 @@ void Fetcher::OnPiece(exchange::Piece piece) {
     const uint32_t number = block.number;
     incoming_->blocks[number] = std::move(block);
   }
-  if (!piece.next) return Complete(*std::exchange(incoming_, std::nullopt));
-  incoming_->want = *piece.next;
+  if (piece.next) incoming_->want = *piece.next;
+  const bool is_write_due = piece.next ? incoming_->size >= kFetchedPerWrite : incoming_->index.file_size > 0;
+  if (is_write_due && !incoming_->stays_in_memory) return Write(/*is_last=*/!piece.next, wal_room);
+  if (!piece.next) Complete(*std::exchange(incoming_, std::nullopt));
+}
+
+void Fetcher::Write(bool is_last, uint64_t wal_room) {
+  incoming_->size = 0;
+  if (!collection_.WriteArriving(incoming_->index, std::exchange(incoming_->blocks, {}), is_last, wal_room)) {
+    incoming_ = {
+        .want = {incoming_->want.edition}, .index = {.label = incoming_->index.label}, .stays_in_memory = true};
+  } else if (is_last) {
+    incoming_.reset();
+  }
+}
+
+void Fetcher::Abandon() {
+  if (incoming_->index.file_size > 0) collection_.AbandonArriving(incoming_->index.label.id);
+  incoming_.reset();
 }
 
 // Two damaged copies may make a sound one.
@@ -110,7 +130,7 @@ void Fetcher::Complete(Incoming incoming) {
 }
 
 void Fetcher::Inspect() {
-  if (incoming_ && ++incoming_->idle > kInspectionsWithoutPiece) incoming_.reset();
+  if (incoming_ && ++incoming_->idle > kInspectionsWithoutPiece) Abandon();
   std::erase_if(merged_, [&](const auto& entry) { return collection_.Find(entry.first) == nullptr; });
 }
 

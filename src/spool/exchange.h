@@ -6,7 +6,7 @@
 // message lists what its sender has, may ask for a piece of something that the other has listed, and may bring the
 // piece that was asked for. No message depends on the connection that it comes by, so any may be lost.
 //
-// A copy is fetched into memory, and is then written like any other spool. So it can be read even if the disk fails.
+// A large copy is written as it arrives. If the disk fails that, it is fetched anew into memory, where it can be read.
 namespace hitless::spool {
 
 namespace exchange {
@@ -55,11 +55,29 @@ struct Message {
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
-    if (self.piece && self.piece->head) visit(Appended(self.piece->head->is_salvaged));
+    if (self.piece && self.piece->head) Head::LaterFields(*self.piece->head, visit);
   }
 };
 
 }  // namespace exchange
+
+// Some of a spool, for the operator's export. With block zero it begins with the head, less its releases.
+struct Excerpt {
+  struct Block {
+    uint32_t number = 0;
+    mailbox::SpoolCount count;
+    static void Fields(auto& self, auto&& visit) { visit(self.number, self.count); }
+  };
+
+  Label label;
+  std::vector<Block> contents;  // of the whole spool, with the head
+  exchange::Piece piece;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.label, self.contents, self.piece);
+    if (self.piece.head) Head::LaterFields(*self.piece.head, visit);
+  }
+};
 
 // Nothing, if that edition is not here, or cannot be read just now.
 std::optional<exchange::Piece> CutPiece(Collection& collection, const exchange::Want& want);
@@ -69,7 +87,7 @@ class Fetcher {
  public:
   explicit Fetcher(Collection& collection) : collection_(collection) {}
 
-  void OnPiece(exchange::Piece piece);
+  void OnPiece(exchange::Piece piece, uint64_t wal_room);
   // Gives up on a machine that has stopped sending.
   void Inspect();
   bool Lacks(const exchange::Listed& listed) const;
@@ -84,11 +102,14 @@ class Fetcher {
   struct Incoming {
     exchange::Want want;
     Index index;
-    Blocks blocks;
-    uint64_t size = 0;
+    Blocks blocks;      // that have not been written
+    uint64_t size = 0;  // of those
+    bool stays_in_memory = false;
     int idle = 0;  // inspections since the last piece
   };
 
+  void Write(bool is_last, uint64_t wal_room);
+  void Abandon();
   void Complete(Incoming incoming);
 
   Collection& collection_;

@@ -36,7 +36,12 @@ Extract::Extract(Copy copy, const std::string& application)
   for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
   head_.is_partial = copy_.is_partial;
   head_.is_salvaged = copy_.is_salvaged;
-  CutTable();
+  head_.index = copy_.mailboxes->last_stamp();
+  head_.loss_ends_at = copy_.loss_ends_at;
+  head_.summary.seating.generation = position.generation;
+  // The seats would count requests whose changes the table no longer has.
+  if (!copy_.mailboxes->has_undone_commits()) head_.summary.seating.seats = position.seats;
+  CutTable(application);
   TakeDeliveries(mailbox);
   for (const AssociationId id : mailbox.checkpoints().ids()) remnants_[id].checkpoint = mailbox.checkpoints().Of(id);
   const sctp::TcbTable& table = copy_.associations->table();
@@ -127,7 +132,10 @@ void Extract::Sort(Remnant& remnant) {
                            [](const sctp::Send* send) { return std::pair(send->request(), send->number); });
 }
 
-void Extract::CutTable() {
+// An entry that was put again after its deletion is in the table, which therefore comes last.
+void Extract::CutTable(const std::string& application) {
+  for (const Bytes& packed : copy_.deletions != nullptr ? copy_.deletions->Of(application) : std::span<const Bytes>())
+    slices_.push_back({.of = nullptr, .deletions = packed});
   Bytes entries;
   for (uint64_t after = 0; table_ != nullptr && after < table_->version(); entries.clear()) {
     const uint64_t start = std::exchange(after, table_->Pack(after, {}, entries));
@@ -173,7 +181,8 @@ mailbox::SpoolBlock Extract::Block(uint32_t number) const {
   const Slice& slice = slices_.at(number - 1);
   mailbox::SpoolBlock block{.number = number};
   if (slice.of == nullptr) {
-    table_->Pack(slice.table_after, {}, block.checkpoint);
+    Append(block.checkpoint, slice.deletions);
+    if (slice.deletions.empty()) table_->Pack(slice.table_after, {}, block.checkpoint);
     return block;
   }
   block.association = slice.of->info;

@@ -4,6 +4,7 @@
 
 #include "mailbox/store.h"
 #include "sctp/state/store.h"
+#include "spool/deletions.h"
 #include "spool/file.h"
 
 namespace hitless::spool {
@@ -22,7 +23,9 @@ struct Copy {
   bool no_successor = false;  // Nobody went on from it. That holds for an exact one, and for the last primary's WAL.
   WalReach wal_synced;        // as its primary last said. No copy that stems from less of that WAL replaces it.
   bool is_partial = false;
-  bool is_salvaged = false;  // as in Head
+  bool is_salvaged = false;  // These two are as in Head.
+  std::optional<uint64_t> loss_ends_at;
+  const Deletions* deletions = nullptr;
 
   size_t bytes() const {
     return associations->inbound_bytes() + associations->outbound_bytes() + mailboxes->table_bytes();
@@ -70,13 +73,14 @@ class Extract {
     std::span<const sctp::Send* const> sends;
     Fragments fragments;
     uint64_t table_after = 0;
+    ByteView deletions;  // in place of that step
   };
 
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
   void TakeAssociation(const sctp::Tcb& tcb);
   void TakeOrphans(const sctp::Orphans::OfAssociation& orphans);
   static void Sort(Remnant& remnant);
-  void CutTable();
+  void CutTable(const std::string& application);
   void Cut(const Remnant& remnant);
   void CutMessages(const Remnant& remnant, std::span<const Message> messages);
   static Fragments TakeRun(Fragments& fragments);

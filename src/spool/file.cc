@@ -67,6 +67,11 @@ std::optional<uint64_t> FindFrame(Folder& folder, SpoolId id, uint64_t offset) {
   return std::nullopt;
 }
 
+struct RestOfHead {
+  const Head& head;
+  static void Fields(auto& self, auto&& visit) { Head::LaterFields(self.head, visit); }
+};
+
 struct Frame {
   Label label;
   std::variant<Head, mailbox::SpoolBlock> content;
@@ -90,7 +95,8 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   } else {
     Head& head = std::get<Head>(frame.content);
     decoder(head.summary, Appended(frame.label.wal_synced), Appended(head.branch), Appended(head.releases),
-            Appended(frame.release_pieces), Appended(head.is_partial), Appended(head.is_salvaged));
+            Appended(frame.release_pieces), Appended(head.is_partial));
+    Head::LaterFields(head, decoder);
   }
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
@@ -169,7 +175,7 @@ std::vector<Bytes> FramesOf(const Label& label, const Head& head) {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
     AppendChecked(frames.emplace_back(), label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch,
-                  some, pieces, head.is_partial, head.is_salvaged);
+                  some, pieces, head.is_partial, RestOfHead{head});
   } while (next != head.releases.end());
   return frames;
 }
@@ -238,7 +244,7 @@ Folder::Error SetAside(Folder& folder, SpoolId id) {
 }
 
 // The spool first: without its cursor it would be read from the start.
-Folder::Error RemoveFiles(Folder& folder, SpoolId id) {
+Folder::Error RemoveFiles(Folder& folder, SpoolId id, Permit) {
   const Folder::Error error = folder.Remove(FileName(id));
   return error ? error : folder.Remove(CursorName(id));
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/removal.h"
 #include "mailbox/spool_releases.h"
 #include "spool/folder.h"
 #include "spool/wal_reach.h"
@@ -49,9 +50,16 @@ struct Head {
   // What the application had released, in that lineage, of earlier lineages' spools.
   std::vector<mailbox::ReleasedNames> releases;
   bool is_partial = false;   // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
-  bool is_salvaged = false;  // It stems from a WAL that has lost something. Whatever carries a head appends this.
+  bool is_salvaged = false;  // It stems from a WAL that has lost something.
+  uint64_t index = 0;        // of the log, that the copy had reached in its epoch
+  std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index.
 
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
+  // Version 2.0.0 lacks these, so whatever carries a head appends them.
+  static void LaterFields(auto& self, auto&& visit) {
+    visit(Appended(self.is_salvaged), Appended(self.summary.seating), Appended(self.index),
+          Appended(self.loss_ends_at));
+  }
 };
 
 // Comes before an item of a block.
@@ -137,7 +145,7 @@ Index ReadIndex(Folder& folder, SpoolId id);
 Index ReadHead(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, const Index& index);
-Folder::Error RemoveFiles(Folder& folder, SpoolId id);
+Folder::Error RemoveFiles(Folder& folder, SpoolId id, Permit permit);
 // Renames it to ID.damaged, which nothing reads or removes.
 Folder::Error SetAside(Folder& folder, SpoolId id);
 

@@ -12,25 +12,43 @@ struct Remembered {
   size_t bytes = 0;
   size_t pieces = 0;
   uint64_t last_serial = 0;
+  size_t items = 0;
+  size_t ranges = 0;
+  size_t spools = 0;
+
+  // What stays must fit one fact.
+  bool can_shed_items() const {
+    return items > 0 && ranges <= mailbox::ReleasedNames::kMostRanges && spools <= mailbox::ReleasedNames::kMostSpools;
+  }
 };
 
-std::optional<Forgetting> ChooseLineage(const std::string& application, std::vector<Remembered> lineages,
-                                        const Custody& custody, const LineagesOfApplications& held,
-                                        const Lineage& living) {
+Forgetting ShedItems(const mailbox::Releases& releases, const std::string& application, const Lineage& lineage) {
+  Forgetting forgetting{.fact = {application, lineage}, .kept = {.lineage = lineage}};
+  for (const mailbox::Releases::Names& names : releases.Of(application, lineage))
+    forgetting.kept.AddAll({.messages = names->messages, .spools = names->spools});
+  return forgetting;
+}
+
+std::optional<Forgetting> ChooseLineage(const mailbox::Releases& releases, const std::string& application,
+                                        std::vector<Remembered> lineages, const Custody& custody,
+                                        const LineagesOfApplications& held, const Lineage& living) {
   std::ranges::sort(lineages, {}, &Remembered::last_serial);
   const auto is_held = [&](const Remembered& one) { return held.contains({application, one.lineage.number()}); };
   const auto is_needless = [&](const Remembered& one) { return !is_held(one) && !custody.MayBeElsewhere(one.lineage); };
+  const auto may_shed = [&](const Remembered& one) { return is_needless(one) && one.can_shed_items(); };
   Remembered all;
   size_t needless = 0;
   for (const Remembered& one : lineages) {
     all.bytes += one.bytes;
     all.pieces += one.pieces;
-    if (is_needless(one)) needless += one.bytes;
+    if (may_shed(one)) needless += one.bytes;
   }
   const bool is_full = all.bytes > custody.memory || all.pieces > kMostReleasePieces;
   if (needless > (is_full ? 0 : kKeptForBackups))
-    return Forgetting{{application, std::ranges::find_if(lineages, is_needless)->lineage}};
+    return ShedItems(releases, application, std::ranges::find_if(lineages, may_shed)->lineage);
   if (!is_full) return std::nullopt;
+  if (const auto oldest = std::ranges::find_if(lineages, is_needless); oldest != lineages.end())
+    return Forgetting{{application, oldest->lineage}};
 
   // The later a lineage is, the fewer of the absent machines can have seen it. The one that is being read goes last.
   const auto is_dispensable = [&](const Remembered& one) {
@@ -41,12 +59,6 @@ std::optional<Forgetting> ChooseLineage(const std::string& application, std::vec
 }
 
 }  // namespace
-
-bool Custody::MayBeElsewhere(const Lineage& lineage) const {
-  const bool began_since = same_holders_since && same_holders_since->cluster_id == lineage.cluster_id &&
-                           same_holders_since->first_epoch <= lineage.first_epoch;
-  return !are_all_present || !(has_fixed_holders || began_since);
-}
 
 // At worst each message is the smallest, and takes a range of its own.
 size_t MemoryForReleases(size_t receive_memory, size_t send_memory) {
@@ -59,12 +71,18 @@ std::optional<Forgetting> NextToForget(const mailbox::Releases& releases, const 
   std::map<std::string_view, std::map<uint64_t, Remembered>> by_application;
   for (const auto& [serial, piece] : releases.pieces()) {
     Remembered& one = by_application[piece.application][piece.names->lineage.number()];
-    one = {piece.names->lineage, one.bytes + piece.names->bytes(), one.pieces + 1, serial};
+    one.lineage = piece.names->lineage;
+    one.bytes += piece.names->bytes();
+    ++one.pieces;
+    one.last_serial = serial;
+    one.items += piece.names->items.size();
+    one.ranges += piece.names->messages.size();
+    one.spools += piece.names->spools.size();
   }
   for (const auto& [application, by_number] : by_application) {
     std::vector<Remembered> lineages;
     for (const auto& [number, one] : by_number) lineages.push_back(one);
-    if (auto chosen = ChooseLineage(std::string(application), std::move(lineages), custody, held, living))
+    if (auto chosen = ChooseLineage(releases, std::string(application), std::move(lineages), custody, held, living))
       return chosen;
   }
   return std::nullopt;

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "base/removal.h"
 #include "mailbox/protocol.h"
+#include "spool/custody.h"
 #include "spool/extract.h"
 #include "spool/status.h"
 
@@ -11,6 +13,9 @@ namespace hitless::spool {
 
 // Numbers the times that a node has handed over copies, from 1.
 using Consignment = Strong<struct ConsignmentTag, uint64_t>;
+
+// With the permit to remove the segments that its copies were read from.
+using SafeConsignment = std::pair<Consignment, Permit>;
 
 struct Keep {
   Consignment number;
@@ -42,6 +47,7 @@ struct View {
   uint64_t wal_room = 0;    // that spools must leave free on the disk
   uint64_t memory = 0;      // No copy is fetched while this much of those that were fetched is not on the disk.
   bool lacks_mate = false;  // The pair's other machine is away, with whatever copies it has.
+  Custody custody;          // only on a primary
 
   friend bool operator==(const View&, const View&) = default;
 };
@@ -75,6 +81,7 @@ struct Inspect {};
 // Of a provisional spool, which a whole copy has replaced.
 struct Discard {
   mailbox::SpoolId id;
+  Permit permit;
 };
 
 using Order = std::variant<Keep, View, Released, Request, Call, Reply, Inspect, Discard>;
@@ -96,9 +103,9 @@ struct Report {
   bool has_files = false;           // of any kind, so that it wants inspections
   LineagesOfApplications lineages;  // of which those have messages, fragments or releases
 
-  Consignment seen;                 // the last whose spools are in that list
-  std::vector<Consignment> safe;    // since the last report: all that they held is synced, or released
-  std::vector<Consignment> copied;  // not safe, but the pair's other disk has all that this one lacks of them
+  Consignment seen;                   // the last whose spools are in that list
+  std::vector<SafeConsignment> safe;  // since the last report: all that they held is synced, or released
+  std::vector<Consignment> copied;    // not safe, but the pair's other disk has all that this one lacks of them
 
   // Two shelves have the same digest if they have the same spools of ended lineages. It is zero for none.
   uint64_t digest = 0;

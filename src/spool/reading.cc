@@ -38,6 +38,17 @@ std::vector<const Spool*> UnreadFork(const mailbox::Releases& releases, std::spa
   return fork;
 }
 
+// Whether it stems from a WAL that has lost something, which no whole copy of the same history makes up for.
+bool LacksWhatNoneHas(const Spool& spool, std::span<const Spool* const> all) {
+  const Head& head = HeadOf(spool);
+  const auto has_got_past_loss = [&](const Spool* other) {
+    const Head& others = HeadOf(*other);
+    return !other->index.is_damaged() && !others.is_partial && others.branch == head.branch &&
+           other->index.label.epoch >= spool.index.label.epoch && others.index >= *head.loss_ends_at;
+  };
+  return head.is_salvaged && (!head.loss_ends_at || std::ranges::none_of(all, has_got_past_loss));
+}
+
 Place StartOf(const Spool& spool, std::span<const Spool* const> all) {
   Place start = spool.index.cursor.before;
   for (const Spool* other : all) {
@@ -98,7 +109,7 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
     const bool is_skipped = opened_.summary.exact && spool != spools.front();
     (is_skipped ? skipped_ : sources_).push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
     if (is_skipped) continue;
-    opened_.damaged |= spool->index.shows_loss();
+    opened_.damaged |= LacksWhatNoneHas(*spool, spools);
     if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
     const mailbox::SpoolCount count = spool->index.Unreleased();
     opened_.unreleased.messages += count.messages;
@@ -232,7 +243,7 @@ bool Reading::Conclude(frame::SpoolBlocks& out) const {
 bool Reading::IsDamaged() const {
   return std::ranges::any_of(sources_, [&](const Source& source) {
     const Spool* const spool = collection_.Find(source.id);
-    return spool != nullptr && spool->index.shows_loss();
+    return spool != nullptr && spool->index.is_damaged();
   });
 }
 

@@ -37,6 +37,17 @@ void Shelf::Step() {
   needs_review_ = true;
 }
 
+std::optional<Excerpt> Shelf::ExcerptOf(SpoolId id, uint32_t from) {
+  const Spool* const spool = collection_.Find(id);
+  if (spool == nullptr) return std::nullopt;
+  auto piece = CutPiece(collection_, {.edition = spool->index.Edition(), .from = from, .release_piece = UINT32_MAX});
+  if (!piece) return std::nullopt;
+  Excerpt excerpt{.label = spool->index.label, .piece = *std::move(piece)};
+  if (from > 0) return excerpt;
+  for (const auto& [number, entry] : spool->index.blocks) excerpt.contents.push_back({number, entry.count});
+  return excerpt;
+}
+
 void Shelf::On(const Keep& keep) {
   collection_.Add(keep);
   report_.seen = keep.number;
@@ -62,7 +73,7 @@ void Shelf::On(const Inspect&) {
 
 void Shelf::On(const Discard& discard) {
   if (collection_.Find(discard.id) == nullptr) return;
-  collection_.Remove(discard.id, /*may_have_unread=*/false);
+  collection_.Remove(discard.id, discard.permit, /*may_have_unread=*/false);
   log_.Write(Severity::kInfo, "spool_replaced", "A whole, later copy has replaced spool " + ToString(discard.id) + ".");
 }
 
@@ -147,6 +158,9 @@ void Shelf::Review() {
     report_.offers[application] = lineage;
     if (view_.lacks_mate && Reading::LacksOldest(spools)) report_.awaiting_mate.insert(application);
   }
+  std::set<std::string> unread = std::move(held_up);
+  for (const auto& [application, lineage] : report_.offers) unread.insert(application);
+  if (!fetcher_.is_fetching()) disposal_.LimitLeftovers(view_.custody, unread);
 }
 
 // Proposes the next piece of the releases in its head that the log lacks, and with the last one the spool's mark.
@@ -216,7 +230,7 @@ exchange::Message Shelf::Introduce() const {
 }
 
 exchange::Message Shelf::Answer(exchange::Message heard) {
-  if (heard.piece) fetcher_.OnPiece(*std::move(heard.piece));
+  if (heard.piece) fetcher_.OnPiece(*std::move(heard.piece), view_.wal_room);
   for (const SpoolDigest edition : heard.finished) disposal_.OnFinished(edition);
   for (const SpoolDigest edition : heard.removed) {
     disposal_.OnFinished(edition);

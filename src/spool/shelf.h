@@ -20,6 +20,7 @@ class Shelf {
   void Step();
   bool wants_step() const { return collection_.wants_step(); }
   Report TakeReport();
+  std::optional<Excerpt> ExcerptOf(SpoolId id, uint32_t from);
 
  private:
   struct Reader {

@@ -49,7 +49,8 @@ class BadSector : public testing::Test {
     Bytes found;
     const auto take = [&](ByteView piece) { Append(found, piece); };
     const WalFolder surveyed = *WalFolder::Survey(folder_.path());
-    if (surveyed.segments.contains(1) && !surveyed.segments.at(1).Read(1, take, log_).ok()) return std::nullopt;
+    if (surveyed.segments.contains(1) && !surveyed.segments.at(1).Read(1, take, log_, has_end_).ok())
+      return std::nullopt;
     found.resize(size);
     return found;
   }
@@ -66,6 +67,7 @@ class BadSector : public testing::Test {
   RecordingLog log_;
   WalFile file_ = *WalFile::Create(folder_.path(), {1, 0});
   Bytes stream_;
+  bool has_end_ = false;
   std::minstd_rand dice_;  // NOLINT(cert-*): The tests are to repeat.
 };
 
@@ -126,6 +128,9 @@ TEST_F(BadSector, ThatIsOneOfManyAtTheEndDoesNotPassForATornWrite) {
   AppendAndSync(Noise(10'000));
   const Bytes sound = AppendAndSync(Noise(100));
   EXPECT_FALSE(RecoverFrom(Spoilt(sound, kDiskBlockSize, 2 * kDiskBlockSize), 0));
+  EXPECT_FALSE(has_end_);
+  EXPECT_FALSE(RecoverFrom(Spoilt(sound, 0, 2 * kDiskBlockSize), 0));
+  EXPECT_TRUE(has_end_);
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ class WalTest : public testing::Test {
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       found[numbers.segment].append(piece.begin(), piece.end());
     };
-    const auto on_unreadable = [&] { found.rbegin()->second.insert(0, "unreadable "); };
+    const auto on_unreadable = [&](bool) { found.rbegin()->second.insert(0, "unreadable "); };
     const auto on_revoked = [&] { found.rbegin()->second.insert(0, "revoked "); };
     EXPECT_TRUE(wal.Recover(take, on_unreadable, on_revoked).ok());
     for (auto& [segment, bytes] : found) bytes.erase(bytes.find_last_not_of('\0') + 1);
@@ -224,7 +224,7 @@ TEST_F(RevokedSegment, IsRecoveredThoughTheFilesHaveLostTheirModes) {
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), log_, {});
-  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](SegmentNumbers, ByteView) {}, [] {})));
+  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](SegmentNumbers, ByteView) {}, [](bool) {})));
   EXPECT_TRUE(std::filesystem::exists(folder_.path() / "00000000000000000007.journal"));
 }
 
@@ -269,7 +269,7 @@ TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
     node::Recovery recovery(log_);
     Wal wal(folder_.path(), log_, {});
     EXPECT_TRUE(wal.Recover([&](SegmentNumbers numbers, ByteView piece) { recovery.Read(numbers.segment, piece); },
-                            [&] { recovery.OnUnreadable(); })
+                            [&](bool has_end) { recovery.OnUnreadable(has_end); })
                     .ok());
     return recovery.Finish().at(0).remains.sound;
   };
@@ -373,7 +373,7 @@ TEST_F(WalTest, TwoWalsInOneFolderAreRefusedAndLeftAlone) {
   Live([](Wal& wal) { wal.Append(1, AsAppend("b"), 2); });
   std::filesystem::rename(aside, first);
   EXPECT_TRUE(
-      absl::IsFailedPrecondition(Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [] {})));
+      absl::IsFailedPrecondition(Wal(folder_.path(), log_, {}).Recover([](SegmentNumbers, ByteView) {}, [](bool) {})));
   EXPECT_TRUE(std::filesystem::remove(first));
   EXPECT_EQ(Live(), (Contents{{1, "b"}}));
 }
@@ -434,7 +434,7 @@ TEST_F(WalTest, LineageThatWasWrittenAfterARollbackIsTheOneToResume) {
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       recovery.Read(numbers.segment, piece, numbers.written_as);
     };
-    ASSERT_TRUE(wal.Recover(take, [] {}).ok());
+    ASSERT_TRUE(wal.Recover(take, [](bool) {}).ok());
     const std::vector<node::Recovery::Found> found = recovery.Finish();
     ASSERT_EQ(found.size(), 2);
     EXPECT_EQ(found.back().remains.epoch, Epoch{5});
@@ -476,7 +476,7 @@ TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {
     if (child == 0) {
       Wal wal(folder_.path(), log_, {});
       RemoveUnusedWalFiles(folder_.path());
-      wal.Recover([](SegmentNumbers, ByteView) {}, [] {}).IgnoreError();
+      wal.Recover([](SegmentNumbers, ByteView) {}, [](bool) {}).IgnoreError();
       steps_until_crash = steps;
       wal.Remove(0, 2);
       wal.~Wal();

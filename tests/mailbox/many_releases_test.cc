@@ -70,14 +70,17 @@ class Forgetting : public ::testing::Test {
     }
   }
   void ReleasePiece(uint32_t lineage, size_t size) {
+    Settle({.lineage = Nth(lineage), .items = std::vector(size, SpoolDigest{releases().last() + 1})});
+  }
+  void Settle(const ReleasedNames& names) {
     const uint64_t sequence = releases().last() + 1;
-    const ReleasedNames names{.lineage = Nth(lineage), .items = std::vector(size, SpoolDigest{sequence})};
     replica.Record(SpoolReleased{.sequence = sequence, .application = "app", .names = names});
     replica.Record(ReleasesSettled{sequence});
   }
   void Forget() {
     while (const auto chosen = spool::NextToForget(releases(), custody, held, Nth(1000))) {
       replica.Record(chosen->fact);
+      if (!chosen->kept.empty()) Settle(chosen->kept);
       warnings += chosen->may_be_needed ? 1 : 0;
     }
   }
@@ -110,11 +113,14 @@ TEST_F(Forgetting, SparesWhatADisplacedMachineMayHoldAndWhatIsNotReadToItsEnd) {
   EXPECT_EQ(warnings, 0);
 }
 
-// Fails with: a backup of its spool would repeat what was released
-TEST_F(Forgetting, KnownBugSparesWhatABackupMayHoldWhileThereIsRoom) {
+TEST_F(Forgetting, SparesWhatABackupMayHoldWhileThereIsRoom) {
   custody.are_all_present = true;
-  Release(1, 8);
-  EXPECT_TRUE(Remembers(1)) << "a backup of its spool would repeat what was released";
+  const SpoolDigest edition = spool::DigestOf(spool::Mark::kRead, {7});
+  Settle({.lineage = Nth(1), .messages = {{.tags = 3, .tsns = {{1}, {9}}}}, .spools = {edition}});
+  Release(1, 30);
+  const spool::Label label{.application = "app", .lineage = Nth(1)};
+  EXPECT_TRUE(spool::HasMark(releases(), label, edition)) << "a backup of its spool would be offered again";
+  EXPECT_TRUE(spool::ReleaseFilter(releases(), label).HasMessage(3, {5})) << "and one of its WAL would repeat messages";
 }
 
 TEST_F(Forgetting, SnapshotRestatesThePiecesOneAtATimeWhileTheyChange) {

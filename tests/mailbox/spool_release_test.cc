@@ -160,7 +160,7 @@ TEST_F(SpoolReleases, FailsAtOnceBesideAMateThatCouldNotReadItsFacts) {
 TEST_F(SpoolReleases, OperatorsRemovalOnOneMachineReachesTheOther) {
   const spool::SpoolId spool = a().spools().at(0).id;
   a().folder.files[spool::RemovalName(spool::ReadIndex(a().folder, spool).Edition())];
-  ASSERT_EQ(spool::RemoveFiles(a().folder, spool), std::nullopt);
+  ASSERT_EQ(spool::RemoveFiles(a().folder, spool, *PermitRemoval(proof::OwnersWord{true})), std::nullopt);
   Run(3s);
   EXPECT_THAT(a().folder.files, IsEmpty());
   EXPECT_THAT(b().folder.files, IsEmpty());
@@ -194,6 +194,35 @@ TEST_F(SpoolCopies, PrimaryWhoseDiskIsFullServesTheStandbysSpoolFromMemory) {
   EXPECT_EQ(b().spools().at(0).state, spool::State::kInMemory);
   application->Receive();
   EXPECT_THAT(Read(), SizeIs(4));
+}
+
+class LargeSpoolCopy : public Spools {
+ protected:
+  LargeSpoolCopy() : wal_(Strand(Lines(kMessages, std::string(500'000, 'x')))) { Lose(); }
+
+  size_t FetchAndRead() {
+    ComeBack(wal_, /*exact=*/true);
+    application->Receive();
+    Read();
+    return names.size();
+  }
+
+  static constexpr size_t kMessages = 24;
+  Bytes wal_;
+};
+
+TEST_F(LargeSpoolCopy, GoesToTheDiskAsItArrives) {
+  EXPECT_EQ(FetchAndRead(), kMessages);
+  EXPECT_LT(b().most_fetched_in_memory, 5 * kMiB);
+  RestartPrimaryWith(b().folder);
+  EXPECT_EQ(b().spools().at(0).unreleased.messages, kMessages);
+  EXPECT_THAT(b().alarms, IsEmpty());
+}
+
+TEST_F(LargeSpoolCopy, IsFetchedAnewIntoMemoryIfTheDiskFillsMeanwhile) {
+  b().folder.capacity = 8 * kMiB;
+  EXPECT_EQ(FetchAndRead(), kMessages);
+  EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
 TEST_F(SpoolCopies, SpoolThatWouldTakeTheWalsRoomIsReadFromMemory) {

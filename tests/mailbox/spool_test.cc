@@ -293,6 +293,42 @@ TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
+TEST_F(SplitSpools, LeftoverKeepsFragmentsOfAnySize) {
+  std::vector<Part> firsts;
+  std::vector<Part> seconds;
+  for (uint64_t ahead = 2; ahead < 202; ahead += 2) {
+    firsts.push_back({ahead, std::string(60'000, 'a'), true});
+    seconds.push_back({ahead + 1, "b", false, true});
+  }
+  const std::array copies{CopyWith(firsts), CopyWith(seconds)};
+  Lose();
+  for (const Bytes& copy : copies) {
+    SpoolOnPrimary(copy, /*exact=*/false);
+    application->Receive();
+    Read();
+    Release();
+  }
+  EXPECT_EQ(names.size(), firsts.size());
+}
+
+TEST_F(SplitSpools, LeftoversOfAnyNumberStayWhileAMachineIsAway) {
+  const Bytes half = CopyWith({{2, "a", true}});
+  Lose();
+  Reboot(0);
+  constexpr size_t kCopies = 12;
+  for (size_t copy = 0; copy < kCopies; ++copy) {
+    SpoolOnPrimary(half, /*exact=*/false);
+    application->Receive();
+    Read();
+    Release();
+  }
+  EXPECT_THAT(b().folder.files, SizeIs(2 * kCopies));  // with their cursors
+  b().custody = {.are_all_present = true, .has_fixed_holders = true};
+  Run(3s);
+  EXPECT_THAT(b().folder.files, SizeIs(2 * 8));
+  EXPECT_TRUE(a().folder.files == b().folder.files);
+}
+
 TEST_F(SplitSpools, LeftoverHasTheCursorByWhichVersion1KnowsOneOnBothMachines) {
   const Bytes first = CopyWith({{2, "whole", true, true}, {3, "a", true}});
   Lose();
@@ -414,6 +450,7 @@ TEST_F(SplitSpools, LeftoversAreLimited) {
   const Bytes copy = CopyWith({{2, "a", true}});
   Lose();
   Reboot(0);
+  b().custody = {.are_all_present = true, .has_fixed_holders = true};
   for (int spools = 0; spools < 10; ++spools) {
     a().Spool(now, kFirst, {1}, copy, /*exact=*/false);
     Run(600ms);
@@ -785,7 +822,8 @@ TEST_F(Spools, OneThatIsRemovedUnderItsReaderIsGoneAndNotDamaged) {
   Lose();
   SpoolOnPrimary(wal, /*exact=*/true);
   application->Receive();
-  ASSERT_EQ(spool::RemoveFiles(b().folder, b().spools().at(0).id), std::nullopt);
+  ASSERT_EQ(spool::RemoveFiles(b().folder, b().spools().at(0).id, *PermitRemoval(proof::OwnersWord{true})),
+            std::nullopt);
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
   Run(2s);

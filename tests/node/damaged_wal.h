@@ -59,10 +59,12 @@ class DamagedWal {
   size_t spooled_sends = 0;
   Bytes checkpoint;
   bool is_told = false;
+  std::vector<spool::Copy> copies;  // of every restart
 
  private:
   void Read(const spool::Copy& copy) {
     if (copy.mailboxes->Find("echo") == nullptr) return;
+    copies.push_back(copy);
     const spool::Extract extract(copy, "echo");
     is_told |= extract.head().is_salvaged && !extract.empty();
     if (extract.head().is_salvaged) checkpoint = extract.head().summary.checkpoint;

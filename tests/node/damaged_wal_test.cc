@@ -2,9 +2,45 @@
 #include "damaged_wal.h"
 
 #include "node/salvage.h"
+#include "spool/reading.h"
+#include "world/spool_folder.h"
 
 namespace hitless::node {
 namespace {
+
+// All that the primary gives of those copies together.
+mailbox::frame::SpoolBlocks ReadTogether(std::vector<spool::Copy> copies) {
+  struct : EventLog {
+    void Write(Severity, std::string_view, std::string_view) override {}
+  } silence;
+  sim::SpoolFolder folder;
+  spool::Collection collection(folder, silence);
+  collection.Add(spool::Keep{{1}, {1}, std::move(copies)});
+  std::vector<const spool::Spool*> spools;
+  for (const auto& [id, spool] : collection.spools()) {
+    if (spool.index.label.application == "echo") spools.push_back(&spool);
+  }
+  return spool::Reading(collection, {}, spools, {}).Next().value();
+}
+
+TEST(BadBlockInTheWal, IsToldOnlyIfNoOtherCopyHasGotPastIt) {
+  DamagedWal site;
+  site.Receive(5);
+  const fuzz::SmallPair::Wal stale = site.pair.wal(Side::kA);
+  site.Receive(15);
+  const fuzz::SmallPair::Wal whole = site.pair.wal(Side::kA);
+  const auto is_told_beside = [&](const fuzz::SmallPair::Wal& other, bool loses_end_too) {
+    site.copies.clear();
+    site.RestartWith(other);
+    fuzz::SmallPair::Wal damaged = whole;
+    if (loses_end_too) damaged.rbegin()->second.end()[-9] ^= 1;
+    site.RestartWithZeros(damaged, site.places[10].first, DamagedWal::kSector);
+    return ReadTogether(site.copies).damaged;
+  };
+  EXPECT_FALSE(is_told_beside(whole, /*loses_end_too=*/false));
+  EXPECT_TRUE(is_told_beside(stale, /*loses_end_too=*/false));
+  EXPECT_TRUE(is_told_beside(whole, /*loses_end_too=*/true));
+}
 
 TEST(BadBlockInTheWal, AnywhereCostsOnlyTheBatchesThatItTouchesAndIsTold) {
   DamagedWal site;
@@ -73,6 +109,43 @@ TEST(BadBlockInTheWal, RevivesNoTableEntryThatWasDeletedBehindIt) {
   salvage.UpdateTablesOf(before);
   EXPECT_EQ(before.mailboxes.FindTable("echo")->entries() + salvage.ToCopy({})->mailboxes.FindTable("echo")->entries(),
             0U);
+}
+
+// The parameter says whether the later copy is salvaged. Otherwise its catch-up has not ended.
+class StaleTable : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Salvaged, StaleTable, testing::Bool());
+
+TEST_P(StaleTable, RevivesNoEntryThatAPartialCopyHasSeenDeleted) {
+  const auto change = [](uint64_t after, std::optional<ByteView> value, std::initializer_list<const char*> keys) {
+    mailbox::TableChanged fact{.application = "echo", .after = after};
+    for (const char* const key : keys) mailbox::TableEntry{.key = AsBytes(key), .value = value}.AppendTo(fact.changes);
+    Bytes facts;
+    AppendRecord(facts, mailbox::PositionRestated{"echo"});
+    AppendRecord(facts, fact);
+    return facts;
+  };
+  Replica stale;
+  ASSERT_TRUE(stale.Apply(change(0, AsBytes("old"), {"kept", "deleted", "renewed"})));
+  Bytes facts = change(3, std::nullopt, {"deleted", "renewed"});
+  Append(facts, change(5, AsBytes("new"), {"renewed"}));
+  auto later = std::make_unique<Replica>();
+  Salvage salvage(*later);
+  salvage.Take({.position = {9}, .facts = facts});
+  ASSERT_TRUE(later->Apply(facts));
+  if (GetParam()) later = salvage.ToCopy({});
+
+  spool::Copy partial{nullptr, &later->mailboxes, &later->associations, {}, {2}};
+  partial.is_partial = true;
+  partial.deletions = &later->deletions;
+  std::set<std::string> keys;
+  for (const auto& block : ReadTogether({partial, {nullptr, &stale.mailboxes, &stale.associations, {}, {1}}}).blocks) {
+    for (ByteView rest = block.checkpoint; const auto entry = mailbox::TakeEntry(rest);) {
+      const std::string key(entry->name().second);
+      entry->value ? void(keys.insert(key)) : void(keys.erase(key));
+    }
+  }
+  EXPECT_EQ(keys, (std::set<std::string>{"kept", "renewed"}));
 }
 
 TEST(BadBlockInTheWal, SparesTheSendsTheCheckpointAndAMessageWhoseFragmentsLieOnBothSides) {

@@ -4,7 +4,6 @@ import shutil
 import time
 
 import pytest
-from commands import Operator
 from rig import await_protection, eventually
 
 
@@ -40,20 +39,3 @@ def test_the_role_hook_is_told_of_a_kill(make_site):
     site.a.kill()
     time.sleep(1)
     assert "stopped" in roles.read_text(), "the hook was not told"
-
-
-@pytest.mark.xfail(strict=True, reason="the command reads only files", shows="there is no spool")
-def test_a_spool_in_memory_can_be_exported(make_site):
-    operator = Operator(make_site())
-    gateway = operator.site.a
-    operator.make_wait("one")
-    operator.cut_power("a", "b")
-    gateway.config.write_text(
-        gateway.config.read_text().replace("[failover]", "[failover]\ncold_start_after_ms = 2500")
-    )
-    spools = gateway.config.parent / "state/spool"
-    spools.mkdir(exist_ok=True)
-    script = f"mount -t tmpfs -o ro tmpfs {spools} && exec hitless run {gateway.config}"
-    gateway.host.start("unshare", "--mount", "sh", "-c", script)
-    eventually(lambda: [each["state"] for each in gateway.status().get("spools", [])] == ["in-memory"], 30)
-    operator.run("spool", "export", "--id", operator.spools("a")[0])

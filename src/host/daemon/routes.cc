@@ -12,6 +12,7 @@
 #include "host/daemon/metrics.h"
 #include "host/daemon/reload.h"
 #include "host/daemon/safe_change.h"
+#include "host/daemon/spool_commands.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
@@ -217,6 +218,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/settings", &Routes::PostSettings);
   server.AddCommand("/blocks", [&daemon](const AdminRequest& request) { return TellBlocks(daemon, request.body); });
   server.AddCommand("/blocks/fetch", [&daemon](const AdminRequest&) { return FetchBlocks(daemon); });
+  server.AddCommand("/spool/excerpt", std::bind_front(&ExcerptSpool, std::ref(daemon.gateway().spools())));
   AddMailboxCommands(server, daemon);
   using enum sctp::Directive;
   for (const auto& [path, directive] : {std::pair("/block", kBlock), {"/unblock", kUnblock}, {"/reset", kReset}}) {

@@ -11,18 +11,29 @@ SpoolThread::SpoolThread(std::filesystem::path folder, EventLog& log, std::funct
       courier_(log, [this](spool::Reply reply) { Push(std::move(reply)); }),
       worker_("spool", [this](std::span<Job> jobs) { Work(jobs); }) {}
 
+std::future<std::optional<Bytes>> SpoolThread::Excerpt(spool::SpoolId id, uint32_t from) {
+  const auto answer = std::make_shared<std::promise<std::optional<Bytes>>>();
+  worker_.Push([=, this] {
+    std::optional<Bytes> encoded;
+    if (const std::optional<spool::Excerpt> excerpt = shelf_.ExcerptOf(id, from)) Encoder{encoded.emplace()}(*excerpt);
+    answer->set_value(std::move(encoded));
+  });
+  return answer->get_future();
+}
+
 // Answers do not wait for the write that follows them.
 void SpoolThread::Work(std::span<Job> jobs) {
   bool had_orders = false;
   for (Job& job : jobs) {
-    had_orders = had_orders || job;
-    if (job) shelf_.Execute(*std::move(job));
+    had_orders = had_orders || !std::holds_alternative<NextStep>(job);
+    if (auto* const order = std::get_if<spool::Order>(&job)) shelf_.Execute(std::move(*order));
+    if (const auto* const task = std::get_if<std::function<void()>>(&job)) (*task)();
   }
   if (had_orders) Report();
   if (!shelf_.wants_step()) return;
   shelf_.Step();
   Report();
-  if (shelf_.wants_step()) worker_.Push(std::nullopt);
+  if (shelf_.wants_step()) worker_.Push(NextStep{});
 }
 
 void SpoolThread::Report() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "host/spool/courier.h"
 #include "host/spool/timed_folder.h"
 #include "spool/shelf.h"
@@ -16,9 +18,12 @@ class SpoolThread {
 
   void SetPair(const Config& config, bool is_spare = false) { courier_.SetPair(config, is_spare); }
   void Push(spool::Order order) { worker_.Push(std::move(order)); }
+  // For any thread. It gives an encoded spool::Excerpt.
+  std::future<std::optional<Bytes>> Excerpt(spool::SpoolId id, uint32_t from);
 
  private:
-  using Job = std::optional<spool::Order>;  // nothing only asks for the next step
+  struct NextStep {};
+  using Job = std::variant<NextStep, spool::Order, std::function<void()>>;
 
   void Work(std::span<Job> jobs);
   void Report();

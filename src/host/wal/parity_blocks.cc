@@ -34,7 +34,7 @@ ParityBlocks::ParityBlocks(uint32_t salt, ByteView blocks) {
 ParityBlocks::Outcome ParityBlocks::Mend(Bytes& stream) const {
   if (parities_.empty()) return {};
   const size_t read = stream.size();
-  const size_t latest = parities_.front().size();
+  const size_t latest = latest_size();
   for (const Parity& parity : parities_) {
     stream.resize(std::max<size_t>(read, parity.size()));
     const Parity::Verdict verdict = parity.Mend(std::span(stream).first(parity.size()));

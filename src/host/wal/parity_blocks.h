@@ -34,6 +34,7 @@ class ParityBlocks {
   std::optional<PlaceInWal> place() const { return place_; }
   // Then no sync can have written more than they know of.
   bool are_both_sound() const { return parities_.size() == 2; }
+  size_t latest_size() const { return parities_.front().size(); }
   // `stream` is what was read of the file.
   Outcome Mend(Bytes& stream) const;
 

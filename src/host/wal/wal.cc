@@ -32,24 +32,25 @@ Wal::Wal(std::filesystem::path folder, EventLog& log, Reports reports)
       }) {}
 
 absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& take,
-                          const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked) {
+                          const std::function<void(bool)>& on_unreadable, const std::function<void()>& on_revoked) {
   absl::StatusOr<WalFolder> found = WalFolder::Survey(folder_);
   if (!found.ok()) return found.status();
   segments_ = std::move(found->segments);
   unadopted_ = std::move(found->unadopted);
-  const auto report = [&](const absl::Status& failure) {
+  const auto report = [&](const absl::Status& failure, bool has_end = false) {
     log_.Write(Severity::kAlarm, "wal_unreadable", std::string(failure.message()));
-    on_unreadable();
+    on_unreadable(has_end);
   };
   const absl::Status names = segments_.empty() ? absl::OkStatus() : SyncFolder(folder_);
   for (auto& [segment, files] : segments_) {
     const SegmentNumbers numbers{segment, files.plain.value_or(segment)};
+    bool has_end = false;
     absl::Status read = files.Read(
-        segment, [&](ByteView piece) { take(numbers, piece); }, log_);
+        segment, [&](ByteView piece) { take(numbers, piece); }, log_, has_end);
     if (absl::IsFailedPrecondition(read)) return read;  // It may be sound, and to go on would remove it unread.
     read.Update(names);
     files.suspect = !read.ok();
-    if (files.suspect) report(read);
+    if (files.suspect) report(read, has_end);
     if (files.IsRevoked()) on_revoked();
   }
   // A file that cannot tell its place may be the WAL's last. It counts as one more segment, and goes as they do.

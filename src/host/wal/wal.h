@@ -27,10 +27,10 @@ class Wal {
 
   // Hands over what an earlier process left, in order; zeros may follow a segment's last append. `on_unreadable`
   // follows the pieces of a segment that could not be read to its end, or whose sync has reported an error. That one
-  // would otherwise pass for one that a crash had cut short.
+  // would otherwise pass for one that a crash had cut short. With `has_end`, its last bytes are known to be there.
   absl::Status Recover(
       const std::function<void(SegmentNumbers numbers, ByteView piece)>& take,
-      const std::function<void()>& on_unreadable, const std::function<void()>& on_revoked = [] {});
+      const std::function<void(bool has_end)>& on_unreadable, const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, replication::WalAppend append, uint64_t ticket);
   // Fits the stock of files to the free room. Call it now and then.

@@ -204,7 +204,7 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
 }
 
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take, EventLog& log) {
+                         const TakePiece& take, EventLog& log, bool& has_end) {
   Bytes file;
   file.reserve(WalFile::kSize);
   size_t unread_blocks = 0;
@@ -213,6 +213,7 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
   Bytes stream = StreamIn(file, stamp);
   const ParityBlocks parity(SaltOf(path), ByteView(file).subspan(std::min(kParityOffset, file.size())));
   const ParityBlocks::Outcome outcome = parity.Mend(stream);
+  has_end = parity.are_both_sound() && stream.size() >= parity.latest_size();
   if (outcome.has_lost)
     status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
   // With one parity unread, a second bad block could hide the last sync.

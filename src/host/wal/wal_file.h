@@ -37,9 +37,10 @@ absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& ta
 // Nothing, if the file has not been written under its present name. The errors are those of ReadFromDisk().
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path);
 // Hands over the stream's bytes, and perhaps zeros after them. `size` is known if another file continues this one.
-// One bad block is no error: it is restored, on the disk too, and logged.
+// One bad block is no error: it is restored, on the disk too, and logged. `has_end` says whether the last
+// sector that was written is known to be there.
 absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, std::optional<uint64_t> size,
-                         const TakePiece& take, EventLog& log);
+                         const TakePiece& take, EventLog& log, bool& has_end);
 // Whether it has all its blocks on the disk, so that it needs no more room.
 bool IsFilled(const std::filesystem::path& path);
 

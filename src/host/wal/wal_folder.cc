@@ -59,7 +59,7 @@ bool SegmentFiles::IsRevoked() const {
   return plain && IsRevokedPlainSegment(chain.at(0));
 }
 
-absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLog& log) const {
+absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLog& log, bool& has_end) const {
   take({});
   if (!chain.contains(0)) return absl::OkStatus();
   if (plain) return ReadPlainSegment(chain.at(0), take);
@@ -67,7 +67,7 @@ absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLo
   for (auto file = chain.begin(); file != chain.end(); ++file) {
     const auto next = std::next(file);
     const auto size = next == chain.end() ? std::nullopt : std::optional(next->first - file->first);
-    status.Update(ReadWalFile(file->second, {segment, file->first}, size, take, log));
+    status.Update(ReadWalFile(file->second, {segment, file->first}, size, take, log, has_end));
   }
   return status;
 }

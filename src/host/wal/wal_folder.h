@@ -20,8 +20,8 @@ struct SegmentFiles {
   bool is_preserved = false;      // Its removal moves its files to the folder kDamagedWalFolder.
 
   bool IsRevoked() const;
-  // The errors are those of ReadFromDisk().
-  absl::Status Read(uint64_t segment, const TakePiece& take, EventLog& log) const;
+  // As ReadWalFile().
+  absl::Status Read(uint64_t segment, const TakePiece& take, EventLog& log, bool& has_end) const;
 };
 
 // What a folder holds of a WAL.

@@ -58,6 +58,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   bool lacks_mate = false;
   bool has_old_mate = false;
   uint64_t wal_room = 0;
+  uint64_t most_fetched_in_memory = 0;
   spool::Custody custody;
   // The other machine, while the two can reach each other.
   Gateway* mate = nullptr;

@@ -1,0 +1,17 @@
+#include "base/removal.h"
+
+#include "base/overloaded.h"
+
+namespace hitless {
+
+std::optional<Permit> PermitRemoval(const Proof& proof) {
+  const Overloaded holds{[](proof::WholeWal wal) { return wal.reaches > 0 && wal.reaches >= wal.needed; },
+                         [](proof::MemoryInstead memory) { return !memory.is_disk_required && memory.is_copy_whole; },
+                         [](proof::CopiesSaved copies) { return !copies.is_any_unsaved; },
+                         [](proof::OwnersWord word) { return word.is_given; },
+                         [](proof::LaterCopy copy) { return copy.is_provisional && copy.is_of_its_lineage; },
+                         [](proof::NoOtherPart part) { return !part.may_be_elsewhere; }};
+  return std::visit(holds, proof) ? std::optional(Permit()) : std::nullopt;
+}
+
+}  // namespace hitless

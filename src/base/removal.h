@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+// Nothing is destroyed without proof. A segment of the WAL or a spool leaves the disk only when its owner has said so,
+// or a whole successor is safe. A guess, a timeout, a failed read or a lack of room is no proof.
+//
+// Whatever removes one takes a Permit, and only PermitRemoval makes those.
+namespace hitless {
+
+namespace proof {
+
+// For segments. Both numbers are indexes of the log.
+struct WholeWal {
+  uint64_t reaches = 0;  // on either disk, as far as no successor can go back on it; zero if there is none
+  uint64_t needed = 0;
+};
+
+// For segments, under `wal.always = false` or `wal.optional`.
+struct MemoryInstead {
+  bool is_disk_required = true;
+  bool is_copy_whole = false;
+};
+
+// For segments that a recovery or a catch-up has left, and those of an ended lineage.
+struct CopiesSaved {
+  bool is_any_unsaved = true;  // that was read from them, or that they stand for
+};
+
+// For a spool: the application's release in the log, or the operator's command.
+struct OwnersWord {
+  bool is_given = false;
+};
+
+// For a spool whose lineage lives on.
+struct LaterCopy {
+  bool is_provisional = false;
+  bool is_of_its_lineage = false;  // a whole copy that is safe
+};
+
+// For fragments whose messages no copy has completed.
+struct NoOtherPart {
+  bool may_be_elsewhere = true;
+};
+
+}  // namespace proof
+
+using Proof = std::variant<proof::WholeWal, proof::MemoryInstead, proof::CopiesSaved, proof::OwnersWord,
+                           proof::LaterCopy, proof::NoOtherPart>;
+
+class Permit {
+  explicit Permit() = default;
+  friend std::optional<Permit> PermitRemoval(const Proof& proof);
+};
+
+// Nothing, if the copy must stay.
+[[nodiscard]] std::optional<Permit> PermitRemoval(const Proof& proof);
+
+}  // namespace hitless

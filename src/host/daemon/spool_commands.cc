@@ -1,0 +1,20 @@
+#include "host/daemon/spool_commands.h"
+
+#include <nlohmann/json.hpp>
+
+namespace hitless::host {
+
+AdminReply ExcerptSpool(SpoolThread& spools, const AdminRequest& request) {
+  constexpr Duration kPatienceForShelf = 5s;
+  const auto body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  const auto has_number = [&](const char* key) { return body.contains(key) && body[key].is_number_unsigned(); };
+  if (!has_number("id") || !has_number("from")) return AdminReply::Error(400, "`id` and `from` must be numbers");
+  auto answer = spools.Excerpt({body["id"].get<uint64_t>()}, body["from"].get<uint32_t>());
+  if (answer.wait_for(kPatienceForShelf) != std::future_status::ready)
+    return AdminReply::Error(503, "the gateway is waiting for its disk; try again");
+  const std::optional<Bytes> excerpt = answer.get();
+  if (!excerpt) return AdminReply::Error(409, "that spool has been released meanwhile, or cannot be read just now");
+  return {.body = {excerpt->begin(), excerpt->end()}, .content_type = "application/octet-stream"};
+}
+
+}  // namespace hitless::host

@@ -521,7 +521,7 @@ class RecycledFile : public WalTest {
 };
 
 TEST_F(RecycledFile, ShowsNothingOfWhatItHeldBefore) {
-  ASSERT_TRUE(after_.substr(kTouched) == before_.substr(kTouched));
+  ASSERT_TRUE(after_.substr(kTouched, kParity - kTouched) == before_.substr(kTouched, kParity - kTouched));
   EXPECT_EQ(Live(), (Contents{{3, bytes_}}));
 }
 
@@ -581,6 +581,25 @@ TEST_F(WalOnAFullDisk, GoesOnInTheFilesThatItHasEvenAfterARestart) {
     }
   });
   EXPECT_TRUE(Live() == (Contents{{4, bytes}}));
+}
+
+TEST_F(WalOnAFullDisk, HasTakenTheRoomForItsBacklogBeforehandAndKeepsThatThroughARestart) {
+  constexpr size_t kForBacklog = 3 * kReserve;
+  disk_is_full = false;
+  Live([&](Wal& wal) { wal.Restock(/*stopping=*/false, kForBacklog); });
+  disk_is_full = true;
+  const std::string bytes(2 * kReserve, 'x');
+  Live([&](Wal& wal) {
+    wal.Restock(/*stopping=*/false, kForBacklog);
+    AwaitKeeper(wal);
+    ASSERT_EQ(wal.reserve(), kForBacklog);
+    AppendAndWait(wal, 1, bytes);
+    EXPECT_EQ(WalBytesIn(folder_.path()), kForBacklog);
+    wal.Restock(/*stopping=*/false, 0);
+    AwaitKeeper(wal);
+    EXPECT_EQ(wal.reserve(), 0U);
+  });
+  EXPECT_TRUE(Live() == (Contents{{1, bytes}}));
 }
 
 TEST_F(WalOnAFullDisk, LeavesItsReserveToTheSpoolsOfANodeThatStops) {

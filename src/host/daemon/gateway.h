@@ -94,7 +94,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void PreserveWal(uint64_t segment) override { wal_.Preserve(segment); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
-    wal_.Restock(node_.stopping());
+    wal_.Restock(node_.stopping(), room - std::min(room, config_.node.wal_slack));
     disk_trials_.Push(room);
   }
   void OrderSpool(spool::Order order) override {

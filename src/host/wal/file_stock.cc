@@ -45,8 +45,12 @@ size_t FileStock::MostKept() const { return std::max(limit_.load(), keeps_reserv
 
 bool FileStock::IsShort() const { return size() < std::min(kLeastFiles, limit_.load()); }
 
+absl::Status FileStock::GiveUp(const std::filesystem::path& path) {
+  return for_backlog_.Adopt(path) ? absl::OkStatus() : RemoveFile(path);
+}
+
 absl::Status FileStock::Recycle(const std::filesystem::path& path) {
-  if (size() + renamed_.size() >= MostKept() || !IsFilled(path)) return RemoveFile(path);
+  if (size() + renamed_.size() >= MostKept() || !IsFilled(path)) return GiveUp(path);
   std::filesystem::path renamed = NewWalFilePath(folder_);
   if (rename(path.c_str(), renamed.c_str()) != 0) return RemoveFile(path);
   renamed_.push_back(std::move(renamed));
@@ -55,6 +59,7 @@ absl::Status FileStock::Recycle(const std::filesystem::path& path) {
 
 absl::Status FileStock::Settle() {
   absl::Status synced = SyncFolder(folder_);
+  if (synced.ok()) for_backlog_.OnFolderSynced();
   for (std::filesystem::path& path : std::exchange(renamed_, {})) {
     if (synced.ok()) {
       const std::lock_guard lock(mutex_);
@@ -96,7 +101,7 @@ void FileStock::Trim() {
   keeps_reserve_ = keeps_reserve_ && system.f_type != TMPFS_MAGIC;
   limit_ = has_use ? std::min(kMostFiles, room / kRoomPerByteInStock / WalFile::kSize) : 0;
   while (size() > MostKept()) {
-    if (const std::optional<std::filesystem::path> path = Take()) RemoveFile(*path).IgnoreError();
+    if (const std::optional<std::filesystem::path> path = Take()) GiveUp(*path).IgnoreError();
   }
 }
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "host/system/mutex.h"
-#include "host/wal/wal_file.h"
+#include "host/wal/backlog_reserve.h"
 
 namespace hitless::host {
 
@@ -21,7 +21,8 @@ class FileStock {
   std::optional<std::filesystem::path> Take();
   // Whether Grow() has anything to do.
   bool IsShort() const;
-  size_t bytes() const { return size() * WalFile::kSize; }
+  size_t bytes() const { return size() * WalFile::kSize + for_backlog_.bytes(); }
+  BacklogReserve& for_backlog() { return for_backlog_; }
 
   // Empties the file, by giving it a new name or by removing it. It joins the stock at the next Settle().
   absl::Status Recycle(const std::filesystem::path& path);
@@ -38,8 +39,10 @@ class FileStock {
  private:
   size_t size() const;
   size_t MostKept() const;
+  absl::Status GiveUp(const std::filesystem::path& path);
 
   const std::filesystem::path folder_;
+  BacklogReserve for_backlog_{folder_};
   std::atomic<size_t> limit_ = 0;  // to which it may grow
   bool keeps_reserve_ = true;
   mutable Mutex mutex_;

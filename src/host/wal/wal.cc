@@ -128,6 +128,8 @@ absl::Status Wal::WritePiece(ByteView bytes) {
 absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock) {
   absl::StatusOr<WalFile> file;
   if (from_stock) file = WalFile::Overwrite(*from_stock, place);
+  if (const auto reserved = file.ok() ? std::nullopt : stock_.for_backlog().Take())
+    file = WalFile::Overwrite(*reserved, place);
   if (!file.ok()) file = WalFile::Create(folder_, place);
   if (!file.ok()) return file.status();
   HITLESS_ASSERT(segments_[place.segment].chain.emplace(place.offset, file->path()).second);
@@ -200,6 +202,7 @@ void Wal::AsKeeper(SyncingRemovals syncing) {
 void Wal::AsKeeper(Restocking restocking) {
   if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
+  if (const auto wanted = restocking.stopping ? 0 : restocking.for_backlog) stock_.for_backlog().Fit(*wanted);
   GrowStock();
 }
 

@@ -33,8 +33,10 @@ class Wal {
       const std::function<void(bool has_end)>& on_unreadable, const std::function<void()>& on_revoked = [] {});
 
   void Append(uint64_t segment, replication::WalAppend append, uint64_t ticket);
-  // Fits the stock of files to the free room. Call it now and then.
-  void Restock(bool stopping = false) { keeper_.Push(Restocking{stopping}); }
+  // Fits the stock of files to the free room, and to the room that a backlog will need. Call it now and then.
+  void Restock(bool stopping = false, std::optional<size_t> for_backlog = {}) {
+    keeper_.Push(Restocking{stopping, for_backlog});
+  }
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
@@ -67,6 +69,7 @@ class Wal {
   };
   struct Restocking {
     bool stopping;
+    std::optional<size_t> for_backlog;
   };
   struct Growing {};
   using Chore = std::variant<Removal, FailedRemoval, SyncingRemovals, Restocking, Growing>;

@@ -90,13 +90,17 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
   return found;
 }
 
+size_t RoomTakenBy(const std::filesystem::path& file) {
+  struct stat facts {};
+  return stat(file.c_str(), &facts) == 0 ? std::min<size_t>(facts.st_size, facts.st_blocks * S_BLKSIZE) : 0;
+}
+
 size_t WalBytesIn(const std::filesystem::path& folder) {
   size_t bytes = 0;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
     if (entry->path().extension() != ".wal" && entry->path() != RevokedPath(entry->path())) continue;
-    struct stat file {};
-    if (stat(entry->path().c_str(), &file) == 0) bytes += std::min<size_t>(file.st_size, file.st_blocks * S_BLKSIZE);
+    bytes += RoomTakenBy(entry->path());
   }
   return bytes;
 }

@@ -35,6 +35,7 @@ struct WalFolder {
   std::map<std::filesystem::path, absl::Status> unreadable;  // so that not even their segment is known
 };
 
+size_t RoomTakenBy(const std::filesystem::path& file);
 // What all the WAL's files take of the disk, used or not.
 size_t WalBytesIn(const std::filesystem::path& folder);
 // Removes the files that hold nothing.

@@ -222,6 +222,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [chance-in-tests](bug-chance-in-tests.md): Tests that failed by chance.
 - [checker-overlooks-narrow-disks](bug-checker-overlooks-narrow-disks.md): The simulator's checker overlooked disks that its own plan had made slow.
 - [checker-misorders-workers](bug-checker-misorders-workers.md): The check of the promises reported false disorder among workers.
+- [checkpoint-before-its-up](bug-checkpoint-before-its-up.md): A checkpoint was hidden until its association's `Up` had been consumed.
 - [clean-gives-messages-to-another-pair](bug-clean-gives-messages-to-another-pair.md): A machine that changed pairs gave its former pair's messages to the new one.
 - [close-after-a-crash](bug-close-after-a-crash.md): A peer that closed just after a crash aborted, or got its messages a minute late.
 - [cold-start-in-a-former-store](bug-cold-start-in-a-former-store.md): A cold start in a former store ran beside a later lineage.

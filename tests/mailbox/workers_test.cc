@@ -84,6 +84,20 @@ TEST_F(Workers, ShareTheAssociationsAndTakeOverThoseOfOneThatDies) {
   EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
 }
 
+TEST_F(Workers, CheckpointThatWasCommittedBeforeItsUpWasConsumedComesWithThatUp) {
+  Application& first = *Hire().application;
+  const AssociationId id = a().replica->Open();
+  Run(300ms);
+  first.Drain();
+  const client::Progress progress{id.value, 0, AsBytes("early")};
+  ASSERT_EQ(first.core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kOk);
+  Run();
+  Fire(workers.front());
+  Application& second = *Hire().application;
+  Run(300ms);
+  EXPECT_EQ(Text(second.Take().at(1).As<client::Up>()->checkpoint), "early");
+}
+
 TEST_F(Workers, LateBidDoesNotReviveTheShareOfOneThatMissedItsDeposition) {
   Staff(1, 2);
   Application& sleeper = *Hire().application;

@@ -214,7 +214,7 @@ struct Up {
   Association restart_of = 0;  // the association that the peer's restart ended, if any
   uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
   std::vector<std::string> local_addresses;  // of both machines; the one that the handshake used comes first
-  std::vector<uint8_t> checkpoint;           // only in Resumed and in a spool: that of its last Progress
+  std::vector<uint8_t> checkpoint;           // that of its last Progress, by any instance
   // Only in Resumed: those of the peer's addresses that are down now. PathChanged events may follow that led to this.
   std::vector<std::string> unreachable_addresses;
 };

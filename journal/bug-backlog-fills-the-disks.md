@@ -20,5 +20,9 @@ The estimate of a snapshot also left out checkpoints and releases, so a WAL whos
 
 **Cost.** On a disk of less than 32 GiB the windows close sooner, and one peer has half of what all may hold. A usrsctp peer aborts once the reserve behind them is spent. Under 80 GiB, `send_memory` is lowered too.
 
-**What is left.** Other files can fill a lone primary's disk when its backlog is already large. The windows then close, but the answers to that backlog can use up the WAL's own files.
-To prevent that, the WAL would have to allocate three times the backlog in advance. That was not built.
+**A reserve for the backlog.** Other files can fill a lone primary's disk when its backlog is already large. The windows then close, but the answers to that backlog used up the WAL's own files.
+So the WAL now allocates three times what is held, in files that it does not write beforehand (`host::BacklogReserve`). It keeps them through a restart, and gives them up as the backlog drains.
+In `tests/disks/full_disk_behind_a_backlog.py`, 2.0.0 answers 11,489 of 44,800 messages and then stands still. Now all are answered. `WalOnAFullDisk.HasTakenTheRoom*` is the quick test.
+One large file that shrinks on demand would have been simpler, but whatever fills the disk would take each piece first.
+
+**What is left.** Allocated room means nothing to a file system that copies on write. The reserve does not cover tables, nor unconfirmed answers that outgrow their backlog. It also counts as taken when a spool looks for room.

@@ -1,6 +1,6 @@
 # A WAL that could not be read to its end was deleted
 
-Found by the outside test of the disks. Status: partly mended.
+Found by the outside test of the disks. Status: mended.
 
 **How it showed.** A single gateway held 5,000 SACKed messages, and was restarted. One `read` of its WAL failed once. The gateway ended the lineage and removed the WAL, and the application heard of nothing.
 With one zeroed sector instead, about 4,940 messages were lost, and `Spooled` said `damaged=False`.
@@ -32,6 +32,5 @@ The outside test of this fix found that a salvaged spool revived table entries w
 
 **Cost.** Each batch has 12 bytes more. Standings add at most 3% to the log, and names about 200 bytes for each association to a snapshot. A spool can say `damaged` though the mate's copy has filled the gap.
 
-**What is left.** A checksum covers a whole batch, or a spool's block of 64 KiB. So the other messages of that batch or block are not delivered, though their bytes stay in the kept file (`*SparesTheOtherMessagesOfItsBatch`).
-After a power cut, damage to the very last batch looks like a torn write. The spool is then only inexact (`*AtItsVeryEndIsToldAfterAPowerCut`). To tell them apart would take a second write, elsewhere, at each sync.
+**Later.** A bad sector still cost its whole batch, until [the files got parity](bug-bad-sector-costs-its-batch.md).
 The sweep first allowed the loss of one spool block, and failed three times on a sector that lay across two.

@@ -28,3 +28,6 @@ If no standby had the forgotten fragment, nothing can help: the peer has freed i
 
 Attacked: a spool with fragments was read in all four pairings of gateway and library with c223497; only the two new ones join them. Unit cases found three bugs of leftovers, all mended.
 Those of two machines that were away in turn were never joined. A crash between the cursor and the cut had the whole spool delivered again. And one that could not be read never counted as damaged, so it held up its lineage's spools for good.
+
+**Later.** Those bounds of the leftovers dropped fragments without proof. A leftover now has all of its spool's fragments, and stays while any absent machine may hold that lineage. Only then do the bounds apply, and only the primary applies them
+(`SplitSpools.LeftoverKeepsFragmentsOfAnySize` and `LeftoversOfAnyNumberStay*`). The store's 2 MiB of orphans are as they were: a snapshot restates them in one fact, and a mate of 2.0.0 applies the same bound.

@@ -162,7 +162,7 @@ So each lineage's releases may be needed, and they are independent of each other
 When that machine returns, the message must be given in the second history, so it is given in both, flagged and under its name. To refuse further releases would leave SACKed messages waiting for a machine that may never return.
 
 This forces nothing for one lineage, however large, or for lineages that no absent machine has seen. An earlier proof claimed those too, and was [refuted](limits-challenged.md). [Both are mended](releases-are-kept.md).
-What a design can choose is the bound. Ours is about half of the gateway's memory for messages, or 65,536 lineages, and 5 MiB for the lineages that only a backup can hold.
+What a design can choose is the bound. Ours is about half of the gateway's memory for messages, or 65,536 lineages, and 5 MiB for the sends of lineages that only a backup can hold.
 
 **What a design could improve.** A machine that a spare has replaced counts as absent for good, even if it has come back as a spare. A roll of such machines would free their lineages' share of the bound.
 

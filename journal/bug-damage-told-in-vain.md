@@ -1,0 +1,14 @@
+# A spool said `damaged` though nothing was lost
+
+Found by reading the salvage. Status: mended.
+
+**How it showed.** One machine's WAL was damaged in the middle, and the other's copy had everything. `ReadSpool` still ended with `SpoolDamaged`.
+
+**Cause.** The spool knew that its WAL had lost something, but not where.
+
+**Fix.** A spool's head has the index that its copy had reached. A salvaged one has the index of its last batch, if the WAL's end is known to be intact.
+A whole copy of the same branch that has got so far makes up for the loss. `hitless spool list` still calls the salvaged spool itself damaged.
+
+**Tests.** `BadBlockInTheWal.IsToldOnlyIfNoOtherCopyHasGotPastIt`.
+
+**Cost.** Two fields at the end of the head, which 2.0.0 ignores.

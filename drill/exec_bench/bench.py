@@ -7,6 +7,7 @@ It needs root, and runs in namespaces of its own. A step is one of
     power:RATE:TIMES    its machine's ports go down, and its gateway, sidecar and program are killed
     restart:RATE:TIMES  planned restarts
     away:RATE:SECONDS   neither twin runs for so long, and then one takes up the backlog
+    retained            every message so far must be among the retained reads, as it is if no program has lived for 60 s
 
 Each prints a line of JSON. The exit status is 1 if a message was lost unlisted, repeated unmarked or entered twice,
 or if osmo-stp had one reordered or set aside.
@@ -47,7 +48,9 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("bin", type=lambda text: Path(text).resolve(), help="the folder of the built programs")
     parser.add_argument(
-        "program", choices=["echo", "m3ua", "diameter", "ngap"], help="ours, osmo-stp, freeDiameterd, or ours in Go"
+        "program",
+        choices=["echo", "m3ua", "guide", "diameter", "ngap"],
+        help="ours, osmo-stp, osmo-stp with Debian's own file, freeDiameterd, or ours in Go",
     )
     parser.add_argument("steps", nargs="+")
     parser.add_argument("--links", type=int, default=60, help="associations")
@@ -56,6 +59,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--ledger", choices=["write", "stdio", "tcp", "mapping"], help="how the echo enters a message")
     parser.add_argument("--threads", action="store_true", help="the echo has one for each association")
     parser.add_argument("--disk", type=Path, default=Path("/var/tmp"), help="where the WALs go")
+    parser.add_argument("--room", help="gives each gateway a file system of that size in memory, as 2G")
     parser.add_argument("--sidecar", type=Path, help="another hitless-exec, to compare with")
     parser.add_argument("--option", action="append", default=[], help="for hitless exec, as --option=--cold-standby")
     parser.add_argument("--seconds", type=float, default=3, help="of a measurement")
@@ -107,7 +111,7 @@ def cpu_seconds(process: int) -> float:
 class Bench:
     def __init__(self, options: argparse.Namespace, pair: Pair) -> None:
         self.options, self.pair, self.ledger = options, pair, pair.folder / "ledger"
-        self.listed_before = 0
+        self.listed_before = self.sent = 0
         port, pair.program = self.choose_program()
         pair.start_twin("a")
         pair.owner()
@@ -120,6 +124,8 @@ class Bench:
     def choose_program(self) -> tuple[int, list[object]]:
         if self.options.program == "m3ua":
             return 2905, stp_command(self.pair.folder, self.options.links, self.options.group)
+        if self.options.program == "guide":
+            return 2905, ["osmo-stp", "-c", "/etc/osmocom/osmo-stp.cfg"]
         if self.options.program == "diameter":
             return 3868, diameter_command(self.pair.folder)
         if self.options.program == "ngap":
@@ -207,7 +213,20 @@ class Bench:
         result: Result = json.loads(self.hear())
         return result | {"succession_ms": result["gap_ms"] - 1000 * seconds}
 
+    def number_in(self, payload: bytes) -> int:
+        number_at = 16 if self.options.program == "diameter" else 100
+        return int.from_bytes(payload[number_at : number_at + 4], "big")
+
+    def are_all_retained(self) -> bool:
+        is_retained = bytearray(self.sent)
+        for payload in self.pair.export("--retained"):
+            is_retained[self.number_in(payload)] = True
+        print(json.dumps({"step": "retained", "sent": self.sent, "missing": is_retained.count(False)}), flush=True)
+        return all(is_retained)
+
     def run(self, step: str) -> bool:
+        if step == "retained":
+            return self.are_all_retained()
         kind, *words = step.split(":")
         numbers = [int(word) for word in words]
         if kind in ("window", "rate"):
@@ -216,8 +235,8 @@ class Bench:
             result = self.stay_away(numbers[0], numbers[1])
         else:
             result = self.strike(kind, numbers[0], numbers[1])
-        number_at = 16 if self.options.program == "diameter" else 100
-        listed = [int.from_bytes(payload[number_at : number_at + 4], "big") for payload in self.pair.set_aside()]
+        self.sent += result["sent"]
+        listed = [self.number_in(payload) for payload in self.pair.export()]
         missing = set(result.pop("missing"))
         result |= {"unanswered": len(missing), "lost": len(missing - set(listed))}
         result["set_aside"], self.listed_before = len(listed) - self.listed_before, len(listed)
@@ -226,7 +245,7 @@ class Bench:
             result["entered_twice"] = len(entries) - len(set(entries))
         print(json.dumps({"step": step} | result), flush=True)
         faults = ["lost", "repeated", "rejected", "ends", "entered_twice"]
-        faults += ["reordered", "set_aside"] * (self.options.program == "m3ua")
+        faults += ["reordered", "set_aside"] * (self.options.program in ("m3ua", "guide"))
         return not any(result.get(fault) for fault in faults)
 
 
@@ -237,12 +256,16 @@ def main() -> int:
         os.execvp("unshare", ["unshare", *isolation, sys.executable, "-B", *sys.argv])
     with tempfile.TemporaryDirectory(dir=options.disk) as disk:
         sidecar = [options.sidecar or options.bin / "hitless-exec", *options.option]
+        if options.room:
+            shell("; ".join(f"mount -m -t tmpfs -o size={options.room} state {disk}/{host}" for host in HOSTS))
         pair = Pair(options.bin / "hitless", sidecar, Path(disk))
         try:
             bench = Bench(options, pair)
             return 0 if all([bench.run(step) for step in options.steps]) else 1
         finally:
             pair.stop()
+            if options.room:
+                shell("; ".join(f"umount --lazy {disk}/{host}" for host in HOSTS))
             if options.logs:
                 options.logs.mkdir(parents=True, exist_ok=True)
                 for log in pair.folder.glob("*.log"):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <unordered_map>
 
 namespace hitless::exec_bench {
 namespace {
@@ -37,30 +38,37 @@ class Echo : public Dialect {
   uint32_t payload_protocol() const override { return 0; }
   Bytes Opening(size_t) const override { return {}; }
   Bytes Message(size_t, uint32_t number) const override { return FilledWith({}, number); }
-  Heard Hear(size_t, ByteView message) const override { return {Kind::kArrived, WordAt(message, kNumberAt)}; }
+  Heard Hear(size_t, ByteView message) override { return {Kind::kArrived, WordAt(message, kNumberAt)}; }
 };
 
-// RFC 4666. The ASs are in pairs, which send to each other. An AS's point code and routing context are its number.
+// RFC 4666. The ASs are in pairs, which send to each other. An AS's point code is its number. So is its routing
+// context, unless the ASP registers and is given one.
 class M3ua : public Dialect {
  public:
-  explicit M3ua(size_t group) : group_(group) {}
+  M3ua(size_t group, bool registers) : group_(group), registers_(registers) {}
 
  private:
   static constexpr uint32_t kData = 0x01000101, kUp = 0x01000301, kUpAck = 0x01000304, kActive = 0x01000401,
-                            kActiveAck = 0x01000403;
-  static constexpr uint32_t kRoutingContext = 0x00060008, kProtocolData = 0x02100000, kIsup = 0x05000000;
+                            kActiveAck = 0x01000403, kRegister = 0x01000901, kRegistered = 0x01000902;
+  static constexpr uint32_t kRoutingContext = 0x00060008, kProtocolData = 0x02100000, kIsup = 0x05000000,
+                            kRoutingKey = 0x02070014, kKeyId = 0x020a0008, kPointCode = 0x020b0008;
 
   uint32_t ServerOf(size_t link) const { return link / group_ + 1; }
   uint32_t payload_protocol() const override { return 3; }
   Bytes Opening(size_t) const override { return Words({kUp, 8}); }
   Bytes Message(size_t link, uint32_t number) const override {
-    const uint32_t own = ServerOf(link), partner = ((own - 1) ^ 1) + 1;
-    return FilledWith(Words({kData, kSize, kRoutingContext, own, kProtocolData | (kSize - 16), own, partner, kIsup}),
-                      number);
+    const uint32_t own = ServerOf(link), partner = ((own - 1) ^ 1) + 1, context = contexts_.at(link);
+    return FilledWith(
+        Words({kData, kSize, kRoutingContext, context, kProtocolData | (kSize - 16), own, partner, kIsup}), number);
   }
-  Heard Hear(size_t link, ByteView message) const override {
+  Heard Hear(size_t link, ByteView message) override {
     const uint32_t type = WordAt(message, 0);
-    if (type == kUpAck) return {.reply = Words({kActive, 16, kRoutingContext, ServerOf(link)})};
+    if (type == kUpAck && registers_)
+      return {.reply = Words({kRegister, 28, kRoutingKey, kKeyId, 1, kPointCode, ServerOf(link)})};
+    if (type == kUpAck || type == kRegistered) {
+      contexts_[link] = registers_ ? WordAt(message, message.size() - 4) : ServerOf(link);
+      return {.reply = Words({kActive, 16, kRoutingContext, contexts_[link]})};
+    }
     return {type == kData        ? Kind::kArrived
             : type == kActiveAck ? Kind::kReady
                                  : Kind::kOther,
@@ -68,6 +76,8 @@ class M3ua : public Dialect {
   }
 
   size_t group_;
+  bool registers_;
+  std::unordered_map<size_t, uint32_t> contexts_;  // by link
 };
 
 // 3GPP TS 38.413. Each link is a gNB, whose uplink NAS transports come back as downlink ones.
@@ -84,7 +94,7 @@ class Ngap : public Dialect {
   Bytes Message(size_t, uint32_t number) const override {
     return FilledWith(Words({kUplink, (kSize - 5) << 24}), number);
   }
-  Heard Hear(size_t link, ByteView message) const override {
+  Heard Hear(size_t link, ByteView message) override {
     const uint32_t type = WordAt(message, 0), number = WordAt(message, kNumberAt);
     if (type == kSetupResponse) return {Kind::kReady};
     const Bytes asked = Message(link, number);
@@ -154,7 +164,7 @@ class Diameter : public Dialect {
     Add(message, kDestinationHost, HostOf(link + 1));
     return Finish(std::move(message));
   }
-  Heard Hear(size_t link, ByteView message) const override {
+  Heard Hear(size_t link, ByteView message) override {
     const uint32_t word = WordAt(message, 4), command = word & kCommandMask;
     Heard heard{.number = WordAt(message, 16), .is_marked = (word & kRepeated) != 0};
     if ((word & kRequest) != 0) {
@@ -172,7 +182,7 @@ class Diameter : public Dialect {
 std::unique_ptr<Dialect> Dialect::Named(std::string_view name, size_t group) {
   if (name == "echo") return std::make_unique<Echo>();
   if (name == "ngap") return std::make_unique<Ngap>();
-  if (name == "m3ua") return std::make_unique<M3ua>(group);
+  if (name == "m3ua" || name == "guide") return std::make_unique<M3ua>(group, /*registers=*/name == "guide");
   return name == "diameter" ? std::make_unique<Diameter>() : nullptr;
 }
 

@@ -33,7 +33,7 @@ class Dialect {
   virtual bool has_answers() const { return false; }  // Then the even links ask, and the odd ones answer.
   virtual Bytes Opening(size_t link) const = 0;       // empty if there is none
   virtual Bytes Message(size_t link, uint32_t number) const = 0;
-  virtual Heard Hear(size_t link, ByteView message) const = 0;
+  virtual Heard Hear(size_t link, ByteView message) = 0;
 };
 
 }  // namespace hitless::exec_bench

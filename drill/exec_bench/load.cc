@@ -109,7 +109,7 @@ class Run {
 
 class Peers {
  public:
-  Peers(const Settings& settings, client::Client& client, const Dialect& dialect)
+  Peers(const Settings& settings, client::Client& client, Dialect& dialect)
       : settings_(settings), client_(client), dialect_(dialect), links_(settings.links) {}
 
   // Returns false at the end of the standard input.
@@ -189,7 +189,7 @@ class Peers {
 
   const Settings& settings_;
   client::Client& client_;
-  const Dialect& dialect_;
+  Dialect& dialect_;
   std::minstd_rand random_{std::random_device()()};
   std::vector<client::Association> links_;
   absl::flat_hash_map<client::Association, size_t> link_of_;
@@ -211,7 +211,9 @@ int main(int count, char** arguments) {
   app.add_option("endpoint", settings.endpoint, "Of the peers' own gateway")->required();
   app.add_option("address", settings.address, "The program's")->required();
   app.add_option("port", settings.port)->required();
-  app.add_option("dialect", settings.dialect)->required()->check(CLI::IsMember({"echo", "m3ua", "ngap", "diameter"}));
+  app.add_option("dialect", settings.dialect)
+      ->required()
+      ->check(CLI::IsMember({"echo", "m3ua", "guide", "ngap", "diameter"}));
   app.add_option("--links", settings.links)->check(CLI::Range(2, 50000));
   app.add_option("--group", settings.group, "ASPs in an AS")->check(CLI::PositiveNumber);
   app.add_flag("--uneven", settings.is_uneven, "Half of the messages go to a twentieth of the links");

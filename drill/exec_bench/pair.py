@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -132,10 +132,13 @@ class Pair:
         command = ["nsenter", "--net=/run/netns/a", str(self.hitless), "status", "--config", f"{self.folder}/a.toml"]
         return subprocess.run(command, capture_output=True).returncode in (0, 4)  # 4: no application yet
 
-    def set_aside(self) -> list[bytes]:
+    def export(self, *options: str) -> Iterator[bytes]:
         command = [str(self.hitless), "mailbox", "export", "-a", "app", "--config", str(self.folder / "a.toml")]
-        lines = subprocess.run(command, capture_output=True, check=True).stdout.splitlines()
-        return [bytes.fromhex(json.loads(line)["payload"]) for line in lines]
+        with subprocess.Popen([*command, *options], stdout=subprocess.PIPE) as exporter:
+            assert exporter.stdout
+            yield from (bytes.fromhex(json.loads(line)["payload"]) for line in exporter.stdout)
+        if exporter.returncode != 0:
+            raise subprocess.CalledProcessError(exporter.returncode, command)
 
     def count_listed(self) -> int:
         return sum(log.read_bytes().count(b"Set aside (") for log in self.folder.glob("exec-*.log"))

@@ -15,8 +15,8 @@ uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
       (!can_wait && std::ranges::none_of(links, can_take_it)) || std::ranges::any_of(links, is_earlier)) {
     return 0;
   }
-  AppendRecord(frames_.emplace_back(), request);
-  bytes_ += frames_.back().size();
+  AppendRecord(frames_.emplace_back(Frame{.is_retention = can_wait}).bytes, request);
+  bytes_ += frames_.back().bytes.size();
   return request.number;
 }
 
@@ -25,21 +25,26 @@ void AsideRequests::Flush(std::span<Link> links, const Lineage& lineage) {
     if (frames_.empty() || !link.Serves(lineage) || link.role().revision == 0) continue;
     Written& written = written_[&link];
     const uint64_t through = written.generation == link.generation() ? std::max(written.through, answered_) : answered_;
-    for (size_t index = through - answered_; index < frames_.size(); ++index) Append(link.output(), frames_[index]);
+    for (size_t index = through - answered_; index < frames_.size(); ++index)
+      Append(link.output(), frames_[index].bytes);
     written = {link.generation(), answered_ + frames_.size()};
   }
 }
 
 void AsideRequests::OnOutcome(const frame::SetAsideOutcome& outcome) {
+  constexpr size_t kMostRemembered = 4096;
   if (outcome.number != answered_ + 1 || frames_.empty()) return;
   answered_ = outcome.number;
-  if (!outcome.has_all) last_refused_ = answered_;
-  bytes_ -= frames_.front().size();
+  if (!outcome.has_all && !frames_.front().is_retention) last_refused_ = answered_;
+  if (!outcome.has_all && frames_.front().is_retention) latest_without_room_.push_back(answered_);
+  if (latest_without_room_.size() > kMostRemembered) latest_without_room_.pop_front();
+  bytes_ -= frames_.front().bytes.size();
   frames_.pop_front();
 }
 
 Status AsideRequests::StatusOf(uint64_t number) const {
-  return number > answered_ ? Status::kTimedOut : number <= last_refused_ ? Status::kQueueFull : Status::kOk;
+  const bool is_full = number <= last_refused_ || std::ranges::binary_search(latest_without_room_, number);
+  return number > answered_ ? Status::kTimedOut : is_full ? Status::kQueueFull : Status::kOk;
 }
 
 }  // namespace hitless::client

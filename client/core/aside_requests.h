@@ -22,11 +22,17 @@ class AsideRequests {
     uint64_t generation = 0;
     uint64_t through = 0;
   };
+  struct Frame {
+    Bytes bytes;
+    bool is_retention = false;
+  };
 
-  std::deque<Bytes> frames_;  // of the latest numbers
+  std::deque<Frame> frames_;  // of the latest numbers
   size_t bytes_ = 0;
   uint64_t answered_ = 0;
   uint64_t last_refused_ = 0;
+  // The pair has taken these reads, and has no room for more. That refuses no other request.
+  std::deque<uint64_t> latest_without_room_;
   std::map<const Link*, Written> written_;
 };
 

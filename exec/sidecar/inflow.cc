@@ -161,7 +161,8 @@ Instant Inflow::Feed() {
   Cadence& cadence = context_.commits.cadence();
   const bool feeds = !context_.succession.Is<Draining, Settling>();
   const bool was_clear = cadence.is_clear();
-  size_t allowance = feeds && !context_.commits.is_jammed() ? cadence.Allowance(context_.now) : 0;
+  const bool is_held_up = context_.commits.is_jammed() || context_.retainer.lacks_room();
+  size_t allowance = feeds && !is_held_up ? cadence.Allowance(context_.now) : 0;
   bool goes_on = allowance != 0 || (feeds && !context_.succession.Is<Serving>());
   while (std::exchange(goes_on, false) && sockets.waiting_for_feeding() != 0) {
     const size_t share = std::max<size_t>(allowance / sockets.waiting_for_feeding(), 1);

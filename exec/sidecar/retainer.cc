@@ -7,8 +7,9 @@ namespace hitless::exec {
 namespace {
 
 constexpr size_t kBytesInBlock = 256 * kKiB;
-// A program that ignores one message, or never rests, shows a sign for ever. That prolongs no more copies than these.
-constexpr size_t kMostProlongedBytes = 128 * kMiB;
+// A program that ignores one message, or never rests, shows a sign for ever. But it cannot queue more than fits into
+// its memory. So a sign prolongs only the latest copies: these, and so many for each byte of that memory.
+constexpr size_t kLeastProlongedBytes = 128 * kMiB, kProlongedForEachByte = 2;
 constexpr Duration kLongestTick = 250ms;  // Of a pause only this counts, since the program may have stood still too.
 
 }  // namespace
@@ -49,10 +50,25 @@ void Retainer::Send() {
   retained_bytes_ += change_.block.size();
   Bytes encoded;
   Encoder{encoded}(mailbox::AsideChange{.retention = change_});
-  const bool is_taken = context_.uplink && context_.uplink->client().SetAside(encoded) != 0;
-  if (!is_taken && !change_.block.empty()) context_.complaints.Add("The pair does not retain the program's reads.");
+  PollRoom();
+  const uint64_t number = context_.uplink ? context_.uplink->client().SetAside(encoded) : 0;
+  if (asked_ == 0) asked_ = number;
+  if (asked_ == 0) lacks_room_ = false;  // A primary of version 2.0.0 will not say.
+  if (number == 0 && !change_.block.empty()) context_.complaints.Add("The pair does not retain the program's reads.");
   change_.block.clear();
 }
+
+void Retainer::PollRoom() {
+  if (asked_ == 0 || !context_.uplink) return;
+  const client::Status status = context_.uplink->client().SetAsideOutcome(asked_);
+  if (status == client::Status::kTimedOut) return;
+  asked_ = 0;
+  lacks_room_ = status == client::Status::kQueueFull;
+  if (lacks_room_)
+    context_.complaints.Add("The pair has no room for more retained reads, so messages wait until it has.");
+}
+
+bool Retainer::lacks_room() const { return lacks_room_ && context_.can_commit(); }
 
 void Retainer::KeepAll() {
   if (!change_.block.empty()) Send();
@@ -63,17 +79,24 @@ void Retainer::KeepAll() {
 void Retainer::Tick() {
   awake_ += std::min(context_.now - std::exchange(last_tick_, context_.now), kLongestTick);
   const auto second = static_cast<uint32_t>(awake_ / 1s);
-  if (std::exchange(change_.second, second) == second || retained_bytes_ == 0) return;
+  const bool has_news = std::exchange(change_.second, second) != second && retained_bytes_ != 0;
+  PollRoom();
   if (!context_.can_commit() || context_.succession.is_leaving()) return;
-  if (!context_.unfinished.may_hold_any()) holds_none_before_ = second;
+  if (has_news) ReleaseOutlived();
+  if (has_news || (lacks_room_ && asked_ == 0)) Send();
+}
+
+void Retainer::ReleaseOutlived() {
+  if (!context_.unfinished.may_hold_any()) holds_none_before_ = change_.second;
+  const size_t memory = retained_bytes_ > kLeastProlongedBytes ? context_.threads.Memory() : 0;
+  const size_t most_prolonged = kLeastProlongedBytes + kProlongedForEachByte * memory;
   for (; !retained_.empty(); retained_.pop_front()) {
     const Second& oldest = retained_.front();
-    const bool may_be_held = oldest.number >= holds_none_before_ && retained_bytes_ <= kMostProlongedBytes;
+    const bool may_be_held = oldest.number >= holds_none_before_ && retained_bytes_ - oldest.bytes <= most_prolonged;
     if (may_be_held || awake_ < (oldest.number + 1) * 1s + context_.settings.retain_for) break;
     change_.released_before = oldest.number + 1;
     retained_bytes_ -= oldest.bytes;
   }
-  Send();
 }
 
 }  // namespace hitless::exec

@@ -13,7 +13,8 @@ struct Context;
 //
 // All that the sidecar infers about a finished message may be wrong. It decides what a successor reads and what is set
 // aside, but it frees no last copy. A copy is released only when the program has outlived it by `retain_for`, and has
-// since been seen without a sign of holding any message.
+// since been seen without a sign of holding any message, or has read more than it could queue. While the pair has no
+// room for copies, the program is not fed.
 class Retainer {
  public:
   explicit Retainer(Context& context);
@@ -23,6 +24,7 @@ class Retainer {
   void Undo() { change_.block.clear(); }
   void KeepAll();  // The program has lost a process or its place, so no copy so far is ever released.
   void Tick();
+  bool lacks_room() const;
 
  private:
   struct Second {
@@ -32,6 +34,8 @@ class Retainer {
 
   void BeginRun();
   void Send();
+  void PollRoom();
+  void ReleaseOutlived();
 
   Context& context_;
   mailbox::Retention change_;    // the next
@@ -40,6 +44,8 @@ class Retainer {
   Instant last_tick_;
   Duration awake_{};
   uint32_t holds_none_before_ = 0;  // a second
+  uint64_t asked_ = 0;              // the request whose outcome will next tell of the room
+  bool lacks_room_ = false;
 };
 
 }  // namespace hitless::exec

@@ -1,4 +1,3 @@
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
@@ -8,9 +7,9 @@
 
 #include "aside/lines.h"
 #include "cli/pair.h"
+#include "cli/retained.h"
 #include "host/system/secure_random.h"
 #include "mailbox/aside_queue.h"
-#include "mailbox/retained_block.h"
 
 namespace hitless::cli {
 namespace {
@@ -23,8 +22,7 @@ class RemoteMailbox {
     aside::Item item;
   };
 
-  static absl::StatusOr<RemoteMailbox> Find(const host::Config& config, const std::string& application) {
-    const Pair pair = Pair::Around(config);
+  static absl::StatusOr<RemoteMailbox> Find(const Pair& pair, const std::string& application) {
     const absl::StatusOr<const Node*> primary = pair.Primary();
     if (!primary.ok()) return primary.status();
     const auto is_it = [&](const Json& each) { return each.at("name") == application; };
@@ -212,49 +210,18 @@ Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
   return AskEach(mailbox, verb, requests, entries.size(), done);
 }
 
-// Asks page by page, up to the last block that there is at the start.
-absl::Status AskOfRetained(const RemoteMailbox& mailbox, const std::string& verb, const auto& take_block) {
-  Json rest = {{"after", 0}, {"through", UINT64_MAX}};
-  for (;;) {
-    const absl::StatusOr<Json> page = mailbox.Ask(verb, rest);
-    if (!page.ok() || page->at("after") == rest.at("after")) return page.status();
-    rest = {{"after", page->at("after")}, {"through", page->at("through")}};
-    for (const Json& each : page->at("blocks")) {
-      std::string block;
-      if (!absl::Base64Unescape(each.get<std::string>(), &block)) return absl::DataLossError("A block cannot be read.");
-      take_block(AsBytes(block));
-    }
-  }
-}
-
-// There may be millions, so each is printed as it comes. A takeover may have stored a block twice.
-Outcome ExportRetained(const RemoteMailbox& mailbox) {
-  absl::flat_hash_set<std::string> names;
-  const absl::Status status = AskOfRetained(mailbox, "list-retained", [&](ByteView block) {
-    for (const aside::Item& item : mailbox::ItemsInBlock(block)) {
-      if (names.insert(item.name).second) std::puts(aside::Export(item).c_str());
-    }
-  });
-  if (!status.ok()) return status;
-  return SaveExport(stdout, "-") ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
-}
-
-Outcome DropRetained(const RemoteMailbox& mailbox) {
-  if (const absl::Status status = AskOfRetained(mailbox, "drop-retained", [](ByteView) {}); !status.ok()) return status;
-  fmt::print("The retained reads of ended programs are dropped.\n");
-  return Exit::kDone;
-}
-
 }  // namespace
 
 Outcome Mailbox(const host::Config& config, const std::string& verb, const MailboxOptions& options) {
   const bool only_reads = verb == "list" || verb == "export";
   if (!only_reads && verb != "import" && options.names.empty() && !options.all && !options.retained)
     return absl::InvalidArgumentError("No message is named. Give --name, or --all without a value.");
-  const absl::StatusOr<RemoteMailbox> mailbox = RemoteMailbox::Find(config, options.application);
+  const Pair pair = Pair::Around(config);
+  const absl::StatusOr<RemoteMailbox> mailbox = RemoteMailbox::Find(pair, options.application);
   if (!mailbox.ok()) return mailbox.status();
   if (verb == "import") return ImportMessages(*mailbox);
-  if (options.retained) return only_reads ? ExportRetained(*mailbox) : DropRetained(*mailbox);
+  if (options.retained)
+    return only_reads ? ExportRetained(config, pair, options.application) : DropRetained(pair, options.application);
   const auto entries = mailbox->Read(options.waiting || verb == "skip", options.names);
   if (!entries.ok()) return entries.status();
   if (!only_reads) return ChangeMessages(*mailbox, verb, *entries, options.association);

@@ -7,12 +7,22 @@ namespace hitless::mailbox {
 namespace {
 
 constexpr size_t kBlocksOnPage = 1024, kBytesOfBlocksOnPage = 512 * kKiB;
+constexpr size_t kPagesInParcel = 4, kBytesInParcel = 2 * kMiB;
+constexpr Duration kMateSavesWithin = 2s;
 constexpr Duration kNoteLastBlockEvery = 1h;
 
 uint32_t RunOf(const sctp::Send& block) { return block.number.value >> 32; }
 uint32_t SecondOf(const sctp::Send& block) { return static_cast<uint32_t>(block.number.value); }
 
 }  // namespace
+
+std::vector<std::string> RetainedReads::ApplicationsIn(const Store& store) {
+  std::vector<std::string> applications;
+  for (const auto& [name, mailbox] : store.mailboxes()) {
+    if (IsMailboxOfOne(name)) applications.push_back(name.substr(0, name.size() - kSuffix.size()));
+  }
+  return applications;
+}
 
 RetainedReads::RetainedReads(const Service& service, const std::string& application)
     : service_(service), application_(application), mailbox_(application + std::string(kSuffix)) {}
@@ -40,19 +50,62 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   if (!change.block.empty()) Add(change);
 }
 
-bool RetainedReads::Shrink(size_t most_bytes) {
+size_t RetainedReads::bytes() const {
   const Mailbox* const mailbox = service_.store.Find(mailbox_);
-  size_t bytes = mailbox ? mailbox->failed_send_bytes() : 0;
-  std::vector<DeliveryNumber> oldest;
-  DeliveryNumber after;
-  Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {
-    if (bytes <= most_bytes) return false;
-    bytes -= std::min(bytes, sctp::Charge(block.message.payload.size()));
-    oldest.push_back(number);
+  return mailbox ? mailbox->failed_send_bytes() : 0;
+}
+
+bool RetainedReads::HasSurplus() const {
+  size_t leaving = 0;
+  for (const Leaving& each : leaving_) leaving += each.bytes;
+  return bytes() > room_ / 4 * 3 + leaving;
+}
+
+RetainedReads::Parcel RetainedReads::TakeSurplus(uint64_t id) {
+  DeliveryNumber after = leaving_.empty() ? DeliveryNumber{} : leaving_.back().numbers.back();
+  Leaving taken{id};
+  Parcel parcel;
+  const auto take = [&](DeliveryNumber number, const sctp::Send& block) {
+    const bool is_whole = taken.bytes >= std::min(kBytesInParcel, room_ / 8) || RunOf(block) != parcel.run;
+    if (is_whole && !parcel.blocks.empty()) return false;
+    parcel.run = RunOf(block);
+    parcel.last_second = std::max(parcel.last_second, SecondOf(block));
+    Append(parcel.blocks.emplace_back(), block.message.payload.Flat().view());
+    taken.numbers.push_back(number);
+    taken.bytes += sctp::Charge(block.message.payload.size());
     return true;
-  });
-  Remove(std::move(oldest));
-  return after != DeliveryNumber{};
+  };
+  for (size_t page = 0; page < kPagesInParcel; ++page) Walk(after, take);
+  if (!taken.numbers.empty()) leaving_.push_back(std::move(taken));
+  return parcel;
+}
+
+void RetainedReads::OnSaved(Instant now, uint64_t id, Disks disks) {
+  const auto parcel = std::ranges::find(leaving_, id, &Leaving::id);
+  if (parcel == leaving_.end()) return;
+  parcel->disks = disks;
+  parcel->saved_at = now;
+  if (disks == Disks::kNone) leaving_.erase(parcel, leaving_.end());
+}
+
+// A mate whose disk takes nothing must not stop the program. The mailbox's checkpoint counts the parcels.
+void RetainedReads::RemoveSaved(Instant now, bool has_mate) {
+  if (leaving_.empty() || leaving_.front().disks == Disks::kNone) return;
+  Leaving& oldest = leaving_.front();
+  const bool cannot_wait = bytes() > room_ / 8 * 7 && now >= oldest.saved_at + kMateSavesWithin;
+  if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return;
+  const DeliveriesAside& blocks = service_.store.Find(mailbox_)->aside();
+  std::erase_if(oldest.numbers, [&](DeliveryNumber number) { return !blocks.contains(number); });
+  Bytes count;
+  Encoder{count}(moved() + 1);
+  Remove(std::move(oldest.numbers), std::move(count));
+  leaving_.pop_front();
+}
+
+uint64_t RetainedReads::moved() const {
+  uint64_t count = 0;
+  Decoder(service_.store.PositionOf(mailbox_).checkpoint)(count);
+  return count;
 }
 
 void RetainedReads::Add(const Retention& change) {
@@ -65,10 +118,11 @@ void RetainedReads::Add(const Retention& change) {
   log.Record(Committed{mailbox_, number, std::nullopt, {.set_aside = {number}}, log.unreplicated_commits()});
 }
 
-void RetainedReads::Remove(std::vector<DeliveryNumber> numbers) {
+void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<Bytes> checkpoint) {
   if (numbers.empty()) return;
   Recorder& log = service_.recorder;
-  log.Record(Committed{mailbox_, {}, std::nullopt, {.released = std::move(numbers)}, log.unreplicated_commits()});
+  log.Record(
+      Committed{mailbox_, {}, std::move(checkpoint), {.released = std::move(numbers)}, log.unreplicated_commits()});
 }
 
 void RetainedReads::Sweep(Instant now) {
@@ -90,16 +144,16 @@ void RetainedReads::SweepReleased() {
 }
 
 void RetainedReads::SweepOld(Instant now) {
-  if (last_at_.empty() || now >= last_at_.back().first + kNoteLastBlockEvery) last_at_.emplace_back(now, last());
-  if (now < last_at_.front().first + kKeptFor) return;
+  if (notes_.empty() || now >= notes_.back().at + kNoteLastBlockEvery) notes_.push_back({now, last(), RunAtWork()});
+  if (now < notes_.front().at + kKeptFor) return;
   std::vector<DeliveryNumber> old;
   DeliveryNumber after;
-  Walk(after, [&](DeliveryNumber number, const sctp::Send&) {
-    if (number > last_at_.front().second) return false;
+  Walk(after, [&](DeliveryNumber number, const sctp::Send& block) {
+    if (number > notes_.front().last || RunOf(block) == notes_.front().run_at_work) return false;
     old.push_back(number);
     return true;
   });
-  if (old.empty()) last_at_.pop_front();
+  if (old.empty()) notes_.pop_front();
   Remove(std::move(old));
 }
 

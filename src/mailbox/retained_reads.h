@@ -11,7 +11,10 @@ namespace hitless::mailbox {
 //
 // Nothing proves that such a program has finished a message, so its sidecar hands the pair a copy of each read before
 // it consumes it. Only that sidecar releases its copies. So when it ends in any way, they stay until the operator drops
-// them, `kKeptFor` has passed, or later ones need the room.
+// them, or `kKeptFor` has passed.
+//
+// No copy goes for want of room. Beyond three quarters of it the oldest are a *surplus*, which the host moves to the
+// machines' disks in parcels. If the room fills all the same, the sidecar is told to stop feeding its program.
 //
 // The blocks lie in a mailbox of their own, like the items of an AsideQueue and by the same facts. A send's number is
 // its block's run and second. No two have the same context, since an AsideQueue counts by that.
@@ -21,13 +24,32 @@ class RetainedReads {
   static constexpr std::string_view kSuffix = "/retained/aside";
   static constexpr Duration kKeptFor = 72h;  // by one primary; the next begins anew
 
+  struct Parcel {
+    uint32_t run = 0;
+    uint32_t last_second = 0;
+    std::vector<Bytes> blocks;
+  };
+  enum class Disks { kNone, kOwn, kBoth };
+
   static bool IsMailboxOfOne(std::string_view name) { return name.ends_with(kSuffix); }
+  static std::vector<std::string> ApplicationsIn(const Store& store);  // that have ever had reads retained
 
   RetainedReads(const Service& service, const std::string& application);
 
   void Change(InstanceId instance, const Retention& change);
-  bool Shrink(size_t most_bytes);  // Removes the oldest blocks, and returns whether it had to.
-  void Sweep(Instant now);         // Removes some of the blocks that are released, or too old.
+  void Sweep(Instant now);     // Removes some of the blocks that are released, or too old.
+  uint32_t RunAtWork() const;  // or zero
+  uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
+
+  void set_room(size_t bytes) { room_ = bytes; }
+  size_t bytes() const;
+  bool is_full() const { return bytes() > room_; }
+  bool HasSurplus() const;
+  // The host says how the write of one parcel has gone before it takes the next. `id` is new in every term.
+  Parcel TakeSurplus(uint64_t id);
+  void OnSaved(Instant now, uint64_t id, Disks disks);
+  void RemoveSaved(Instant now, bool has_mate);
+  uint64_t moved() const;  // the parcels that have left this lineage's state
 
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }
   // Each of these takes a page of the blocks up to `through`, and moves `after` past it.
@@ -41,12 +63,24 @@ class RetainedReads {
     uint32_t released_before = 0;  // a second
     DeliveryNumber swept_through;
   };
+  struct Leaving {
+    uint64_t id = 0;
+    std::vector<DeliveryNumber> numbers;
+    size_t bytes = 0;
+    Disks disks = Disks::kNone;
+    Instant saved_at;
+  };
+  // At that time, the programs of the blocks up to `last` had ended, but for one run's.
+  struct Note {
+    Instant at;
+    DeliveryNumber last;
+    uint32_t run_at_work = 0;
+  };
 
   void Add(const Retention& change);
-  void Remove(std::vector<DeliveryNumber> numbers);
+  void Remove(std::vector<DeliveryNumber> numbers, std::optional<Bytes> checkpoint = std::nullopt);
   // Visits a page of the blocks after `after`, and moves that past each for which `visit` returns true.
   void Walk(DeliveryNumber& after, auto&& visit) const;
-  uint32_t RunAtWork() const;  // or zero
   void SweepReleased();
   void SweepOld(Instant now);
 
@@ -54,7 +88,9 @@ class RetainedReads {
   std::string application_;
   std::string mailbox_;
   Run owners_run_;
-  std::deque<std::pair<Instant, DeliveryNumber>> last_at_;  // the last block at some times, the earliest first
+  std::deque<Note> notes_;
+  size_t room_ = SIZE_MAX;
+  std::deque<Leaving> leaving_;
 };
 
 }  // namespace hitless::mailbox

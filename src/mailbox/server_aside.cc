@@ -29,8 +29,9 @@ std::optional<frame::Refusal> Server::OnSetAside(const Connection& connection, c
   Retain(connection, retention);
   AsideOf(connection.application)->Remove(withdrawn);
   const bool has_all = SetAside(connection.application, added, are_parked ? connection.instance : InstanceId{});
+  const bool has_room_for_reads = retention.run == 0 || !RetainedOf(connection.application)->is_full();
   Bytes answer;
-  AppendRecord(answer, frame::SetAsideOutcome{request.number, has_all});
+  AppendRecord(answer, frame::SetAsideOutcome{request.number, has_all && has_room_for_reads});
   outbox_.Send(connection.id, answer);
   return std::nullopt;
 }

@@ -8,38 +8,29 @@ namespace hitless::mailbox {
 
 RetainedReads* Server::RetainedOf(const std::string& application) {
   if (!service_ || AsideQueue::IsMailboxOfOne(application)) return nullptr;
-  return &retained_reads_.try_emplace(application, *service_, application).first->second;
+  RetainedReads& reads = retained_reads_.try_emplace(application, *service_, application).first->second;
+  // One application has an eighth of the receive memory, and all together a quarter.
+  reads.set_room(config_.receive_memory / 4 / std::max<size_t>(retaining_applications_, 2));
+  return &reads;
 }
 
 void Server::Retain(const Connection& connection, const Retention& change) {
-  if (change.run == 0) return;
-  RetainedOf(connection.application)->Change(connection.instance, change);
-  ShrinkRetained(connection.last_heard, connection.application);
-}
-
-// One application has an eighth of the receive memory, and all together a quarter.
-void Server::ShrinkRetained(Instant now, const std::string& application) {
-  constexpr Duration kWarnEvery = 10min;
-  const size_t most_bytes = config_.receive_memory / 4 / std::max<size_t>(retaining_applications_, 2);
-  if (!RetainedOf(application)->Shrink(most_bytes) || now < warned_of_retained_at_ + kWarnEvery) return;
-  warned_of_retained_at_ = now;
-  log_.Write(Severity::kWarning, "retained_reads_dropped",
-             fmt::format("The retained reads of '{}' have outgrown {} bytes, so the oldest are dropped.", application,
-                         most_bytes));
+  constexpr Duration kWarnEvery = 1min;
+  RetainedReads& reads = *RetainedOf(connection.application);
+  reads.Change(connection.instance, change);
+  if (!reads.is_full() || connection.last_heard < warned_of_retained_at_ + kWarnEvery) return;
+  warned_of_retained_at_ = connection.last_heard;
+  log_.Write(Severity::kAlarm, "retained_reads_full",
+             fmt::format("The retained reads of '{0}' fill their room, so its program is given no messages until a "
+                         "disk has taken some. `hitless mailbox drop -a {0} --retained` makes room.",
+                         connection.application));
 }
 
 void Server::SweepRetained(Instant now) {
-  std::vector<std::string> applications;
-  for (const auto& [name, mailbox] : service_->store.mailboxes()) {
-    if (RetainedReads::IsMailboxOfOne(name) && !mailbox.aside().empty()) {
-      applications.push_back(name.substr(0, name.size() - RetainedReads::kSuffix.size()));
-    }
-  }
-  retaining_applications_ = applications.size();
-  for (const std::string& application : applications) {
-    RetainedOf(application)->Sweep(now);
-    ShrinkRetained(now, application);
-  }
+  const std::vector<std::string> applications = RetainedReads::ApplicationsIn(service_->store);
+  retaining_applications_ =
+      std::ranges::count_if(applications, [&](const std::string& each) { return RetainedOf(each)->bytes() != 0; });
+  for (const std::string& application : applications) RetainedOf(application)->Sweep(now);
 }
 
 }  // namespace hitless::mailbox

@@ -9,11 +9,13 @@ namespace {
 
 class Retaining : public Site {
  protected:
-  static void Retain(Application& application, Retention change, std::string_view text = {}) {
+  static uint64_t Retain(Application& application, Retention change, std::string_view text = {}) {
     if (!text.empty()) AddToBlock(change.block, 0, {.payload = AsBytes(text)});
     Bytes encoded;
     Encoder{encoded}(AsideChange{.retention = std::move(change)});
-    ASSERT_NE(application.core.SetAside(encoded), 0U);
+    const uint64_t number = application.core.SetAside(encoded);
+    EXPECT_NE(number, 0U);
+    return number;
   }
   static Lines Retained(Gateway& gateway) {
     const RetainedReads& reads = *gateway.server.RetainedOf("app");
@@ -25,6 +27,16 @@ class Retaining : public Site {
     return texts;
   }
 
+  // They then fill four fifths of their room.
+  RetainedReads& RetainASurplus() {
+    a().config.receive_memory = kMiB;
+    Retain(owner, {.run = 1}, "held");
+    Retain(owner, {.run = 3}, large);
+    Run();
+    return *a().server.RetainedOf("app");
+  }
+
+  const std::string large = std::string(kMiB / 10, '.');
   Application& owner = StartOwner();
 };
 
@@ -88,32 +100,66 @@ TEST_F(Retaining, AnInstanceThatIsNotTheOwnerReleasesNothing) {
 
 TEST_F(Retaining, WhatNobodyReleasesGoesAfterThreeDays) {
   Retain(owner, {.run = 1}, "early");
+  Retain(owner, {.run = 3}, "at work");
   Run(500ms);
-  Retain(owner, {.run = 1}, "late");
+  Retain(owner, {.run = 5}, "late");
   Run(500ms);
   RetainedReads& reads = *a().server.RetainedOf("app");
   reads.Sweep(now + 71h);
-  EXPECT_THAT(Retained(a()), ElementsAre("early", "late"));
+  EXPECT_THAT(Retained(a()), ElementsAre("early", "at work", "late"));
   reads.Sweep(now + 72h);
-  EXPECT_THAT(Retained(a()), ElementsAre("late"));
+  EXPECT_THAT(Retained(a()), ElementsAre("at work", "late"));
 }
 
-TEST_F(Retaining, TheOldestMakeRoom) {
-  const std::string first(kMiB / 10, '1'), second(kMiB / 10, '2');
-  a().config.receive_memory = kMiB;
-  Retain(owner, {.run = 1}, first);
-  Retain(owner, {.run = 1}, second);
-  Run();
-  EXPECT_TRUE(Retained(a()) == Lines{second});
+TEST_F(Retaining, AtTheBoundNoCopyGoesAndTheSidecarIsTold) {
+  RetainASurplus();
+  const uint64_t earlier = Retain(owner, {.run = 3}), last = Retain(owner, {.run = 3}, large);
+  Run(500ms);
+  EXPECT_TRUE(Retained(a()) == (Lines{"held", large, large}));
+  EXPECT_EQ(owner.core.SetAsideOutcome(earlier), client::Status::kOk);
+  EXPECT_EQ(owner.core.SetAsideOutcome(last), client::Status::kQueueFull);
 }
 
-// Fails with: the copy that an ended program has left
-TEST_F(Retaining, KnownBugTheReadsOfAnEndedProgramMakeRoom) {
-  a().config.receive_memory = kMiB;
-  Retain(owner, {.run = 1}, "held");
-  for (int count = 0; count < 2; ++count) Retain(owner, {.run = 3}, std::string(kMiB / 10, '.'));
+TEST_F(Retaining, TheOldestLeaveTheStateOnceBothDisksHaveThem) {
+  RetainedReads& reads = RetainASurplus();
+  ASSERT_TRUE(reads.HasSurplus());
+  EXPECT_EQ(reads.TakeSurplus(7).run, 1U);
+  reads.OnSaved(now, 7, RetainedReads::Disks::kOwn);
+  reads.RemoveSaved(now + 1h, /*has_mate=*/true);
+  EXPECT_EQ(Retained(a()).size(), 2U);
+  reads.OnSaved(now, 7, RetainedReads::Disks::kBoth);
+  reads.RemoveSaved(now, /*has_mate=*/true);
   Run();
-  EXPECT_EQ(std::ranges::count(Retained(a()), "held"), 1) << "the copy that an ended program has left";
+  a().server.Withdraw(now);
+  TakeOver();
+  Run(500ms);
+  EXPECT_TRUE(Retained(b()) == Lines{large});
+  EXPECT_EQ(b().server.RetainedOf("app")->moved(), 1U);
+}
+
+TEST_F(Retaining, NearTheBoundOneDiskIsEnoughButNoneIsNot) {
+  RetainedReads& reads = RetainASurplus();
+  Retain(owner, {.run = 3}, large);
+  Run();
+  reads.TakeSurplus(7);
+  reads.RemoveSaved(now + 1h, /*has_mate=*/false);
+  reads.OnSaved(now, 7, RetainedReads::Disks::kNone);
+  reads.RemoveSaved(now + 1h, /*has_mate=*/false);
+  EXPECT_EQ(Retained(a()).size(), 3U);
+  EXPECT_EQ(reads.TakeSurplus(8).run, 1U);
+  reads.OnSaved(now, 8, RetainedReads::Disks::kOwn);
+  reads.RemoveSaved(now + 1h, /*has_mate=*/true);
+  EXPECT_EQ(Retained(a()).size(), 2U);
+}
+
+TEST_F(Retaining, AParcelMayBeDroppedWhileItIsWritten) {
+  RetainedReads& reads = RetainASurplus();
+  reads.TakeSurplus(7);
+  DeliveryNumber after;
+  reads.Drop(after, reads.last());
+  reads.OnSaved(now, 7, RetainedReads::Disks::kBoth);
+  reads.RemoveSaved(now, /*has_mate=*/true);
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app/retained/aside").aside, 1U);
 }
 
 // Version 2.0.0 knows no other kind of mailbox with that suffix.

@@ -8,6 +8,7 @@
 #include "host/daemon/ownership.h"
 #include "host/log.h"
 #include "host/loop/duty_cycle.h"
+#include "host/retained/archivist.h"
 
 namespace hitless::host {
 
@@ -44,6 +45,7 @@ class Daemon {
   }
 
   Log& log() { return log_; }  // for any thread
+  Archivist& archivist() { return archivist_; }
 
   // These are for the loop's thread.
   void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
@@ -93,6 +95,7 @@ class Daemon {
   Instant blocks_seen_at_ = kLongAgo;
   Instant blocks_offered_at_ = kLongAgo;
   std::atomic<bool> offering_blocks_ = false;
+  Archivist archivist_{config_, log_};
   AdminServer admin_;
   // What must not hold up the loop, in order. The disk and the operator's hook must not wait for each other.
   using Chore = std::function<void()>;

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/daemon/safe_change.h"
+#include "host/system/clock.h"
 
 namespace hitless::host {
 namespace {
@@ -60,7 +61,7 @@ class MailboxCommands {
                         asked = BlocksIn(body)]() -> std::optional<std::pair<Blocks, std::vector<Bytes>>> {
           const mailbox::RetainedReads* const reads = daemon.gateway().node().server().RetainedOf(application);
           if (!reads) return std::nullopt;
-          Blocks rest{asked.after, std::min(asked.through, reads->last())};
+          Blocks rest{asked.after, std::min(asked.through, reads->last()), reads->moved(), reads->RunAtWork()};
           std::vector<Bytes> blocks = reads->List(rest.after, rest.through);
           return std::pair(rest, std::move(blocks));
         });
@@ -78,10 +79,17 @@ class MailboxCommands {
     return ChangeSafely(daemon_, [application, asked = BlocksIn(body)](node::Node& node) {
       mailbox::RetainedReads* const reads = node.server().RetainedOf(application);
       if (!reads) return NotServed();
-      Blocks rest{asked.after, std::min(asked.through, reads->last())};
+      Blocks rest{asked.after, std::min(asked.through, reads->last()), reads->moved(), reads->RunAtWork()};
       reads->Drop(rest.after, rest.through);
       return AdminReply{.body = BodyOf(rest).dump()};
     });
+  }
+
+  // {"run_at_work": NUMBER}. It changes only this machine's disk, in any role.
+  AdminReply DropArchived(const Body& body) {
+    const absl::Status status =
+        daemon_.archivist().archive().Drop(Now(), {body.at("application"), body.at("run_at_work")});
+    return status.ok() ? ReplyWith({}) : AdminReply::Error(409, std::string(status.message()));
   }
 
   // {"names": [NAME, ...]}
@@ -152,13 +160,19 @@ class MailboxCommands {
   struct Blocks {
     mailbox::DeliveryNumber after;
     mailbox::DeliveryNumber through;
+    uint64_t moved = 0;
+    uint32_t run_at_work = 0;
   };
 
   static Blocks BlocksIn(const Body& body) {
     return {{body.at("after").get<uint64_t>()}, {body.at("through").get<uint64_t>()}};
   }
   static Body BodyOf(Blocks rest) {
-    return {{"after", rest.after.value}, {"through", rest.through.value}, {"blocks", Body::array()}};
+    return {{"after", rest.after.value},
+            {"through", rest.through.value},
+            {"moved", rest.moved},
+            {"run_at_work", rest.run_at_work},
+            {"blocks", Body::array()}};
   }
   static AdminReply NotServed() { return AdminReply::Error(409, "this node is not the primary"); }
   static AdminReply ReplyWith(const Objections& objections) {
@@ -199,6 +213,8 @@ void AddMailboxCommands(AdminServer& server, Daemon& daemon) {
   add("/mailbox/import", &MailboxCommands::Import);
   add("/mailbox/list-retained", &MailboxCommands::ListRetained);
   add("/mailbox/drop-retained", &MailboxCommands::DropRetained);
+  add("/mailbox/drop-archived", &MailboxCommands::DropArchived);
+  server.AddQuery(kArchivePath, [&daemon](const AdminRequest& request) { return daemon.archivist().Answer(request); });
 }
 
 }  // namespace hitless::host

@@ -1,0 +1,141 @@
+#include "cli/retained.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
+
+#include "aside/lines.h"
+#include "host/retained/archive_calls.h"
+#include "mailbox/retained_block.h"
+
+namespace hitless::cli {
+namespace {
+
+using host::Archive;
+
+// Asks the primary page by page, up to the last block that there is at the start. The last page is empty.
+absl::Status AskOfRetained(const Pair& pair, const std::string& application, const char* path, const auto& take_page) {
+  Json request = {{"application", application}, {"after", 0}, {"through", UINT64_MAX}};
+  for (;;) {
+    const absl::StatusOr<Json> page = ParseReply((*pair.Primary())->client.Command(path, request.dump()));
+    if (!page.ok()) return page.status();
+    take_page(*page);
+    if (page->at("after") == request.at("after")) return absl::OkStatus();
+    request.update({{"after", page->at("after")}, {"through", page->at("through")}});
+  }
+}
+
+// There may be millions, so each is printed as it comes. It goes on past a failure, and remembers the first.
+class RetainedExport {
+ public:
+  RetainedExport(const host::Key& key, const Pair& pair, std::string application)
+      : key_(key), application_(std::move(application)) {
+    for (const Node& node : pair.nodes) machines_.push_back(&node);
+  }
+
+  // Blocks that have left the state before a page was made are in files by then.
+  void PrintPage(const Json& page) {
+    const uint64_t moved = page.value("moved", uint64_t{0});
+    if (std::exchange(moved_, moved) != moved) PrintNewFiles();
+    for (const Json& each : page.at("blocks")) {
+      std::string block;
+      if (!absl::Base64Unescape(each.get<std::string>(), &block)) Fail("a block cannot be read");
+      PrintBlock(AsBytes(block));
+    }
+  }
+
+  const absl::Status& status() const { return status_; }
+
+ private:
+  void Fail(const std::string& why) {
+    status_.Update(absl::DataLossError(fmt::format("The export may lack some of the older reads: {}.", why)));
+  }
+
+  void PrintNewFiles() {
+    std::map<Archive::File, std::vector<const Node*>> holders;
+    std::string silent;
+    std::erase_if(machines_, [&](const Node* node) {
+      const absl::StatusOr<host::ArchiveAnswer> answer = host::AskArchive(node->client, key_, {});
+      if (!answer.ok() || answer->inventory.edition == 0) {
+        silent = fmt::format("node {} does not say what its disk has", node->name);
+        return true;
+      }
+      for (const Archive::File& file : answer->inventory.files) {
+        if (file.run.application == application_ && !printed_.contains(file)) holders[file].push_back(node);
+      }
+      return false;
+    });
+    if (!silent.empty() && (moved_ != 0 || !holders.empty())) {
+      Fail(silent);
+    } else if (!silent.empty()) {
+      fmt::print(stderr, "The export has all reads since the pair's last cold start, but {}.\n", silent);
+    }
+    for (const auto& [file, nodes] : holders) PrintFile(file, nodes);
+  }
+
+  void PrintFile(const Archive::File& file, std::span<const Node* const> holders) {
+    printed_.insert(file);
+    bool is_released = true;
+    for (const Node* const node : holders) {
+      const absl::StatusOr<host::ArchiveAnswer> answer = host::AskArchive(node->client, key_, {.file = file});
+      is_released = is_released && answer.ok() && !answer->has_file;
+      if (!answer.ok()) continue;
+      const Archive::Blocks blocks = Archive::Unpack(file, answer->contents);
+      for (const ByteView block : blocks.intact) PrintBlock(block);
+      if (blocks.is_whole) return;
+    }
+    if (!is_released) Fail(fmt::format("no machine can read all of the file whose name begins with {}", file.serial));
+  }
+
+  // A takeover may have stored a block twice. Such repeats are never far apart.
+  void PrintBlock(ByteView block) {
+    constexpr size_t kNamesRemembered = 1'000'000;
+    if (names_.size() > kNamesRemembered) earlier_names_ = std::exchange(names_, {});
+    for (const aside::Item& item : mailbox::ItemsInBlock(block)) {
+      if (!earlier_names_.contains(item.name) && names_.insert(item.name).second)
+        std::puts(aside::Export(item).c_str());
+    }
+  }
+
+  const host::Key& key_;
+  std::string application_;
+  std::vector<const Node*> machines_;  // that have answered so far
+  std::optional<uint64_t> moved_;
+  std::set<Archive::File> printed_;
+  absl::flat_hash_set<std::string> names_;
+  absl::flat_hash_set<std::string> earlier_names_;
+  absl::Status status_;
+};
+
+}  // namespace
+
+Outcome ExportRetained(const host::Config& config, const Pair& pair, const std::string& application) {
+  RetainedExport printer(config.key, pair, application);
+  absl::Status status =
+      AskOfRetained(pair, application, "/mailbox/list-retained", [&](const Json& page) { printer.PrintPage(page); });
+  if (!SaveExport(stdout, "-")) status.Update(absl::DataLossError("Cannot write the export."));
+  status.Update(printer.status());
+  return status.ok() ? Outcome(Exit::kDone) : status;
+}
+
+Outcome DropRetained(const Pair& pair, const std::string& application) {
+  Json files = {{"application", application}};
+  bool has_moved_any = false;
+  const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {
+    files["run_at_work"] = page.value("run_at_work", Json());
+    has_moved_any = page.value("moved", uint64_t{0}) != 0;
+  });
+  if (!status.ok()) return status;
+  absl::Status failure;
+  for (const Node& node : pair.nodes) {
+    const absl::Status dropped = node.client.Command("/mailbox/drop-archived", files.dump()).status();
+    if (dropped.ok()) continue;
+    failure.Update(absl::UnavailableError(
+        fmt::format("Node {} may still have some on its disk: {}.", node.name, std::string(dropped.message()))));
+  }
+  if (!failure.ok() && has_moved_any) return failure;
+  if (!failure.ok()) fmt::print(stderr, "{}\n", std::string(failure.message()));
+  fmt::print("The retained reads of ended programs are dropped.\n");
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

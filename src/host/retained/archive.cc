@@ -1,0 +1,184 @@
+#include "host/retained/archive.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "host/system/secure_random.h"
+#include "mailbox/retained_reads.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr std::string_view kArchiveDraft = "draft-";
+
+std::string ArchiveNameOf(const Archive::File& file) {
+  return fmt::format("{}-{}-{}-{}-{}", file.serial, file.run.number, file.last_second, file.size, file.run.application);
+}
+
+std::optional<Archive::File> ArchiveFileNamed(const std::string& name) {
+  constexpr int kNumbers = 4;
+  const std::vector<std::string> parts = absl::StrSplit(name, absl::MaxSplits('-', kNumbers));
+  Archive::File file{.run = {parts.back()}};
+  const bool is_one = parts.size() > kNumbers && absl::SimpleAtoi(parts[0], &file.serial) &&
+                      absl::SimpleAtoi(parts[1], &file.run.number) && absl::SimpleAtoi(parts[2], &file.last_second) &&
+                      absl::SimpleAtoi(parts[3], &file.size);
+  return is_one ? std::optional(file) : std::nullopt;
+}
+
+}  // namespace
+
+Bytes Archive::Pack(std::span<const Bytes> blocks) {
+  Bytes contents;
+  for (const ByteView block : blocks) Encoder{contents}(Crc32c(block), block);
+  return contents;
+}
+
+// No block is empty, so a sector of zeros is damage too.
+Archive::Blocks Archive::Unpack(const File& file, ByteView contents) {
+  Blocks blocks;
+  size_t intact_bytes = 0;
+  Decoder decoder(contents);
+  uint32_t checksum = 0;
+  for (ByteView block; decoder(checksum, block), decoder.ok();) {
+    if (block.empty() || Crc32c(block) != checksum) continue;
+    blocks.intact.push_back(block);
+    intact_bytes += sizeof checksum + EncodedSize(block);
+  }
+  blocks.is_whole = intact_bytes == file.size;
+  return blocks;
+}
+
+bool Archive::Open(Instant now) {
+  const std::optional<std::vector<std::string>> names = folder_.List();
+  if (!names) return false;
+  for (const std::string& name : *names) {
+    if (name.starts_with(kArchiveDraft)) folder_.Remove(name);
+    const std::optional<File> file = ArchiveFileNamed(name);
+    const std::lock_guard lock(mutex_);
+    if (!file || !files_.insert(*file).second) continue;
+    bytes_ += file->size;
+    runs_[file->run].heard_of = now;
+  }
+  const std::lock_guard lock(mutex_);
+  edition_ = RandomNumber() / 2 + 1;
+  return true;
+}
+
+absl::Status Archive::CheckRoom(const File& file, size_t wal_room) {
+  const size_t free = folder_.Room().value_or(0);
+  const std::lock_guard lock(mutex_);
+  if (free >= file.size + std::max(bytes_ + file.size, wal_room)) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("they take {} MiB of the disk, and only {} MiB are free", bytes_ / kMiB, free / kMiB));
+}
+
+absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
+  const std::string draft = fmt::format("{}{}", kArchiveDraft, RandomNumber());
+  spool::Folder::Error error = folder_.Append(draft, contents);
+  if (!error) error = folder_.Rename(draft, ArchiveNameOf(file));
+  if (error) {
+    folder_.Remove(draft);
+    return absl::UnavailableError(*error);
+  }
+  const std::lock_guard lock(mutex_);
+  if (files_.insert(file).second) bytes_ += file.size;
+  runs_[file.run].heard_of = now;
+  ++edition_;
+  return absl::OkStatus();
+}
+
+std::optional<Bytes> Archive::Read(const File& file) {
+  return Has(file) ? folder_.Read(ArchiveNameOf(file), 0, file.size) : std::nullopt;
+}
+
+absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
+  std::unique_lock lock(mutex_);
+  std::vector<File> released;
+  for (const Release& release : releases) {
+    const auto run = runs_.find(release.run);
+    if (run == runs_.end() || run->second.released_before >= release.before) continue;
+    run->second = {now, release.before};
+    ++edition_;
+  }
+  std::ranges::copy_if(files_, std::back_inserter(released), [&](const File& file) { return IsReleased(file); });
+  absl::Status status;
+  for (const File& file : released) {
+    lock.unlock();
+    const spool::Folder::Error error = folder_.Remove(ArchiveNameOf(file));
+    lock.lock();
+    if (error) status.Update(absl::UnavailableError(*error));
+    if (!error && files_.erase(file) != 0) bytes_ -= file.size;
+    ++edition_;
+  }
+  return status;
+}
+
+absl::Status Archive::ReleaseFiles(Instant now, const auto& is_meant) {
+  std::vector<Release> releases;
+  std::unique_lock lock(mutex_);
+  for (const File& file : files_) {
+    if (is_meant(file.run)) releases.push_back({file.run, std::max(file.last_second, file.last_second + 1)});
+  }
+  lock.unlock();
+  return Apply(now, releases);
+}
+
+absl::Status Archive::Drop(Instant now, const Run& spared) {
+  return ReleaseFiles(now, [&](const Run& run) { return run.application == spared.application && run != spared; });
+}
+
+// A release is remembered for as long again, so that the mate does not bring those files back.
+void Archive::Expire(Instant now) {
+  const auto is_old = [&](const Standing& run) { return now >= run.heard_of + mailbox::RetainedReads::kKeptFor; };
+  if (!ReleaseFiles(now, [&](const Run& run) { return is_old(runs_.at(run)); }).ok()) return;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(runs_, [&](const auto& run) {
+    return is_old(run.second) && std::ranges::count(files_, run.first, &File::run) == 0;
+  });
+}
+
+void Archive::NoteAtWork(Instant now, std::span<const Run> runs) {
+  const std::lock_guard lock(mutex_);
+  for (const Run& run : runs) {
+    if (const auto known = runs_.find(run); known != runs_.end()) known->second.heard_of = now;
+  }
+}
+
+Archive::Inventory Archive::List(uint64_t known_edition) const {
+  const std::lock_guard lock(mutex_);
+  Inventory inventory{edition_};
+  if (edition_ == known_edition) return inventory;
+  inventory.files = {files_.begin(), files_.end()};
+  for (const auto& [run, standing] : runs_) inventory.releases.push_back({run, standing.released_before});
+  return inventory;
+}
+
+bool Archive::IsReleased(const File& file) const {
+  const auto run = runs_.find(file.run);
+  return run != runs_.end() && file.last_second < run->second.released_before;
+}
+
+bool Archive::Has(const File& file) const {
+  const std::lock_guard lock(mutex_);
+  return files_.contains(file);
+}
+
+bool Archive::Lacks(const File& file) const {
+  const std::lock_guard lock(mutex_);
+  return !files_.contains(file) && !IsReleased(file);
+}
+
+bool Archive::empty() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty();
+}
+
+uint64_t Archive::last_serial() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty() ? 0 : files_.rbegin()->serial;
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <map>
+#include <set>
+
+#include "base/codec.h"
+#include "host/system/mutex.h"
+#include "spool/folder.h"
+
+namespace hitless::host {
+
+// The retained reads that have left the pair's state for want of room (see mailbox::RetainedReads), on one machine's
+// disk. For any thread. Only the calls that say so do not wait for the disk.
+//
+// Each file has blocks of one run, and never changes. It goes only when its run is *released* beyond its last second.
+// Releases only grow, so two machines agree by taking each other's files and releases in any order. They are not
+// stored, since to forget one only keeps a file for longer.
+class Archive {
+ public:
+  struct Run {
+    std::string application;
+    uint32_t number = 0;
+
+    friend auto operator<=>(const Run&, const Run&) = default;
+    static void Fields(auto& self, auto&& visit) { visit(self.application, self.number); }
+  };
+  // All this is in its name.
+  struct File {
+    uint64_t serial = 0;  // about the microseconds since 1970; it grows from file to file
+    Run run;
+    uint32_t last_second = 0;
+    uint32_t size = 0;
+
+    friend auto operator<=>(const File&, const File&) = default;
+    static void Fields(auto& self, auto&& visit) { visit(self.serial, self.run, self.last_second, self.size); }
+  };
+  struct Release {
+    Run run;
+    uint32_t before = 0;  // a second
+
+    static void Fields(auto& self, auto&& visit) { visit(self.run, self.before); }
+  };
+  struct Inventory {
+    uint64_t edition = 0;  // Zero until the folder has been listed. It changes with the files and the releases.
+    std::vector<Run> at_work;
+    std::vector<File> files;
+    std::vector<Release> releases;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.edition, self.at_work, self.files, self.releases); }
+  };
+  struct Blocks {
+    std::vector<ByteView> intact;
+    bool is_whole = false;
+  };
+
+  // A file is its blocks, each behind its CRC and its length.
+  static Bytes Pack(std::span<const Bytes> blocks);
+  static Blocks Unpack(const File& file, ByteView contents);
+
+  explicit Archive(spool::Folder& folder) : folder_(folder) {}
+
+  bool Open(Instant now);  // Nothing may be added or removed before that has succeeded.
+  // The files may take half of what the other files leave, and must leave `wal_room` free.
+  absl::Status CheckRoom(const File& file, size_t wal_room);
+  absl::Status Add(Instant now, const File& file, ByteView contents);
+  std::optional<Bytes> Read(const File& file);
+
+  absl::Status Apply(Instant now, std::span<const Release> releases);
+  absl::Status Drop(Instant now, const Run& spared);  // the other runs of that application
+  void Expire(Instant now);                           // the runs that have not been at work for the stated time
+
+  // These do not wait for the disk.
+  void NoteAtWork(Instant now, std::span<const Run> runs);
+  Inventory List(uint64_t known_edition) const;  // only the edition, if that is the known one
+  bool Has(const File& file) const;
+  bool Lacks(const File& file) const;  // and it is not released
+  bool empty() const;
+  uint64_t last_serial() const;
+
+ private:
+  struct Standing {
+    Instant heard_of;  // at work, or with a new file or release
+    uint32_t released_before = 0;
+  };
+
+  bool IsReleased(const File& file) const;
+  absl::Status ReleaseFiles(Instant now, const auto& is_meant);
+
+  spool::Folder& folder_;
+  mutable Mutex mutex_;  // for the rest
+  uint64_t edition_ = 0;
+  std::set<File> files_;
+  size_t bytes_ = 0;
+  std::map<Run, Standing> runs_;
+};
+
+}  // namespace hitless::host

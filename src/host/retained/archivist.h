@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/event_log.h"
+#include "host/retained/archive_calls.h"
+#include "host/spool/disk_folder.h"
+#include "host/system/worker.h"
+#include "node/node.h"
+
+namespace hitless::host {
+
+// Moves the surplus of the retained reads into the Archives of both machines.
+//
+// The primary writes each parcel to its own disk. Each machine keeps asking its mate what that has, and fetches the
+// files that it lacks, so one that was away or has a new disk catches up too. The primary tells the RetainedReads how
+// many disks have each parcel, and those decide when it leaves the state.
+class Archivist {
+ public:
+  Archivist(const Config& config, EventLog& log);
+
+  // For the loop's thread.
+  void Step(Instant now, node::Node& node, const Config& config);
+
+  // For the admin's threads.
+  AdminReply Answer(const AdminRequest& request);
+  Archive& archive() { return archive_; }
+
+ private:
+  using Chore = std::function<void()>;
+  // What the loop has last seen.
+  struct Sight {
+    std::vector<Key> accepted_keys;
+    std::vector<Archive::Release> at_work;
+    size_t wal_room = 0;
+  };
+  struct Saved {
+    std::string application;
+    uint64_t parcel = 0;
+    mailbox::RetainedReads::Disks disks = mailbox::RetainedReads::Disks::kOwn;
+  };
+  struct Surplus {
+    std::string application;
+    uint64_t id = 0;
+    mailbox::RetainedReads::Parcel parcel;
+  };
+
+  static void DoAll(std::span<Chore> chores);
+  Sight sight() const;
+  static std::optional<Surplus> StepPrimary(Instant now, node::Node& node, std::span<const Saved> saved, bool can_write,
+                                            Sight& sight);
+  void Write(const Surplus& surplus);
+  void NoteShared(const auto& needs_no_more_copies);
+  void Tidy();
+  void FollowMate(const Config& config);
+  void Fetch(const AdminClient& mate, const Key& key, const Archive::File& file);
+  void Warn(const absl::Status& failure);
+
+  EventLog& log_;
+  DiskFolder folder_;
+  Archive archive_{folder_};
+  std::atomic<bool> is_open_ = false;
+  std::atomic<bool> has_files_ = false;
+  std::atomic<Instant> write_at_ = kLongAgo;
+  std::atomic<Instant> changed_at_ = kLongAgo;  // either machine's files
+  std::atomic<Instant> follow_at_ = kLongAgo;
+  std::atomic<Instant> warned_at_ = kLongAgo;
+  Instant step_at_ = kLongAgo;
+  Instant tidy_at_ = kLongAgo;
+
+  mutable Mutex mutex_;  // for these three
+  Sight sight_;
+  std::vector<Saved> saved_;                    // news for the loop
+  std::map<Archive::File, uint64_t> unshared_;  // the parcels that only this disk is known to have
+
+  Archive::Inventory mates_;  // for the follower's thread
+  Worker<Chore> writer_{"retained", DoAll};
+  Worker<Chore> follower_{"retained-mate", DoAll};
+};
+
+}  // namespace hitless::host

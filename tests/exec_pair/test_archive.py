@@ -1,0 +1,99 @@
+"""Retained reads that outgrow their room in memory move to both disks. When those are full, the program waits."""
+
+import contextlib
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import lab as labs
+import pytest
+from lab import eventually
+
+DISK_BYTES = 256 << 20
+ANSWER_WITH_THE_NUMBER = """
+ours = listening().accept()[0]
+while message := ours.recv(1 << 16): ours.send(message[:4])
+"""
+
+
+@pytest.fixture
+def lab(monkeypatch):
+    """Each machine has a small disk of its own, and room for 1 MiB of retained reads in its memory."""
+    monkeypatch.setattr(labs, "_PAIR", labs._PAIR + "limits.receive_memory = 8388608\nwal.slack = 4194304\n")
+    with tempfile.TemporaryDirectory(prefix="hitless-") as folder, contextlib.ExitStack() as mounts:
+        for node in "ab":
+            disk = f"{folder}/{node}/state"
+            subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", disk], check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", disk])
+        lab = labs.Lab(Path(folder))
+        yield lab
+        for name in lab.processes:
+            lab.kill(name)
+
+
+def messages(numbers):
+    return [number.to_bytes(4, "big") * 4096 for number in numbers]
+
+
+def exchange(peer, association, numbers):
+    for each in messages(numbers):
+        peer.send(association, each)
+    peer.await_messages(numbers[-1] + 1)
+
+
+def files(lab, node):
+    return {each.name for each in (lab.folder / node / "state").glob("retained-lab/[0-9]*")}
+
+
+def test_the_reads_of_ended_programs_outlast_each_disk_in_turn(lab, run, peer, port, aside):
+    first, association = run(ANSWER_WITH_THE_NUMBER), peer.connect(port)
+    exchange(peer, association, range(100))
+    first.crash()
+    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 3600)
+    exchange(peer, association, range(100, 200))
+    for node in "ab":
+        eventually(lambda: files(lab, "a") == files(lab, "b"))
+        lab.kill(node)
+        shutil.rmtree(lab.folder / node / "state", ignore_errors=True)  # but for the mount point
+        lab.start(node)
+        lab.await_protection()
+    assert aside.retained() == messages(range(200))
+
+    aside.command("drop", "--retained")
+    eventually(lambda: aside.retained() == messages(range(100, 200)))
+
+
+def test_an_export_without_one_of_the_disks_says_so(lab, run, peer, port, aside):
+    run(ANSWER_WITH_THE_NUMBER)
+    exchange(peer, peer.connect(port), range(200))
+    eventually(lambda: files(lab, "a") == files(lab, "b"))
+    lab.kill("b")
+    lab.primary()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", "--retained", stderr=subprocess.PIPE)
+    assert "node b does not say" in failure.value.stderr
+    assert len(failure.value.stdout.splitlines()) == 200
+
+
+def test_a_living_program_releases_its_files(lab, run, peer, port, aside):
+    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 3)
+    exchange(peer, peer.connect(port), range(200))
+    eventually(lambda: (files(lab, "a"), files(lab, "b"), aside.retained()) == (set(), set(), []))
+
+
+def test_a_program_waits_while_no_disk_has_room(lab, run, peer, port, aside):
+    obstacles = [lab.folder / node / "state/retained-lab" for node in "ab"]
+    for each in obstacles:
+        subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", "size=4096", "full", each], check=True)
+    program, association = run(ANSWER_WITH_THE_NUMBER), peer.connect(port)
+    for count, each in enumerate(messages(range(200)), 1):
+        peer.send(association, each)
+        eventually(lambda: len(peer.got()) == count or "no room for more retained reads" in program.log())
+    assert len(aside.retained()) < 100
+    assert any("retained_reads_full" in (lab.folder / f"{node}.log").read_text() for node in "ab")
+
+    for each in obstacles:
+        subprocess.run(["umount", "--lazy", each], check=True)
+    assert peer.await_messages(200) == [each[:4] for each in messages(range(200))]
+    assert aside.retained() == messages(range(200))

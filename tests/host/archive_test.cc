@@ -1,0 +1,118 @@
+#include "host/retained/archive.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include "host/retained/archive_calls.h"
+
+namespace hitless::host {
+namespace {
+
+struct ArchiveFolder : spool::Folder {
+  std::optional<std::vector<std::string>> List() override {
+    std::vector<std::string> names;
+    std::ranges::transform(files, std::back_inserter(names), [](const auto& file) { return file.first; });
+    return names;
+  }
+  std::optional<Bytes> Read(const std::string& name, uint64_t, size_t) override { return files.at(name); }
+  Error Append(const std::string& name, ByteView bytes) override {
+    files[name] = {bytes.begin(), bytes.end()};
+    return failure;
+  }
+  Error Rename(const std::string& from, const std::string& to) override {
+    files[to] = files.extract(from).mapped();
+    return {};
+  }
+  Error Remove(const std::string& name) override {
+    files.erase(name);
+    return {};
+  }
+  std::optional<uint64_t> Room() override { return room; }
+
+  std::map<std::string, Bytes> files;
+  Error failure;
+  uint64_t room = 0;
+};
+
+class Archiving : public ::testing::Test {
+ protected:
+  Archiving() { archive.Open(now); }
+
+  Archive::File Add(uint32_t run, uint32_t second, const char* application = "my-app") {
+    Archive::File file{archive.last_serial() + 1, {application, run}, second, static_cast<uint32_t>(contents.size())};
+    EXPECT_EQ(archive.Add(now, file, contents).ok(), !folder.failure);
+    return file;
+  }
+  std::vector<Archive::File> Files() const { return archive.List(0).files; }
+
+  const Instant now{};
+  const Bytes contents = Archive::Pack(std::vector<Bytes>{{1, 2, 3}, {4, 5}});
+  ArchiveFolder folder;
+  Archive archive{folder};
+};
+
+TEST_F(Archiving, TheStoredFormOpens) {
+  folder.files = {{"5-7-9-9-my-app", {0x52, 0xd0, 0x16, 0xa0, 1, 0, 0, 0, 1}}, {"draft-1", {}}};
+  Archive next(folder);
+  next.Open(now);
+  const Archive::File file{5, {"my-app", 7}, 9, 9};
+  EXPECT_TRUE(Archive::Unpack(file, next.Read(file).value()).is_whole);
+  EXPECT_EQ(folder.files.size(), 1U);
+}
+
+TEST_F(Archiving, AFailedWriteLeavesNothing) {
+  folder.failure = "no space";
+  Add(1, 0);
+  EXPECT_TRUE(archive.empty() && folder.files.empty());
+}
+
+TEST_F(Archiving, DamageCostsItsBlockAndIsNoticed) {
+  Bytes damaged = contents;
+  damaged[9] ^= 1;
+  const Archive::Blocks blocks = Archive::Unpack(Add(1, 0), damaged);
+  EXPECT_EQ(blocks.intact.size(), 1U);
+  EXPECT_FALSE(blocks.is_whole);
+}
+
+TEST_F(Archiving, AReleasedFileGoesAndIsNotFetchedAgain) {
+  const Archive::File ended = Add(1, 0), old = Add(3, 1), young = Add(3, 2);
+  ASSERT_TRUE(archive.Apply(now, std::vector<Archive::Release>{{old.run, 2}}).ok());
+  EXPECT_EQ(Files(), (std::vector{ended, young}));
+  EXPECT_FALSE(archive.Lacks(old));
+  EXPECT_EQ(folder.files.size(), 2U);
+}
+
+TEST_F(Archiving, ADropSparesTheRunAtWorkAndOtherApplications) {
+  Add(1, 0);
+  const Archive::File at_work = Add(3, 0), others = Add(1, 0, "other");
+  ASSERT_TRUE(archive.Drop(now, at_work.run).ok());
+  EXPECT_EQ(Files(), (std::vector{at_work, others}));
+}
+
+TEST_F(Archiving, FilesExpireThreeDaysAfterTheirRunWasAtWork) {
+  const Archive::File ended = Add(1, 0), at_work = Add(3, 0);
+  archive.NoteAtWork(now + 1h, std::vector{at_work.run});
+  archive.Expire(now + 71h);
+  EXPECT_EQ(Files(), (std::vector{ended, at_work}));
+  archive.Expire(now + 72h);
+  EXPECT_EQ(Files(), std::vector{at_work});
+}
+
+TEST_F(Archiving, TheFilesTakeHalfOfTheRoomAndLeaveTheWalIts) {
+  const Archive::File file = Add(1, 0);
+  folder.room = 3 * contents.size();
+  EXPECT_TRUE(archive.CheckRoom(file, 0).ok());
+  EXPECT_FALSE(archive.CheckRoom(file, folder.room).ok());
+  --folder.room;
+  EXPECT_FALSE(archive.CheckRoom(file, 0).ok());
+}
+
+TEST(ArchiveCalls, AQuestionThatIsNotSealedIsRefused) {
+  for (const std::string& question : {std::string(), std::string("?"), absl::WebSafeBase64Escape(std::string(37, 0))}) {
+    const auto answer = [](const ArchiveQuestion&) { return ArchiveAnswer{}; };
+    EXPECT_EQ(AnswerForArchive({{{"question", question}}}, std::vector<Key>(1), answer).status, 401);
+  }
+}
+
+}  // namespace
+}  // namespace hitless::host

@@ -51,7 +51,7 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || rank_ != 0 || read_mark_ != ReadMark{} || !forwarded_.empty()) {
+      !blamed_.empty() || link_ != Link::kOnly || read_mark_ != ReadMark{} || !forwarded_.empty()) {
     Encoder{saved}(*this);
   }
   return saved;

@@ -61,6 +61,10 @@ struct Parting {
   static void Fields(auto& self, auto&& visit) { visit(self.ending, self.closed); }
 };
 
+// Whether a successor's connect can be told to be for this one of the program's links to its peer. The values are
+// stored. Version 2.0.0 has stored a rank, so any other value is one of several too.
+enum class Link : uint16_t { kOnly = 0, kOneOfSeveral = 1, kFromChosenPort = UINT16_MAX };
+
 // The shortest list of steps that brings a new program to the state in which the peer believes this one to be.
 // It is the association's checkpoint.
 class Transcript {
@@ -80,7 +84,7 @@ class Transcript {
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for
   std::vector<Forwarded> TakeForwarded() { return std::exchange(forwarded_, {}); }
-  void SetRank(uint16_t rank) { rank_ = rank; }
+  void SetLink(Link link) { link_ = link; }
   // It is kept only in a transcript that is about to be saved, or has just been restored. There is room for one span.
   ReadMark& read_mark() { return read_mark_; }
 
@@ -93,8 +97,7 @@ class Transcript {
   bool lacks_writes() const { return lacks_writes_; }
   // A sidecar of 1.0.0 has given the answers among the events up to this one ahead of the rest.
   uint64_t answers_read_through() const { return answers_read_through_; }
-  // Which of the program's links to this peer it is, in the order in which the program asks for them.
-  uint16_t rank() const { return rank_; }
+  Link link() const { return link_ == Link::kFromChosenPort ? link_ : std::min(link_, Link::kOneOfSeveral); }
   // The peer has been told that some destination is out of reach, and not that it is back.
   bool leaves_doubts() const { return !doubted_.empty(); }
   const std::vector<Announced>& announced() const { return announced_; }
@@ -106,7 +109,7 @@ class Transcript {
   static void Fields(auto& self, auto&& visit) {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
-          Appended(self.blamed_), Appended(self.rank_), Appended(self.read_mark_), Appended(self.forwarded_),
+          Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
           Appended(self.grants_), Appended(self.origin_state_));
   }
 
@@ -131,7 +134,7 @@ class Transcript {
   std::vector<uint32_t> doubted_;
   std::vector<Announced> announced_;
   std::vector<Step> blamed_;  // for an error that names no request, so they may yet be accepted; the latest first
-  uint16_t rank_ = 0;
+  Link link_ = Link::kOnly;
   ReadMark read_mark_;
   std::vector<Forwarded> forwarded_;
   std::vector<Grant> grants_;  // of the registrations of several keys, whose steps do not say which context is whose

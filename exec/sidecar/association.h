@@ -58,6 +58,7 @@ struct Association : std::enable_shared_from_this<Association> {
   };
 
   bool is_up() const { return up.association != 0 && !down; }
+  bool is_dialled_from_any_port() const { return up.context != 0 && transcript.link() != Link::kFromChosenPort; }
   bool is_replaying() const { return replay && !replay->done(); }
   bool is_ending() const { return down || dues.ending != Ending::kNone || transcript.parting() != Parting{}; }
   bool has_messages() const {

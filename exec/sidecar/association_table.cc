@@ -7,8 +7,6 @@ namespace {
 
 using State = Association::State;
 
-constexpr uint16_t kRankOfChosenPort = UINT16_MAX;
-
 std::vector<IpAddress> Parse(const std::vector<std::string>& texts) {
   std::vector<IpAddress> addresses;
   addresses.reserve(texts.size());
@@ -22,7 +20,7 @@ std::vector<IpAddress> Parse(const std::vector<std::string>& texts) {
 bool Fits(const Association& attempt, const Association& candidate) {
   const Socket& socket = *attempt.socket;
   const bool same_port =
-      candidate.up.local_port == socket.port || (!socket.port_is_chosen && candidate.up.context != 0);
+      candidate.up.local_port == socket.port || (!socket.port_is_chosen && candidate.is_dialled_from_any_port());
   return same_port && candidate.SharesPeerWith(attempt) && (!candidate.is_ending() || candidate.has_messages());
 }
 
@@ -97,69 +95,39 @@ void AssociationTable::Attach(Association& association, Socket& socket) {
   socket.Publish();
 }
 
-// Links to one peer from ports that the program has not chosen differ only in the order in which it asks for them. One
-// that it opens anew takes the rank that has become free.
-uint16_t AssociationTable::RankOf(const Association& attempt) const {
-  if (attempt.socket->port_is_chosen) return kRankOfChosenPort;
-  std::vector<bool> taken(all.size() + connecting.size() + 1);
-  const auto note = [&](const Association& link) {
-    const bool is_other = link.socket && link.socket != attempt.socket && link.SharesPeerWith(attempt);
-    if (is_other && link.up.context != 0 && link.transcript.rank() < taken.size()) taken[link.transcript.rank()] = true;
-  };
-  for (const auto& [id, each] : all) note(*each);
-  for (const auto& [context, each] : connecting) note(*each);
-  return static_cast<uint16_t>(std::find(taken.begin(), taken.end(), false) - taken.begin());
-}
-
-// A link that was opened anew before the old one had ended has taken another rank. So ranks tell several links apart
-// only if those that the program had not ended have them without a gap, and every other one's will be asked for.
-bool AssociationTable::AreRanksTelling(const Association& attempt) const {
-  std::multiset<size_t> up;
-  std::set<size_t> wanted, ranks;
-  for (const auto& [id, each] : all) {
-    const uint16_t rank = each->transcript.rank();
-    const bool counts = each->socket || (each->state == State::kUnclaimed && Fits(attempt, *each));
-    if (!counts || each->up.context == 0 || rank == kRankOfChosenPort || !each->SharesPeerWith(attempt)) continue;
-    ranks.insert(rank);
-    if (each->transcript.parting() == Parting{}) wanted.insert(rank);
-    if (!each->is_ending()) up.insert(rank);
+// Nothing in a connect says which of the program's links to that peer it is for. So once a program has had two at a
+// time, none of them is ever given to a connect, even if the others are down. Its successors learn that from the marks.
+std::vector<AssociationRef> AssociationTable::MarkLinks(Association& attempt) {
+  if (attempt.socket->port_is_chosen) {
+    attempt.transcript.SetLink(Link::kFromChosenPort);
+    return {};
   }
-  return up.size() > 1 && std::set(up.begin(), up.end()).size() == up.size() && *ranks.rbegin() < wanted.size();
+  const uint16_t port = attempt.up.peer_port;
+  bool has_several = std::ranges::any_of(attempt.peers, [&](const IpAddress& ip) {
+    return with_several_links_.contains({ip, port});
+  });
+  std::vector<AssociationRef> unmarked{attempt.shared_from_this()};
+  const auto note = [&](const AssociationRef& other) {
+    if (other.get() == &attempt || !other->is_dialled_from_any_port() || !other->SharesPeerWith(attempt)) return;
+    const Socket* const socket = other->socket;
+    const bool is_in_use = socket && socket != attempt.socket && socket->dropped_at == kNever && !other->shut_down_here;
+    has_several |= is_in_use || other->transcript.link() == Link::kOneOfSeveral;
+    if (other->transcript.link() == Link::kOnly) unmarked.push_back(other);
+  };
+  for (const auto& [id, each] : all) note(each);
+  for (const auto& [context, each] : connecting) note(each);
+  if (!has_several) return {};
+  for (const IpAddress& ip : attempt.peers) with_several_links_.emplace(ip, port);
+  for (const AssociationRef& each : unmarked) each->transcript.SetLink(Link::kOneOfSeveral);
+  return unmarked;
 }
 
-std::vector<AssociationRef> AssociationTable::ChooseFor(const Association& attempt, client::Client* gateway) {
-  const Socket& socket = *attempt.socket;
+std::vector<AssociationRef> AssociationTable::Fitting(const Association& attempt, client::Client* gateway) {
   std::vector<AssociationRef> fitting;
   for (const auto& [id, candidate] : unclaimed) {
     if (!HasOnlyListed(gateway, *candidate, attempt) && Fits(attempt, *candidate)) fitting.push_back(candidate);
   }
-  if (fitting.empty()) return {};
-  const std::vector<AssociationRef> of_any_rank = fitting;
-  const bool by_rank = fitting.size() > 1 && !socket.port_is_chosen && AreRanksTelling(attempt);
-  const auto is_its_own = [&](const AssociationRef& each) {
-    const uint16_t rank = each->transcript.rank();
-    return by_rank ? rank == attempt.transcript.rank() : rank != kRankOfChosenPort;
-  };
-  if (!socket.port_is_chosen && std::ranges::any_of(fitting, is_its_own)) {
-    std::erase_if(fitting, std::not_fn(is_its_own));
-  }
-  // Only one that has ended can be an earlier association of this socket's.
-  if (const AssociationRef& chosen = fitting.front(); socket.style != Socket::Style::kOneToMany && chosen->down) {
-    const std::vector<AssociationRef>& among = fitting.size() > 1 ? fitting : of_any_rank;
-    HoldBack({std::ranges::find(among, chosen) + 1, among.end()}, chosen);
-  }
   return fitting;
-}
-
-// Nothing in a connect says which of the program's links it is for, so such a choice cannot be checked.
-bool AssociationTable::RestsOnOrder(const Association& attempt, const Association& chosen) const {
-  const uint16_t rank = chosen.transcript.rank();
-  if (attempt.socket->port_is_chosen || rank == kRankOfChosenPort) return false;
-  const auto is_rival = [&](const auto& entry) {
-    const Association& other = *entry.second;
-    return &other != &chosen && !other.down && other.transcript.rank() != kRankOfChosenPort && Fits(attempt, other);
-  };
-  return rank != attempt.transcript.rank() || (!chosen.down && std::ranges::any_of(unclaimed, is_rival));
 }
 
 // The program asks for that link's later associations only after the end of this one, so no data may wait for them.

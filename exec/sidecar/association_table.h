@@ -25,11 +25,10 @@ class AssociationTable {
 
   // Gives it a name that the program can use, if it has none.
   void Attach(Association& association, Socket& socket);
-  uint16_t RankOf(const Association& attempt) const;
-  // The unclaimed associations of which one is to take the place of that attempt, the chosen one first. If that has
-  // ended, the others wait until the program has connected again.
-  std::vector<AssociationRef> ChooseFor(const Association& attempt, client::Client* gateway);
-  bool RestsOnOrder(const Association& attempt, const Association& chosen) const;
+  // Decides which Link the attempt is. Returns the associations that are thereby found to be one of several.
+  std::vector<AssociationRef> MarkLinks(Association& attempt);
+  // The unclaimed associations that could take the place of that attempt, the oldest first.
+  std::vector<AssociationRef> Fitting(const Association& attempt, client::Client* gateway);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);
 
   absl::flat_hash_map<client::Association, AssociationRef> all;
@@ -40,10 +39,9 @@ class AssociationTable {
   AddressClaims address_claims;
 
  private:
-  bool AreRanksTelling(const Association& attempt) const;
-
   Commons& commons_;
   sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
+  std::set<std::pair<IpAddress, uint16_t>> with_several_links_;  // peers, by address and port
 };
 
 // Whether the program, which connects to a peer, can be given an association that there is to that peer already.

@@ -256,7 +256,7 @@ Reply Calls::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   socket.slot.error = 0;
   context_.associations.Attach(*connecting, socket);
   context_.outflow.Grant(*connecting);
-  connecting->transcript.SetRank(context_.associations.RankOf(*connecting));
+  context_.lifecycle.MarkLinks(*connecting);
   client::Tuning& tuning = connecting->tuning;
   tuning.outbound_streams = connecting->up.outbound_streams;
   if (init.sinit_max_instreams != 0) tuning.inbound_streams = init.sinit_max_instreams;

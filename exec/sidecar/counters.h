@@ -12,7 +12,7 @@ struct Counters {
   uint64_t sends_failed = 0;
   uint64_t associations_inherited = 0;
   uint64_t associations_unclaimed = 0;
-  uint64_t links_matched_by_order = 0;
+  uint64_t links_not_told_apart = 0;
   uint64_t replays_done = 0;
   uint64_t replays_failed = 0;
   uint64_t answers_withheld = 0;
@@ -40,8 +40,8 @@ struct Counters {
     visit("associations_inherited", "Associations taken over from a predecessor", self.associations_inherited);
     visit("associations_unclaimed", "Associations aborted since the program had no socket for them",
           self.associations_unclaimed);
-    visit("links_matched_by_order", "Inherited links that only their order told from others to the same peer",
-          self.links_matched_by_order);
+    visit("links_not_told_apart", "Inherited links shut down since nothing told them from others to the same peer",
+          self.links_not_told_apart);
     visit("replays_done", "Opening exchanges replayed", self.replays_done);
     visit("replays_failed", "Associations aborted since their replay failed", self.replays_failed);
     visit("answers_withheld", "Writes of a replay that were kept from the peer", self.answers_withheld);

@@ -286,11 +286,38 @@ void Lifecycle::Chain(Association& earlier, Association& association, Socket& so
   association.last_used = context_.now;
 }
 
+void Lifecycle::MarkLinks(Association& connecting) {
+  for (const AssociationRef& each : context_.associations.MarkLinks(connecting)) {
+    each->dues.transcript_changed = each->is_up();
+    if (each->is_up() && context_.succession.is_owner()) context_.uplink->Note(*each);
+  }
+}
+
+// A sidecar of 1.0.0 has left no marks, so two that are up show it too.
+void Lifecycle::EndLinksInDoubt(Association& connecting, std::vector<AssociationRef>& fitting) {
+  if (fitting.empty()) return;
+  MarkLinks(connecting);
+  const auto is_elsewhere = [&](const AssociationRef& each) { return each->up.local_port != connecting.socket->port; };
+  const auto is_rival = [&](const AssociationRef& each) { return is_elsewhere(each) && !each->is_ending(); };
+  if (connecting.transcript.link() != Link::kOneOfSeveral && std::ranges::count_if(fitting, is_rival) < 2) return;
+  std::erase_if(fitting, [&](const AssociationRef& each) {
+    if (!is_elsewhere(each)) return false;
+    ++context_.counters.links_not_told_apart;
+    context_.complaints.Add(
+        fmt::format("The program has several links to {}, from ports that it does not bind. Nothing tells them apart, "
+                    "so the inherited ones are shut down, and each is dialled anew. Bind their ports to keep them.",
+                    each->Describe()));
+    Abandon(*each, Ending::kShutdown);
+    return true;
+  });
+}
+
 // A one-to-many socket takes all that fit at once, so that its writes go to the latest.
 bool Lifecycle::ClaimFor(Association& connecting) {
   Socket* const socket = connecting.socket;
   if (!socket) return false;
-  const std::vector<AssociationRef> fitting = context_.associations.ChooseFor(connecting, context_.gateway());
+  std::vector<AssociationRef> fitting = context_.associations.Fitting(connecting, context_.gateway());
+  EndLinksInDoubt(connecting, fitting);
   if (fitting.empty()) return false;
   // A send to an address must not vanish into an association that has ended. The socket takes those for their messages,
   // and the peer is dialled. But an opening exchange is first replayed, and the program then sees that end.
@@ -301,14 +328,10 @@ bool Lifecycle::ClaimFor(Association& connecting) {
     }
     return false;
   }
-  if (context_.associations.RestsOnOrder(connecting, *fitting.front())) {
-    ++context_.counters.links_matched_by_order;
-    context_.complaints.Add(
-        fmt::format("The program had several links to {} port {}, from ports that it does not bind. It is given them "
-                    "by their order, so they may be swapped.",
-                    connecting.peers.front().ToString(), connecting.up.peer_port));
-  }
-  if (socket->style == Socket::Style::kOneToMany) {
+  if (socket->style != Socket::Style::kOneToMany) {
+    // Only one that has ended can be an earlier association of this socket's.
+    if (fitting.front()->down) context_.associations.HoldBack({fitting.begin() + 1, fitting.end()}, fitting.front());
+  } else {
     for (auto each = fitting.begin(); (*each)->down && each + 1 != fitting.end() && !context_.associations.IsFull();
          ++each) {
       Chain(**each, *each[1], *socket);
@@ -381,8 +404,8 @@ void Lifecycle::Replace(Association& old, Association& successor, sctp_sac_state
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
-    successor.dues.transcript_changed |= successor.transcript.rank() != old.transcript.rank();
-    successor.transcript.SetRank(old.transcript.rank());
+    successor.dues.transcript_changed |= successor.transcript.link() != old.transcript.link();
+    successor.transcript.SetLink(old.transcript.link());
     successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     socket->slot.awaits_first_receive = was_connecting && successor.is_ending() && successor.has_messages();

@@ -19,6 +19,7 @@ class Lifecycle {
   void Tick();
 
   void OfferAllToListeners();
+  void MarkLinks(Association& connecting);
   void Order(Association& connecting);
   void OrderAll();
   void Open(Association& association, sctp_sac_state announcement);
@@ -47,6 +48,7 @@ class Lifecycle {
   void OnOverdue(Association& unclaimed);
   void OfferToListener(Association& association);
   void Claim(Association& association, Socket& socket);
+  void EndLinksInDoubt(Association& connecting, std::vector<AssociationRef>& fitting);
   bool ClaimFor(Association& connecting);
   void Chain(Association& earlier, Association& association, Socket& socket);
   void DialUnlessRivalled(Association& connecting, Instant decide_at);

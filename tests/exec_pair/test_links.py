@@ -1,4 +1,4 @@
-"""A successor with several links to one peer goes on with each where its predecessor left it."""
+"""A successor never writes to another link's association. Links that nothing tells apart are opened anew."""
 
 import json
 
@@ -9,7 +9,7 @@ from lab import eventually
 LINKS = """
 def link(number, blocking=True):
     ours = sctp()
-    if number == {bound}: ours.bind(("", PORT + 1))
+    if number in {bound}: ours.bind(("", 20000 + 4 * PORT + number))
     ours.setblocking(blocking)
     ours.connect_ex(PEER)
     ours.setblocking(True)
@@ -29,10 +29,6 @@ EACH_RENEWED = IN_TURN + "\nfor number in range(6): new = link(number); links[nu
 ONE_SHUT_DOWN = IN_TURN + "; links[1].shutdown(socket.SHUT_WR); links[1] = link(1)"
 LAST_RENEWED = IN_TURN + "; new = link(5); links[5].shutdown(socket.SHUT_WR); links[5] = new"
 LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
-UNKNOWABLE = pytest.mark.xfail(
-    strict=True, reason="journal/bug-exec-links-swapped.md", shows="sorted(filter(None, streams)) =="
-)
-BY_CHANCE = pytest.mark.xfail(run=False, reason="journal/bug-exec-links-swapped.md")
 
 
 def await_links(lab, port, count):
@@ -40,142 +36,103 @@ def await_links(lab, port, count):
     eventually(lambda: sum(each["peer_port"] == port for each in listing()) == count)
 
 
+def start(run, who, connect, bound=()):
+    return run(LINKS.format(who=who, connect=connect, bound=bound))
+
+
+def streams(peer, messages):
+    peer.await_messages(messages)
+    return sorted(filter(None, [peer.got(up.association) for up in peer.of(hitless.Up)]))
+
+
+def expected(kept=(), anew=()):
+    whole = [[b"a %d" % number, b"b %d" % number] for number in kept]
+    return sorted(whole + [[b"%c %d" % (who, number)] for number in anew for who in b"ab"])
+
+
+def link_of(peer, number):
+    return next(each.association for each in peer.of(hitless.Message) if each.payload == b"a %d" % number)
+
+
 @pytest.mark.parametrize(
-    "before, after, bound",
+    "before, after",
     [
-        pytest.param(AT_ONCE, AT_ONCE, None, id="at-once"),
-        pytest.param(ONE_ANEW, IN_TURN, None, id="one-anew"),
-        pytest.param(ONE_SHUT_DOWN, IN_TURN, None, id="one-shut-down", marks=BY_CHANCE),
-        pytest.param(EACH_RENEWED, IN_TURN, None, id="each-renewed"),
-        pytest.param(LAST_RENEWED, IN_TURN, None, id="last-renewed"),
-        pytest.param(LAST_FIRST, IN_TURN, 5, id="one-bound"),
-        pytest.param(LAST_FIRST, IN_TURN, None, id="reordered", marks=UNKNOWABLE),
+        pytest.param(AT_ONCE, AT_ONCE, id="at-once"),
+        pytest.param(ONE_ANEW, IN_TURN, id="one-anew"),
+        pytest.param(ONE_SHUT_DOWN, IN_TURN, id="one-shut-down"),
+        pytest.param(EACH_RENEWED, IN_TURN, id="each-renewed"),
+        pytest.param(LAST_RENEWED, IN_TURN, id="last-renewed"),
+        pytest.param(LAST_FIRST, IN_TURN, id="reordered"),
     ],
 )
-def test_a_twin_does_not_swap_its_links_to_one_peer(run, peer, port, before, after, bound):
+def test_a_twin_does_not_swap_its_links_to_one_peer(run, peer, port, before, after):
     peer.listen(port)
-    first = run(LINKS.format(who="a", connect=before, bound=bound))
+    first = start(run, "a", before)
     peer.await_messages(6)
-    second = run(LINKS.format(who="b", connect=after, bound=bound))
+    second = start(run, "b", after)
     if after == AT_ONCE:
         second.await_saying("asked")
     first.stop()
-    eventually(lambda: len(peer.got()) == 12)
-    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
-    assert sorted(filter(None, streams)) == [[b"a %d" % number, b"b %d" % number] for number in range(6)]
+    assert streams(peer, 12) == expected(anew=range(6))
+    eventually(lambda: all(peer.of(hitless.Down, link_of(peer, number)) for number in range(6)))
+    assert "Bind their ports" in second.log()
 
 
-def test_a_successor_reads_the_unread_messages_of_a_link_that_was_renewed_twice(run, peer, port):
-    connect = "def link(): ours = sctp(); ours.connect(PEER); return ours\n"
+@pytest.mark.parametrize("bound", [range(6), range(1, 6)], ids=["all", "all but one"])
+def test_links_from_bound_ports_are_kept_in_any_order(run, peer, port, bound):
     peer.listen(port)
-    first = run(connect + "one = link(); two = link(); one.close(); three = link(); say('renewed'); time.sleep(100)")
-    first.await_saying("renewed")
-    eventually(lambda: len(peer.of(hitless.Up)) == 3)
-    second = peer.of(hitless.Up)[1].association
-    peer.send(second, b"unread")
-    peer.client.shutdown(second)
-    eventually(lambda: peer.of(hitless.Down, second))
-    first.stop()
-    assert run(connect + "ours = link(); say('got', ours.recv(100).decode())").await_saying("got") == ["unread"]
-
-
-def test_links_are_not_swapped_because_the_peer_has_ended_the_last(run, peer, port):
-    peer.listen(port)
-    first = run(LINKS.format(who="a", connect=ONE_ANEW, bound=None))
+    first = start(run, "a", LAST_FIRST, bound)
     peer.await_messages(6)
     first.stop()
-    links = {peer.got(up.association)[0]: up.association for up in peer.of(hitless.Up) if peer.got(up.association)}
-    last = links.pop(b"a 5")
-    peer.send(last, b"unread")
-    peer.client.shutdown(last)
-    eventually(lambda: peer.of(hitless.Down, last))
-    run(LINKS.format(who="b", connect=IN_TURN + "; ended = links.pop(5)", bound=None))
-    eventually(lambda: len(peer.got()) == 11)
-    assert {first: peer.got(each)[-1] for first, each in links.items()} == {b"a %d" % n: b"b %d" % n for n in range(5)}
+    start(run, "b", IN_TURN, bound)
+    assert streams(peer, 12) == expected(kept=range(6))
 
 
-def test_a_link_that_has_ended_with_unread_messages_keeps_its_place(lab, run, peer, port):
+@pytest.mark.parametrize("leave", ["close()", "shutdown(socket.SHUT_WR)"])
+def test_an_only_link_is_kept_though_it_was_opened_anew(run, peer, port, leave):
     peer.listen(port)
-    first = run(LINKS.format(who="a", connect=IN_TURN, bound=None))
-    peer.await_messages(6)
+    first = start(run, "a", f"old = link(0); old.{leave}; links = {{0: link(0)}}")
+    peer.await_messages(1)
     first.stop()
-    links = {peer.got(up.association)[0]: up.association for up in peer.of(hitless.Up)}
-    ended = links.pop(b"a 0")
-    peer.send(ended, b"unread")
-    peer.client.shutdown(ended)
-    await_links(lab, port, 5)
-    run(LINKS.format(who="b", connect=IN_TURN + "; ended = links.pop(0)", bound=None))
-    eventually(lambda: len(peer.got()) == 11)
-    assert [peer.got(links[b"a %d" % n]) for n in range(1, 6)] == [[b"a %d" % n, b"b %d" % n] for n in range(1, 6)]
+    start(run, "b", "links = {0: link(0)}")
+    assert streams(peer, 2) == expected(kept=[0])
 
 
-@UNKNOWABLE
-@pytest.mark.parametrize("before", [IN_TURN, ONE_ANEW], ids=["in-turn", "one-anew"])
-@pytest.mark.parametrize("ended", [0, 4])
-@pytest.mark.parametrize("noticed", [True, False], ids=["noticed", "unnoticed"])
-def test_a_link_that_the_peer_has_ended_is_opened_anew_and_shifts_no_other(
-    lab, run, peer, port, before, ended, noticed
-):
+@pytest.mark.parametrize("ended, bound, kept", [(0, (), []), (1, (), []), (0, (1,), [1])])
+def test_no_link_takes_the_place_of_one_that_the_peer_has_ended(lab, run, peer, port, ended, bound, kept):
     peer.listen(port)
-    program = LINKS.format(who="a", connect=before, bound=None)
-    first = run(program.replace("time.sleep", f"links[{ended}].recv(1); say('noticed'); time.sleep"))
-    peer.await_messages(6)
-    if not noticed:
-        first.stop()
-    gone = next(up.association for up in peer.of(hitless.Up) if peer.got(up.association) == [b"a %d" % ended])
-    peer.client.shutdown(gone)
-    await_links(lab, port, 5)
-    if noticed:
-        first.await_saying("noticed")
-        first.stop()
-    run(LINKS.format(who="b", connect=IN_TURN, bound=None))
-    eventually(lambda: len(peer.got()) == 12)
-    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
-    kept = [[b"a %d" % number, b"b %d" % number] for number in range(6) if number != ended]
-    assert sorted(filter(None, streams)) == sorted([*kept, [b"a %d" % ended], [b"b %d" % ended]])
-
-
-@pytest.mark.parametrize(
-    "before, goodbyes",
-    [
-        pytest.param(EACH_RENEWED.replace("links[number].close()", "leave(links[number])"), 6, id="each-renewed"),
-        pytest.param(f"probe = link(6); {IN_TURN}; last = link(7); probe.close(); last.close()", 0, id="probes"),
-    ],
-)
-def test_a_gap_in_the_ranks_is_not_taken_for_a_link_that_is_down(lab, run, peer, port, before, goodbyes):
-    leave = "def leave(old): old.send(b'bye'); old.recv(1); old.close()\n"
-    peer.listen(port)
-    first = run(leave + LINKS.format(who="a", connect=before, bound=None))
-    for count in range(goodbyes):
-        peer.await_messages(count + 1)
-        peer.client.shutdown(peer.of(hitless.Message)[count].association)
-    peer.await_messages(goodbyes + 6)
-    await_links(lab, port, 6)
-    first.stop()
-    run(LINKS.format(who="b", connect=IN_TURN, bound=None), "--claim-within", 100)
-    peer.await_messages(goodbyes + 12)
-    streams = [peer.got(up.association) for up in peer.of(hitless.Up)]
-    assert sorted(filter(None, streams)) == [[b"a %d" % n, b"b %d" % n] for n in range(6)] + [[b"bye"]] * goodbyes
-
-
-@pytest.mark.parametrize("connect, bound, reported", [(IN_TURN, None, True), (TWO, 1, False)], ids=["alike", "bound"])
-def test_links_that_only_their_order_tells_apart_are_reported(run, peer, port, connect, bound, reported):
-    peer.listen(port)
-    first = run(LINKS.format(who="a", connect=connect, bound=bound))
-    first.await_saying("asked")
-    first.stop()
-    second = run(LINKS.format(who="b", connect=connect, bound=bound))
-    second.await_saying("asked")
-    second.stop()
-    assert ("they may be swapped" in second.log(), "links_matched_by_order" in second.log()) == (reported, reported)
-
-
-def test_a_link_that_may_have_moved_up_into_the_place_of_an_ended_one_is_reported(lab, run, peer, port):
-    peer.listen(port)
-    first = run(LINKS.format(who="a", connect=TWO, bound=None))
+    first = start(run, "a", TWO, bound)
     peer.await_messages(2)
-    peer.client.shutdown(next(each.association for each in peer.of(hitless.Message) if each.payload == b"a 0"))
+    peer.client.shutdown(link_of(peer, ended))
     await_links(lab, port, 1)
+    first.crash()
+    start(run, "b", f"links = {{number: link(number) for number in {ended, 1 - ended}}}", bound)
+    assert streams(peer, 4) == expected(kept, anew={0, 1} - {*kept})
+
+
+def test_the_only_link_that_is_back_after_an_outage_is_still_one_of_several(lab, run, peer, port):
+    peer.listen(port)
+    first = start(run, "a", TWO + "; [(each.recv(1), each.close()) for each in links.values()]; links = {1: link(1)}")
+    eventually(lambda: len(peer.of(hitless.Up)) == 2)
+    for up in peer.of(hitless.Up):
+        peer.client.shutdown(up.association)
+    peer.await_messages(1)
     first.stop()
-    second = run(LINKS.format(who="b", connect=TWO, bound=None))
-    eventually(lambda: "they may be swapped" in second.log())
+    start(run, "b", TWO)
+    assert streams(peer, 3) == [[b"a 1"], [b"b 0"], [b"b 1"]]
+
+
+@pytest.mark.parametrize("has_ended", [False, True], ids=["up", "ended"])
+def test_the_unread_messages_of_one_of_several_links_are_set_aside(lab, run, peer, port, aside, has_ended):
+    peer.listen(port)
+    first = start(run, "a", TWO)
+    peer.await_messages(2)
+    first.stop()
+    peer.send(link_of(peer, 0), b"unread")
+    eventually(lambda: aside.command("export", "--waiting"))
+    if has_ended:
+        peer.client.shutdown(link_of(peer, 0))
+        await_links(lab, port, 1)
+    start(run, "b", TWO)
+    assert streams(peer, 4) == expected(anew=range(2))
+    assert aside.await_payloads(1, "unread") == [b"unread"]

@@ -34,6 +34,8 @@ struct FenceCommons {
   std::atomic<uint64_t> output_taken, output_passed;
   // Some of the pipes and sockets that have been found to lead only to the program itself.
   std::array<std::atomic<uint64_t>, 1024> inside;
+  // A copy of the held bytes of standard error, as a ring, in case the sidecar is killed.
+  std::array<char, 4 << 20> output;
 };
 
 }  // namespace hitless::exec

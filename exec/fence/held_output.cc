@@ -8,17 +8,51 @@
 namespace hitless::exec {
 namespace {
 
-constexpr size_t kMostHeld = 4 << 20;
+bool WriteWhole(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
+    if (written >= 0) {
+      text.remove_prefix(written);
+    } else if (errno == EAGAIN || errno == EINTR) {
+      pollfd watch{STDERR_FILENO, POLLOUT};
+      poll(&watch, 1, -1);
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string Marked(std::string_view mark, std::string_view text, bool& in_marked_line) {
+  std::string marked;
+  for (const char each : text) {
+    if (!in_marked_line) marked += mark;
+    marked += each;
+    in_marked_line = each != '\n';
+  }
+  return marked;
+}
 
 }  // namespace
 
+void HeldOutput::Salvage(const FenceCommons& commons) {
+  std::string text;
+  for (uint64_t at = commons.output_passed; at < commons.output_taken; ++at)
+    text += commons.output[at % commons.output.size()];
+  if (!text.empty() && !text.ends_with('\n')) text += '\n';
+  bool in_marked_line = false;
+  WriteWhole(Marked(kInDoubt, text, in_marked_line));
+}
+
 size_t HeldOutput::room() const {
-  return has_failed_ ? 0 : kMostHeld - (commons_.output_taken - commons_.output_passed);
+  return has_failed_ ? 0 : commons_.output.size() - (commons_.output_taken - commons_.output_passed);
 }
 
 void HeldOutput::Hold(std::string text, uint64_t mark) {
   if (text.empty()) return;
-  commons_.output_taken += text.size();
+  uint64_t taken = commons_.output_taken;
+  for (const char each : text) commons_.output[taken++ % commons_.output.size()] = each;
+  commons_.output_taken = taken;
   held_.push_back({std::move(text), mark});
 }
 
@@ -61,36 +95,11 @@ void HeldOutput::WriteAll() {
     lock.unlock();
     for (const Piece& piece : pieces) {
       if (!piece.undone) end_marked_line();
-      WriteWhole(piece.undone ? Marked(piece) : piece.text);
+      if (!WriteWhole(piece.undone ? Marked(kUndone, piece.text, in_marked_line_) : piece.text)) has_failed_ = true;
       commons_.output_passed += piece.text.size();
     }
   }
   end_marked_line();
-}
-
-void HeldOutput::WriteWhole(std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
-    if (written >= 0) {
-      text.remove_prefix(written);
-    } else if (errno == EAGAIN || errno == EINTR) {
-      pollfd watch{STDERR_FILENO, POLLOUT};
-      poll(&watch, 1, -1);
-    } else {
-      has_failed_ = true;
-      return;
-    }
-  }
-}
-
-std::string HeldOutput::Marked(const Piece& piece) {
-  std::string marked;
-  for (const char each : piece.text) {
-    if (!in_marked_line_) marked += kUndone;
-    marked += each;
-    in_marked_line_ = each != '\n';
-  }
-  return marked;
 }
 
 }  // namespace hitless::exec

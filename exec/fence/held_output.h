@@ -18,6 +18,10 @@ namespace hitless::exec {
 class HeldOutput {
  public:
   static constexpr std::string_view kUndone = "hitless exec: undone: ";
+  static constexpr std::string_view kInDoubt = "hitless exec: in doubt: ";
+
+  // Writes what a sidecar that was killed had not passed on. That work may or may not have been committed.
+  static void Salvage(const FenceCommons& commons);
 
   explicit HeldOutput(FenceCommons& commons) : commons_(commons) {}
   ~HeldOutput() { Finish(); }
@@ -38,8 +42,6 @@ class HeldOutput {
 
   void PassOldest(bool undone);
   void WriteAll();
-  void WriteWhole(std::string_view text);
-  std::string Marked(const Piece& piece);
 
   FenceCommons& commons_;
   std::deque<Piece> held_;

@@ -6,6 +6,7 @@
 
 #include "fence/fence.h"
 #include "sidecar/aside_command.h"
+#include "sidecar/death_watch.h"
 #include "sidecar/door.h"
 #include "sidecar/executable.h"
 #include "sidecar/program.h"
@@ -263,16 +264,18 @@ int Run(Settings settings) {
   const std::optional<std::string> library = FindLibrary();
   if (!library) return Fail("libhitless-preload.so is missing.");
   if (const std::string why = WhyOutOfReach(settings.program.front()); !why.empty()) return Fail(why);
-  Program program;
-  Poller poller;
-  poller.Watch(program.descriptor(), Poller::Source::kSignals);
-
-  const Descriptor commons_file(memfd_create("hitless-exec", MFD_CLOEXEC));
+  std::random_device random;
+  const std::string commons_name = fmt::format("hitless-exec-{:08x}{:08x}", random(), random());
+  const Descriptor commons_file(memfd_create(commons_name.c_str(), MFD_CLOEXEC));
   void* commons = MAP_FAILED;
   if (ftruncate(commons_file.get(), sizeof(Commons)) == 0) {
     commons = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, commons_file.get(), 0);
   }
   if (commons == MAP_FAILED) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
+  const DeathWatch death_watch(static_cast<Commons*>(commons)->fence, commons_name);
+  Program program;
+  Poller poller;
+  poller.Watch(program.descriptor(), Poller::Source::kSignals);
   if (!settings.counters_file.empty() && !Publish({}, settings.gateway.application, false, settings.counters_file)) {
     return Fail(fmt::format("Cannot write {}.", settings.counters_file));
   }

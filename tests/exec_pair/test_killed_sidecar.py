@@ -1,0 +1,50 @@
+"""What is left when `hitless exec` itself is killed."""
+
+import os
+import select
+import signal
+
+from lab import TIMEOUT_S, eventually
+from test_commits import answers_of_a_successor
+
+
+def test_a_held_line_outlasts_the_sidecar_and_is_marked(lab, run, peer, port):
+    text = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+ours = listening().accept()[0]
+say("accepted")
+signal.sigwait([signal.SIGUSR1])
+ours.send(b"unasked")
+say("sent")
+say_unfenced("logged")
+time.sleep(100)
+"""
+    program, _ = run(text), peer.connect(port)
+    program.await_saying("accepted")
+    for node in "ab":
+        lab.processes[node].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, lab.processes[node].pid, os.WSTOPPED)
+    os.kill(program.child(), signal.SIGUSR1)
+    program.await_saying("logged")
+    program.kill()
+    program.wait()
+    for node in "ab":
+        lab.processes[node].send_signal(signal.SIGCONT)
+    lab.await_protection()
+    eventually(lambda: "hitless exec: in doubt: sent\n" in program.log())
+    assert program.said("sent") == []
+
+
+def test_a_send_that_no_read_has_caused_outlasts_the_sidecar_once_anyone_can_know_of_it(run, peer, port):
+    program = run("ours = listening().accept()[0]; ours.send(b'unasked'); say('sent'); time.sleep(100)")
+    association = peer.connect(port)
+    program.await_saying("sent")
+    program.kill()
+    assert answers_of_a_successor(run, peer, association) == [b"unasked"]
+
+
+def test_the_children_of_the_program_die_with_the_sidecar(run):
+    program = run("door = listening(); os.fork() or say('child', os.getpid()); time.sleep(100)")
+    child = os.pidfd_open(int(program.await_saying("child")[0]))
+    program.kill()
+    assert select.select([child], [], [], TIMEOUT_S)[0]

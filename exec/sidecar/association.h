@@ -135,6 +135,7 @@ struct Association : std::enable_shared_from_this<Association> {
   client::Tuning tuning;
   bool carries_diameter = false;  // so its answers are still given in a handover
   bool shut_down_here = false;
+  bool is_shutdown_put_off = false;  // see Closes
   Instant last_used;
   bool is_signaling = false;  // so each of its messages stands alone
   // Of the writes that may be parts of an answer:

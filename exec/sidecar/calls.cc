@@ -357,7 +357,7 @@ int Calls::Shutdown(Socket& socket, int how) {
   }
   if (Association* const association = socket.only(); association && how != SHUT_RD) {
     association->shut_down_here = context_.commons.SlotOf(association->id).closing = true;
-    OnEnding(socket, SCTP_EOF, association->id);
+    if (!context_.closes.PutOffShutdown(*association)) OnEnding(socket, SCTP_EOF, association->id);
   }
   if (how != SHUT_WR) {
     context_.sockets.Give(socket, {Record::Role::kEnd});

@@ -24,6 +24,7 @@ class Calls {
   void OnVisit(Visit visit);
   // Returns the associations that it ends.
   std::vector<AssociationRef> Close(Socket& socket, Closing closing = Closing::kByCall);
+  void OnEnding(Socket& socket, uint16_t flags, sctp_assoc_t id);
 
   void OrderAllListening();
   void OnAnswered(uint64_t order, int error);
@@ -43,7 +44,6 @@ class Calls {
   void OnAwaitTurn(Visit& visit);
   void OnAwait(Socket& socket, Visit& visit);
   void OnPeelOff(Socket& socket, Visit& visit);
-  void OnEnding(Socket& socket, uint16_t flags, sctp_assoc_t id);
   int Shutdown(Socket& socket, int how);
   void OnOption(Socket& socket, Visit& visit);
   void OnClosed(Socket& socket, Visit& visit);

@@ -13,6 +13,36 @@ constexpr Duration kQuickestLookForRest = 200us;
 
 }  // namespace
 
+// A client that gives up a query closes and fails too, and its next run must not take the late answer for its own. But
+// a signaling message says what it answers, and could reach that run over a new association too.
+bool Closes::MayPutOff(const Socket& socket) const {
+  const bool has_dialled = socket.state != Socket::State::kListening && socket.asked_at != kLongAgo;
+  const auto signals = [](const auto& entry) {
+    return entry.second->is_signaling || entry.second->transcript.protocol() != Protocol::kNone;
+  };
+  const bool may_have_queried = socket.associations.empty() || !std::ranges::all_of(socket.associations, signals);
+  return !(has_dialled && may_have_queried) && context_.can_commit() && !context_.settings.close_on_exit;
+}
+
+void Closes::Add(Pending close) {
+  pending_.push_back(std::move(close));
+  next_look_ = std::min(next_look_, context_.now + kQuickestLookForRest);
+}
+
+bool Closes::PutOffShutdown(Association& association) {
+  if (!association.is_up() || context_.succession.is_over() || !MayPutOff(*association.socket)) return false;
+  if (!std::exchange(association.is_shutdown_put_off, true))
+    Add({nullptr, association.socket->last_caller, context_.now, association.shared_from_this()});
+  return true;
+}
+
+void Closes::ShutDown(Association& association) {
+  association.is_shutdown_put_off = false;
+  if (!association.socket || association.forgotten) return;
+  context_.calls.OnEnding(*association.socket, SCTP_EOF, association.id);
+  context_.inflow.Pump(association);
+}
+
 bool Closes::PutOff(Socket& socket) {
   if (socket.is_close_put_off) return true;
   const linger& lingering = socket.options.lingering;
@@ -20,20 +50,14 @@ bool Closes::PutOff(Socket& socket) {
   const bool has_unread = std::ranges::any_of(socket.pipe.records(), &Record::is_message);
   const bool listens = socket.state == Socket::State::kListening;
   const bool has_legacy = listens || !socket.associations.empty() || has_unread;
-  // A client that gives up a query closes and fails too. Its next run must not be given the late answer.
-  const bool has_dialled = !listens && socket.asked_at != kLongAgo;
   // An attempt to connect might be given an inherited association meanwhile, only to end it.
   const auto connects = [](const auto& entry) { return entry.second->state == Association::State::kConnecting; };
   const bool only_connects = !socket.associations.empty() && std::ranges::all_of(socket.associations, connects);
-  if (caller_waits || !has_legacy || has_dialled || only_connects || !context_.can_commit() ||
-      context_.settings.close_on_exit) {
-    return false;
-  }
+  if (caller_waits || !has_legacy || only_connects || !MayPutOff(socket)) return false;
   socket.is_close_put_off = true;
   socket.was_closed_empty = !has_unread;
   socket.dropped_at = context_.now;
-  pending_.push_back({&socket, socket.last_caller, context_.now});
-  next_look_ = std::min(next_look_, context_.now + kQuickestLookForRest);
+  Add({&socket, socket.last_caller, context_.now});
   return true;
 }
 
@@ -45,7 +69,7 @@ void Closes::CarryOut(Socket& socket) {
 void Closes::CarryOutThoseOf(pid_t process) {
   for (const Pending& close : std::exchange(pending_, {})) {
     if (close.process == process && !context_.succession.Is<Settling>()) {
-      context_.calls.Close(*close.socket);
+      close.shut_down ? ShutDown(*close.shut_down) : void(context_.calls.Close(*close.socket));
     } else {
       pending_.push_back(close);
     }
@@ -54,14 +78,25 @@ void Closes::CarryOutThoseOf(pid_t process) {
 
 void Closes::CarryOutThrough(Instant closed_at) {
   if (context_.succession.Is<Settling>()) return;
-  for (; !pending_.empty() && pending_.front().closed_at <= closed_at; pending_.pop_front()) {
-    const Pending& close = pending_.front();
-    close.socket->is_close_put_off = false;
-    if (!Program::HasEnded(close.process)) context_.calls.Close(*close.socket);
+  while (!pending_.empty() && pending_.front().closed_at <= closed_at) {
+    const Pending close = std::move(pending_.front());
+    pending_.pop_front();
+    const bool has_ended = Program::HasEnded(close.process);
+    if (!close.shut_down) {
+      close.socket->is_close_put_off = false;
+      if (!has_ended) context_.calls.Close(*close.socket);
+    } else if (!has_ended) {
+      ShutDown(*close.shut_down);
+    } else {  // Another process may have the socket. The shutdown counts unless the whole program ends.
+      orphans_.push_back({nullptr, 0, context_.now, close.shut_down});
+    }
   }
 }
 
 Instant Closes::Turn() {
+  for (; !orphans_.empty() && context_.now >= orphans_.front().closed_at + kUnwindsWithin; orphans_.pop_front()) {
+    if (!context_.succession.is_over()) ShutDown(*orphans_.front().shut_down);
+  }
   if (pending_.empty()) return kNever;
   const Instant now = context_.now;
   if (now < next_look_) return next_look_;

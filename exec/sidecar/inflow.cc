@@ -58,6 +58,8 @@ void Inflow::Pump(Association& association, bool at_once, size_t most) {
   const AssociationRef keep = association.shared_from_this();
   const auto may_go = [&] {
     if (association.state == Association::State::kDetached) return true;
+    // What it would discard may yet be a successor's.
+    if (association.is_shutdown_put_off && association.socket && association.socket->discards) return false;
     // A program that waits for its turn is muted, so it cannot play its part in a replay.
     const bool due = (context_.succession.Is<Serving>() && !association.is_replaying()) ||
                      (context_.succession.Is<Waiting>() && association.lost);

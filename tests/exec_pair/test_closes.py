@@ -104,3 +104,32 @@ def test_a_client_that_closes_and_fails_leaves_no_association_to_its_next_run(ru
     peer.listen(port)
     run("ours = sctp(); ours.connect(PEER); ours.send(b'query'); ours.close(); os._exit(1)").wait(TIMEOUT_S)
     assert eventually(lambda: peer.of(hitless.Down))
+
+
+def test_a_shutdown_on_the_way_to_a_failing_exit_ends_no_association(run, peer, aside, association):
+    run(ECHO % "ours.shutdown(socket.SHUT_RDWR); ours.close(); os._exit(1)").wait(TIMEOUT_S)
+    assert answers_of_a_successor(run, peer, association) == BACKLOG[1:]
+    assert (aside.payloads(), peer.of(hitless.Down)) == (BACKLOG[:1], [])
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["%s; time.sleep(100)", "%s; os._exit(0)", "os.fork() or (%s, os._exit(1)); time.sleep(100)"],
+    ids=["and sleeps", "and exits", "in a child that fails"],
+)
+def test_a_shutdown_that_the_program_means_ends_the_association(run, peer, port, text):
+    run("ours = listening().accept()[0]; ours.send(b'last'); " + text % "ours.shutdown(socket.SHUT_RDWR)")
+    peer.connect(port)
+    (down,) = eventually(lambda: peer.of(hitless.Down))
+    assert (peer.got(), down.reason) == ([b"last"], hitless.CloseReason.SHUTDOWN)
+
+
+def test_an_uncaught_exception_leaves_a_signaling_link_that_the_program_has_dialled(run, peer, port):
+    peer.listen(port)
+    text = "with sctp() as ours: ours.connect(PEER); ours.send(b'%s'); ours.recv(100); raise ValueError"
+    first, association = run(text % "first", "--replay", "m3ua"), peer.accept()
+    peer.send(association, b"deadly")
+    first.wait(TIMEOUT_S)
+    run(text % "second", "--replay", "m3ua")
+    peer.await_messages(2)
+    assert (peer.got(association), peer.of(hitless.Down)) == ([b"first", b"second"], [])

@@ -71,6 +71,13 @@ void AppendParameter(Bytes& parameters, uint32_t tag, ByteView value) {
   parameters.resize((parameters.size() + 3) & ~size_t{3});
 }
 
+Bytes WithParameters(ByteView original, ByteView parameters) {
+  Bytes message = InNetworkOrder(NumberAt(original, 0, 4));
+  Append(message, InNetworkOrder(kM3uaHeaderSize + parameters.size()));
+  Append(message, parameters);
+  return message;
+}
+
 // 3.6.1: a key's context follows its identifier.
 Bytes WithContext(ByteView key, uint32_t context) {
   Bytes named;
@@ -186,10 +193,21 @@ Bytes RequestFor(std::span<const Grant> grants, ByteView request) {
     grant == grants.end() ? AppendParameter(keys, kRoutingKey, key)
                           : AppendParameter(keys, kRoutingKey, WithContext(key, grant->context));
   }
-  Bytes message = InNetworkOrder(NumberAt(request, 0, 4));
-  Append(message, InNetworkOrder(kM3uaHeaderSize + keys.size()));
-  Append(message, keys);
-  return message;
+  return WithParameters(request, keys);
+}
+
+Bytes RequestWithout(std::span<const uint32_t> contexts, std::span<const uint32_t> keys, ByteView request) {
+  Bytes parameters;
+  EachParameter(request.subspan(kM3uaHeaderSize), [&](uint32_t tag, ByteView value) {
+    if (tag == kRoutingKey && std::ranges::count(keys, WordIn(value, kLocalKey)) != 0) return;
+    if (tag != kRoutingContext) return AppendParameter(parameters, tag, value);
+    Bytes others;
+    for (size_t at = 0; at + 4 <= value.size(); at += 4) {
+      if (std::ranges::count(contexts, NumberAt(value, at, 4)) == 0) Append(others, value.subspan(at, 4));
+    }
+    AppendParameter(parameters, tag, others);
+  });
+  return WithParameters(request, parameters);
 }
 
 }  // namespace hitless::exec

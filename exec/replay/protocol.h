@@ -67,6 +67,8 @@ std::vector<Grant> GrantsIn(ByteView response);
 std::vector<uint32_t> RoutingKeysIn(ByteView request);
 // The same request, in which each of those keys names its context.
 Bytes RequestFor(std::span<const Grant> grants, ByteView request);
+// Any request, less those routing contexts and the keys with those identifiers.
+Bytes RequestWithout(std::span<const uint32_t> contexts, std::span<const uint32_t> keys, ByteView request);
 
 // One for each protocol.
 Move ClassifyM3ua(ByteView message);

@@ -12,7 +12,7 @@ constexpr size_t kMostDoubted = 16;
 constexpr uint32_t kOtherDestinations = UINT32_MAX;
 // Of states, the oldest is forgotten, and one for many keys is not kept. They must leave room for the steps.
 constexpr size_t kMostAnnounced = 32, kMostKeysAnnounced = 4;
-constexpr size_t kMostBlamed = 4;
+constexpr size_t kMostBlamed = 4, kMostLapsed = 16;
 constexpr size_t kMaxSizeUnmarked = Transcript::kMaxSize - ReadMark::kSpanSize;
 
 bool Covers(const Keys& wide, const Keys& narrow) {
@@ -51,7 +51,7 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || link_ != Link::kOnly || read_mark_ != ReadMark{} || !forwarded_.empty()) {
+      !blamed_.empty() || !lapsed_.empty() || link_ != Link::kOnly || read_mark_ != ReadMark{} || !forwarded_.empty()) {
     Encoder{saved}(*this);
   }
   return saved;
@@ -80,6 +80,7 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
                        : move.state != 0                      ? OnState(move)
                                                               : OnDestinations(move);
   if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
+  if (changed && !lapsed_.empty() && Save().size() > kMaxSizeUnmarked) lapsed_.clear();
   if (changed && Save().size() > kMaxSizeUnmarked) {
     steps_.clear();
     grants_.clear();
@@ -115,15 +116,65 @@ bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter) {
   KeepGrants(*step, letter.payload);
   if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
   step->answered = true;
+  if (asker == Party::kPeer) step->effect == Move::Effect::kSet ? ReviveLapsed(*step) : KeepLapsed(*step);
+  if (asker == Party::kPeer && step->effect == Move::Effect::kUnset) ForgetDeregistered(*step);
   Apply(*std::move(step));
   return true;
+}
+
+// Another ASP may be given such a context next, so no replay may name it any more.
+void Transcript::ForgetDeregistered(const Step& next) {
+  Keys contexts;
+  for (const Step& each : steps_) {
+    for (const Grant& grant : each.topic == next.topic && each.answered ? GrantsOf(each) : std::vector<Grant>()) {
+      if (std::ranges::binary_search(next.keys, grant.context)) contexts.push_back(grant.context);
+    }
+  }
+  const auto is_gone = [&](uint32_t context) { return std::ranges::count(contexts, context) != 0; };
+  for (Step& each : std::exchange(steps_, {})) {
+    Keys identifiers;
+    for (const Grant& grant : GrantsOf(each)) {
+      if (is_gone(grant.context)) identifiers.push_back(grant.key);
+    }
+    if (each.answered && each.asker == Party::kPeer && std::erase_if(each.keys, is_gone) != 0) {
+      if (each.keys.empty()) continue;
+      for (Letter& request : each.from_peer) request.payload = RequestWithout(contexts, identifiers, request.payload);
+    }
+    steps_.push_back(std::move(each));
+  }
+}
+
+// By RFC 4666, 4.3.4, the end of an ASP's session ends its registrations. But osmo-stp keeps them.
+void Transcript::KeepLapsed(const Step& next) {
+  if (next.effect == Move::Effect::kUnset) {
+    std::erase_if(lapsed_, [&](const Step& each) { return each.topic == next.topic && Overlap(each.keys, next.keys); });
+    return;
+  }
+  for (const Step& each : steps_) {
+    if (each.answered && !RoutingKeysOf(protocol_, each).empty()) lapsed_.push_back(each);
+    if (lapsed_.size() > kMostLapsed) lapsed_.erase(lapsed_.begin());
+  }
+}
+
+// A program shows that it has kept one by letting the ASP become active for it, unregistered.
+void Transcript::ReviveLapsed(const Step& next) {
+  if (lapsed_.empty()) return;
+  const uint8_t registration = lapsed_.front().topic;
+  if (next.keys.empty() && std::ranges::count(steps_, registration, &Step::topic) != 0) return;
+  for (Step& each : std::exchange(lapsed_, {})) {
+    if (!Overlap(each.keys, next.keys)) {
+      lapsed_.push_back(std::move(each));
+    } else if (next.topic != registration) {
+      Apply(std::move(each));
+    }
+  }
 }
 
 void Transcript::KeepGrants(const Step& step, ByteView answer) {
   if (RoutingKeysOf(protocol_, step).size() < 2) return;
   std::erase_if(grants_, [&](const Grant& earlier) {
     const auto has_it = [&](const Step& each) { return std::ranges::binary_search(each.keys, earlier.context); };
-    return has_it(step) || std::ranges::none_of(steps_, has_it);
+    return has_it(step) || (std::ranges::none_of(steps_, has_it) && std::ranges::none_of(lapsed_, has_it));
   });
   std::ranges::copy(GrantsIn(answer), std::back_inserter(grants_));
 }

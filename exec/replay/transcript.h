@@ -110,7 +110,7 @@ class Transcript {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
           Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
-          Appended(self.grants_), Appended(self.origin_state_));
+          Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_));
   }
 
  private:
@@ -123,6 +123,9 @@ class Transcript {
   bool OnRejection(Party asker, const Move& move);
   std::optional<Step> TakeUnanswered(Party asker, const Move& answer);
   void Apply(Step step);
+  void ForgetDeregistered(const Step& next);
+  void KeepLapsed(const Step& next);
+  void ReviveLapsed(const Step& next);
   void KeepGrants(const Step& step, ByteView answer);
 
   Protocol protocol_ = Protocol::kNone;
@@ -139,6 +142,7 @@ class Transcript {
   std::vector<Forwarded> forwarded_;
   std::vector<Grant> grants_;  // of the registrations of several keys, whose steps do not say which context is whose
   uint32_t origin_state_ = 0;
+  std::vector<Step> lapsed_;  // the peer's registrations of earlier sessions
 };
 
 }  // namespace hitless::exec

@@ -126,6 +126,27 @@ class Succession : public ::testing::Test {
   Transcript transcript;
 };
 
+TEST_F(Succession, ADeregisteredContextIsNamedInNoReplay) {
+  Asks(kPeer, kUp, kUpAck);
+  Asks(kPeer, Register({{1, 0}, {2, 0}}), Results({{1, 7}, {2, 8}}));
+  Asks(kPeer, Active({7, 8}), ActiveAck({7, 8}));
+  Asks(kPeer, Inactive({8}), InactiveAck({8}));
+  Asks(kPeer, M3ua(0x0903, {8}), Deregistered({8}));
+  Bytes active = Active({7});
+  active[7] = active.size();
+  EXPECT_EQ(Replayed(), (Messages{kUp, Register({{1, 7}}), active}));
+}
+
+TEST_F(Succession, ARegistrationThatTheProgramHasKeptFromAnEarlierSessionIsReplayed) {
+  Asks(kPeer, kUp, kUpAck);
+  Asks(kPeer, Register({{1, 0}}), Results({{1, 7}}));
+  Asks(kPeer, M3ua(0x0302), M3ua(0x0305));
+  Asks(kPeer, kUp, kUpAck);
+  EXPECT_EQ(Replayed(), Messages{kUp});
+  Asks(kPeer, Active({7}), ActiveAck({7}));
+  EXPECT_EQ(Replayed(), (Messages{kUp, Register({{1, 7}}), Active({7})}));
+}
+
 TEST_F(Succession, AspIsBroughtUpStepByStepAndThePeerHearsNothingOfIt) {
   Asks(kPeer, kUp, kUpAck);
   Asks(kPeer, Active({1}), ActiveAck({1}));

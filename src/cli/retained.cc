@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
+#include <thread>
+
 #include "aside/lines.h"
 #include "host/retained/archive_calls.h"
 #include "mailbox/retained_block.h"
@@ -120,11 +122,15 @@ Outcome ExportRetained(const host::Config& config, const Pair& pair, const std::
 Outcome DropRetained(const Pair& pair, const std::string& application) {
   Json files = {{"application", application}};
   bool has_moved_any = false;
-  const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {
-    files["run_at_work"] = page.value("run_at_work", Json());
-    has_moved_any = page.value("moved", uint64_t{0}) != 0;
-  });
-  if (!status.ok()) return status;
+  for (bool may_have_ended = true; std::exchange(may_have_ended, false);) {
+    const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {
+      files["run_at_work"] = page.value("run_at_work", Json());
+      has_moved_any = page.value("moved", uint64_t{0}) != 0;
+      may_have_ended = page.value("may_have_ended", false);
+    });
+    if (!status.ok()) return status;
+    if (may_have_ended) std::this_thread::sleep_for(500ms);  // The primary knows within seconds.
+  }
   absl::Status failure;
   for (const Node& node : pair.nodes) {
     const absl::Status dropped = node.client.Command("/mailbox/drop-archived", files.dump()).status();

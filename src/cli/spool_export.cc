@@ -39,6 +39,8 @@ class JsonLines final : public SpoolExporter {
   }
 
   void End() override {
+    for (const auto& [context, block] : std::exchange(retained_blocks_, {}))
+      std::ranges::move(mailbox::ItemsInBlock(block.view()), std::back_inserter(items_));
     aside::Place place{0, items_.size()};
     for (const aside::Item& item : std::exchange(items_, {})) {
       ++place.line;
@@ -68,7 +70,7 @@ class JsonLines final : public SpoolExporter {
 
   void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
     if (is_retained_) {
-      std::ranges::move(mailbox::ItemsInBlock(send.message.payload.view()), std::back_inserter(items_));
+      retained_blocks_.emplace(send.context, send.message.payload);
       return;
     }
     if (const auto item = is_set_aside_ ? mailbox::AsideQueue::ItemIn(send) : std::nullopt) {
@@ -118,6 +120,8 @@ class JsonLines final : public SpoolExporter {
   Lineage lineage_;
   bool is_set_aside_ = false;
   bool is_retained_ = false;
+  // A spool has them in the order of their runs' numbers, which are random. Their contexts count up.
+  std::multimap<uint64_t, Payload> retained_blocks_;
   std::vector<aside::Item> items_;  // Their lines need the total.
 };
 

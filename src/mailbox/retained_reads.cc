@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kBlocksOnPage = 1024, kBytesOfBlocksOnPage = 512 * kKiB;
 constexpr size_t kPagesInParcel = 4, kBytesInParcel = 2 * kMiB;
-constexpr Duration kMateSavesWithin = 2s;
+constexpr Duration kMateSavesWithin = 2s, kOwnerReturnsWithin = 3s;
 constexpr Duration kNoteLastBlockEvery = 1h;
 
 uint32_t RunOf(const sctp::Send& block) { return block.number.value >> 32; }
@@ -125,7 +125,16 @@ void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<By
       Committed{mailbox_, {}, std::move(checkpoint), {.released = std::move(numbers)}, log.unreplicated_commits()});
 }
 
+void RetainedReads::NoteOwner(bool is_attached) {
+  owner_ = is_attached ? Owner::kAttached : std::max(owner_, Owner::kAway);
+  if (is_attached) away_since_ = kNever;
+}
+
 void RetainedReads::Sweep(Instant now) {
+  if (owner_ == Owner::kAway) {
+    away_since_ = std::min(away_since_, now);
+    if (now >= away_since_ + kOwnerReturnsWithin) owner_ = Owner::kEnded;
+  }
   SweepReleased();
   SweepOld(now);
 }
@@ -171,6 +180,7 @@ std::vector<Bytes> RetainedReads::List(DeliveryNumber& after, DeliveryNumber thr
 
 // A new primary has not been told of the owner's run, so it takes the latest for that.
 uint32_t RetainedReads::RunAtWork() const {
+  if (owner_ == Owner::kEnded) return 0;
   const InstanceId owner = service_.store.PositionOf(application_).owner;
   if (owners_run_.number != 0) {
     return AsideQueue::TagOf(owners_run_.instance) == AsideQueue::TagOf(owner) ? owners_run_.number : 0;

@@ -37,7 +37,10 @@ class RetainedReads {
   RetainedReads(const Service& service, const std::string& application);
 
   void Change(InstanceId instance, const Retention& change);
-  void Sweep(Instant now);     // Removes some of the blocks that are released, or too old.
+  void Sweep(Instant now);  // Removes some of the blocks that are released, or too old.
+  // The mailbox names its last owner for ever. That has ended if it stays away for longer than a takeover lasts.
+  void NoteOwner(bool is_attached);
+  bool may_have_ended() const { return owner_ == Owner::kAway; }
   uint32_t RunAtWork() const;  // or zero
   uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
 
@@ -57,6 +60,7 @@ class RetainedReads {
   void Drop(DeliveryNumber& after, DeliveryNumber through);  // but not those of the program that is at work
 
  private:
+  enum class Owner { kAttached, kAway, kEnded };
   struct Run {
     InstanceId instance;
     uint32_t number = 0;
@@ -87,6 +91,8 @@ class RetainedReads {
   Service service_;
   std::string application_;
   std::string mailbox_;
+  Owner owner_ = Owner::kAway;
+  Instant away_since_ = kNever;
   Run owners_run_;
   std::deque<Note> notes_;
   size_t room_ = SIZE_MAX;

@@ -32,6 +32,23 @@ TEST(SpoolExport, OfRetainedReadsIsImportedOnlyIfItIsWhole) {
   EXPECT_EQ(aside::Import(whole.seekg(0)).value().size(), 2);
 }
 
+TEST(SpoolExport, HasRetainedReadsInTheOrderInWhichThePairGotThem) {
+  const host::ScratchFolder folder;
+  const std::filesystem::path path = folder.path() / "export";
+  FILE* const file = std::fopen(path.c_str(), "w");
+  const auto exporter = ExportAsJsonLines(file);
+  exporter->Begin({.label = {.application = "app/retained/aside"}});
+  for (const uint8_t number : {2, 1}) {
+    Bytes block;
+    mailbox::AddToBlock(block, 0, {.tsn = number, .payload = {&number, 1}});
+    exporter->Add({}, sctp::Send{.context = number, .message = {Payload(block)}});
+  }
+  exporter->End();
+  std::fclose(file);
+  std::ifstream lines(path);
+  EXPECT_EQ(aside::Import(lines).value().front().payload, Bytes{1});
+}
+
 TEST(SpoolExport, DoesNotOverwriteAnEarlierExport) {
   const host::ScratchFolder folder;
   const auto export_to = [&](const std::filesystem::path& file) {

@@ -73,3 +73,12 @@ def test_a_drop_spares_the_copies_of_the_program_at_work(run, peer, port, aside)
     assert aside.retained() == [b"earlier", b"the end"]
     aside.command("drop", "--retained")
     assert aside.retained() == [b"the end"]
+
+
+def test_a_drop_takes_the_copies_of_a_program_that_has_no_successor(run, peer, port, aside):
+    program = run(ECHO % "")
+    peer.send(peer.connect(port), b"last")
+    peer.await_messages(1)
+    program.stop()
+    aside.command("drop", "--retained")
+    assert aside.retained() == []

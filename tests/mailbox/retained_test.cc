@@ -75,6 +75,19 @@ TEST_F(Retaining, ADropJustAfterATakeoverSparesTheLatestRun) {
   EXPECT_THAT(Retained(b()), ElementsAre("at work"));
 }
 
+TEST_F(Retaining, ADropTakesTheRunOfAnOwnerThatHasStayedAway) {
+  Retain(owner, {.run = 1}, "ended");
+  Run();
+  RetainedReads& reads = *a().server.RetainedOf("app");
+  reads.NoteOwner(/*is_attached=*/false);
+  reads.Sweep(now);
+  EXPECT_EQ(reads.RunAtWork(), 1U);
+  reads.Sweep(now + 3s);
+  DeliveryNumber after;
+  reads.Drop(after, reads.last());
+  EXPECT_EQ(reads.bytes(), 0U);
+}
+
 TEST_F(Retaining, TheBlocksOfOneSecondAreSpooledInTheirOrder) {
   Lines read, spooled;
   for (int number = 0; number < 40; ++number) Retain(owner, {.run = 1}, read.emplace_back(std::to_string(number)));

@@ -81,7 +81,9 @@ class MailboxCommands {
       if (!reads) return NotServed();
       Blocks rest{asked.after, std::min(asked.through, reads->last()), reads->moved(), reads->RunAtWork()};
       reads->Drop(rest.after, rest.through);
-      return AdminReply{.body = BodyOf(rest).dump()};
+      Body reply = BodyOf(rest);
+      reply["may_have_ended"] = reads->may_have_ended();
+      return AdminReply{.body = reply.dump()};
     });
   }
 

@@ -138,6 +138,7 @@ class Supervisor : private OpenWork {
   void OnEnded(Parted parted) {
     if (!stack_->is_over() && !fence_.may_have_sent_kill() && program_.WasKilled())
       stack_->commits().OnKilledByAnother();
+    if (program_.has_ended() && program_.status() == 0) stack_->ownership().NoteSuccess();
     stack_->ownership().OnProgramEnded(parted);
   }
 

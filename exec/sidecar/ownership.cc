@@ -282,7 +282,8 @@ void Ownership::Leave() {
   }
   GiveUpPlace(Left(context_.now), context_.succession.is_owner() ? Backlog::kWithheld : Backlog::kCutShort);
   context_.aside.Close();
-  if (is_stop_asked_) context_.uplink->client().Finish(0s);  // so that this end counts against no message
+  // Only a crash counts against the messages that wait.
+  if (is_stop_asked_ || has_succeeded_) context_.uplink->client().Finish(0s);
   context_.uplink.reset();
 }
 

@@ -21,6 +21,7 @@ class Ownership {
   void HandOver();
   void OnProgramEnded(Parted parted);
   void NoteStopAsked() { is_stop_asked_ = true; }
+  void NoteSuccess() { has_succeeded_ = true; }  // The program has ended with the status 0.
 
   Instant Turn();
   void Tick();
@@ -67,6 +68,7 @@ class Ownership {
   bool is_caught_up_ = false;
   bool has_lost_writes_ = false;
   bool is_stop_asked_ = false;
+  bool has_succeeded_ = false;
   bool passes_answers_ = false;      // Draining has seen an open Diameter request
   bool may_repeat_effects_ = false;  // The predecessor has vanished, and was of 1.0.0.
 };

@@ -13,7 +13,7 @@ constexpr uint32_t kDestinationUnavailable = 0x0201, kDestinationAudit = 0x0203,
 constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d, kAffectedPointCode = 0x0012, kNetworkAppearance = 0x0200;
 constexpr uint32_t kRegister = 0x0901, kRegistered = 0x0902;
 constexpr uint32_t kRoutingKey = 0x0207, kRegistrationResult = 0x0208, kLocalKey = 0x020a, kRegistrationStatus = 0x0212;
-constexpr uint32_t kDeregistrationResult = 0x0209, kDeregistrationStatus = 0x0213;
+constexpr uint32_t kDeregistrationResult = 0x0209, kDeregistrationStatus = 0x0213, kPointCode = 0x020b;
 constexpr uint32_t kStateChange = 1, kAlternateAspActive = 0x00020002;  // of a status (3.8.2)
 
 enum Topic : uint8_t { kSession, kTraffic, kRegistration };
@@ -184,6 +184,13 @@ std::vector<uint32_t> RoutingKeysIn(ByteView request) {
   std::vector<uint32_t> identifiers;
   for (const ByteView key : ValuesIn(request, kRegister, kRoutingKey)) identifiers.push_back(WordIn(key, kLocalKey));
   return identifiers;
+}
+
+uint32_t PointCodeOf(uint32_t key, ByteView request) {
+  for (const ByteView each : ValuesIn(request, kRegister, kRoutingKey)) {
+    if (WordIn(each, kLocalKey) == key) return WordIn(each, kPointCode);
+  }
+  return 0;
 }
 
 Bytes RequestFor(std::span<const Grant> grants, ByteView request) {

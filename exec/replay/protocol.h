@@ -65,6 +65,7 @@ struct Grant {
 // Those of a registration response, and the identifiers of a request's keys. Any other message has none.
 std::vector<Grant> GrantsIn(ByteView response);
 std::vector<uint32_t> RoutingKeysIn(ByteView request);
+uint32_t PointCodeOf(uint32_t key, ByteView request);
 // The same request, in which each of those keys names its context.
 Bytes RequestFor(std::span<const Grant> grants, ByteView request);
 // Any request, less those routing contexts and the keys with those identifiers.

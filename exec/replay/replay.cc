@@ -9,11 +9,21 @@ Replay::Replay(const Transcript& transcript)
   for (const Step& step : transcript.steps()) {
     Pending& pending = left_.emplace_back(Pending{step});
     if (const std::vector<Grant> grants = transcript.GrantsOf(step); !grants.empty()) {
+      pending.registers = true;
       Bytes& request = pending.from_peer.front().payload;
       pending.as_asked = std::exchange(request, RequestFor(grants, request));
     }
   }
   Advance();
+}
+
+std::vector<uint32_t> Replay::ContextsDue() const {
+  return awaits_answer_ && !due_.empty() && left_.front().registers ? left_.front().keys : std::vector<uint32_t>();
+}
+
+bool Replay::HasYetToRegister(uint32_t context) const {
+  return std::ranges::any_of(
+      left_, [&](const Pending& each) { return each.registers && std::ranges::binary_search(each.keys, context); });
 }
 
 void Replay::Advance() {

@@ -28,6 +28,8 @@ class Replay {
   // been told of them. To be told twice does it no harm.
   std::vector<Letter> TakeNews();
 
+  std::vector<uint32_t> ContextsDue() const;  // that the due message registers
+  bool HasYetToRegister(uint32_t context) const;
   bool done() const { return left_.empty(); }
 
  private:
@@ -36,6 +38,7 @@ class Replay {
   // did.
   struct Pending : Step {
     std::optional<Bytes> as_asked;
+    bool registers = false;
   };
 
   void Advance();

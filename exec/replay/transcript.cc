@@ -51,10 +51,18 @@ Transcript Transcript::Restore(ByteView saved) {
 Bytes Transcript::Save() const {
   Bytes saved;
   if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_ || answers_read_through_ != 0 ||
-      !blamed_.empty() || !lapsed_.empty() || link_ != Link::kOnly || read_mark_ != ReadMark{} || !forwarded_.empty()) {
+      !blamed_.empty() || !lapsed_.empty() || link_ != Link::kOnly || dialled_ != 0 || read_mark_ != ReadMark{} ||
+      !forwarded_.empty()) {
     Encoder{saved}(*this);
   }
   return saved;
+}
+
+bool Transcript::TakeMarksOf(const Transcript& other) {
+  const std::pair before(link_, dialled_);
+  link_ = other.link_;
+  if (other.dialled_ != 0) dialled_ = other.dialled_;
+  return before != std::pair(link_, dialled_);
 }
 
 // A quarter of the room is left for the mark.
@@ -64,7 +72,8 @@ void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
   forwarded_ = std::move(forwarded);
 }
 
-bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream) {
+bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
+                         uint64_t moment) {
   const Move move = Classify(protocol, payload);
   if (move.kind == Move::Kind::kOther) return false;
   if (from == Party::kPeer && move.kind == Move::Kind::kDoubt) return ForgetOverridden(steps_, move);
@@ -74,13 +83,14 @@ bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32
   Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
   const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
   const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
-                       : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter))
+                       : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter), moment)
                        : move.kind == Move::Kind::kRejection  ? OnRejection(other, move)
                        : from == Party::kPeer                 ? OnAnnouncement(move, std::move(letter))
                        : move.state != 0                      ? OnState(move)
                                                               : OnDestinations(move);
   if (changed && !blamed_.empty() && Save().size() > kMaxSizeUnmarked) blamed_.clear();
   if (changed && !lapsed_.empty() && Save().size() > kMaxSizeUnmarked) lapsed_.clear();
+  if (changed && !seniorities_.empty() && Save().size() > kMaxSizeUnmarked) seniorities_.clear();
   if (changed && Save().size() > kMaxSizeUnmarked) {
     steps_.clear();
     grants_.clear();
@@ -108,12 +118,13 @@ bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
   return true;
 }
 
-bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter) {
+bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter, uint64_t moment) {
   std::optional<Step> step = TakeUnanswered(asker, move);
   if (!step && !Undoes(move.effect)) return false;
   if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.
   if (step->keys.empty() || move.refuses_others) step->keys = move.keys;
   KeepGrants(*step, letter.payload);
+  KeepSeniorities(*step, moment);
   if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
   step->answered = true;
   if (asker == Party::kPeer) step->effect == Move::Effect::kSet ? ReviveLapsed(*step) : KeepLapsed(*step);
@@ -167,6 +178,21 @@ void Transcript::ReviveLapsed(const Step& next) {
     } else if (next.topic != registration) {
       Apply(std::move(each));
     }
+  }
+}
+
+void Transcript::KeepSeniorities(const Step& step, uint64_t moment) {
+  const std::vector<Grant> grants = GrantsOf(step);
+  if (grants.empty()) return;
+  std::erase_if(seniorities_, [&](const Seniority& earlier) {
+    const auto has_it = [&](const Step& each) {
+      return each.topic == step.topic && std::ranges::binary_search(each.keys, earlier.context);
+    };
+    return std::ranges::none_of(steps_, has_it) && std::ranges::none_of(lapsed_, has_it);
+  });
+  for (const Grant& grant : grants) {
+    if (std::ranges::count(seniorities_, grant.context, &Seniority::context) == 0)
+      seniorities_.push_back({grant.context, PointCodeOf(grant.key, step.from_peer.front().payload), moment});
   }
 }
 

@@ -40,6 +40,16 @@ struct Announced {
   static void Fields(auto& self, auto&& visit) { visit(self.keys, self.state); }
 };
 
+// When a routing context was granted, in one order over all associations and programs. Of two routes to one point code,
+// an STP may prefer the older.
+struct Seniority {
+  uint32_t context = 0;
+  uint32_t point_code = 0;
+  uint64_t moment = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.context, self.point_code, self.moment); }
+};
+
 // A Diameter request that a relay has sent to this peer, and whose answer it has not read.
 struct Forwarded {
   static constexpr size_t kSize = 12;  // encoded
@@ -75,7 +85,8 @@ class Transcript {
   Bytes Save() const;
 
   // Takes each message that the program has read or written, in that order. Returns whether it has changed.
-  bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream);
+  bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream,
+               uint64_t moment = 0);
 
   bool ForgetOpenRequestsOfPeer() {
     return std::erase_if(steps_, [](const Step& step) { return !step.answered && step.asker == Party::kPeer; }) != 0;
@@ -85,6 +96,8 @@ class Transcript {
   void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for
   std::vector<Forwarded> TakeForwarded() { return std::exchange(forwarded_, {}); }
   void SetLink(Link link) { link_ = link; }
+  void SetDialled(uint32_t checksum) { dialled_ = checksum; }
+  bool TakeMarksOf(const Transcript& other);  // those two. Returns whether it has changed.
   // It is kept only in a transcript that is about to be saved, or has just been restored. There is room for one span.
   ReadMark& read_mark() { return read_mark_; }
 
@@ -98,11 +111,14 @@ class Transcript {
   // A sidecar of 1.0.0 has given the answers among the events up to this one ahead of the rest.
   uint64_t answers_read_through() const { return answers_read_through_; }
   Link link() const { return link_ == Link::kFromChosenPort ? link_ : std::min(link_, Link::kOneOfSeveral); }
+  // Unless it is zero, only a connect whose addresses have this checksum is for this link.
+  uint32_t dialled() const { return dialled_; }
   // The peer has been told that some destination is out of reach, and not that it is back.
   bool leaves_doubts() const { return !doubted_.empty(); }
   const std::vector<Announced>& announced() const { return announced_; }
   // The routing contexts that the program has given the peer in that step.
   std::vector<Grant> GrantsOf(const Step& step) const;
+  const std::vector<Seniority>& seniorities() const { return seniorities_; }
   // The Origin-State-Id in the program's half of the capabilities exchange, or zero.
   uint32_t origin_state() const { return origin_state_; }
 
@@ -110,12 +126,13 @@ class Transcript {
     visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_),
           Appended(self.answers_read_through_), Appended(self.doubted_), Appended(self.announced_),
           Appended(self.blamed_), Appended(self.link_), Appended(self.read_mark_), Appended(self.forwarded_),
-          Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_));
+          Appended(self.grants_), Appended(self.origin_state_), Appended(self.lapsed_), Appended(self.seniorities_),
+          Appended(self.dialled_));
   }
 
  private:
   bool OnRequest(Party asker, const Move& move, Letter letter);
-  bool OnAcceptance(Party asker, const Move& move, Letter letter);
+  bool OnAcceptance(Party asker, const Move& move, Letter letter, uint64_t moment);
   bool OnAnnouncement(const Move& move, Letter letter);
   bool ForgetOverridden(std::span<Step> steps, const Move& news) const;  // among the peer's announcements
   bool OnDestinations(const Move& move);
@@ -126,6 +143,7 @@ class Transcript {
   void ForgetDeregistered(const Step& next);
   void KeepLapsed(const Step& next);
   void ReviveLapsed(const Step& next);
+  void KeepSeniorities(const Step& step, uint64_t moment);
   void KeepGrants(const Step& step, ByteView answer);
 
   Protocol protocol_ = Protocol::kNone;
@@ -143,6 +161,8 @@ class Transcript {
   std::vector<Grant> grants_;  // of the registrations of several keys, whose steps do not say which context is whose
   uint32_t origin_state_ = 0;
   std::vector<Step> lapsed_;  // the peer's registrations of earlier sessions
+  std::vector<Seniority> seniorities_;
+  uint32_t dialled_ = 0;
 };
 
 }  // namespace hitless::exec

@@ -105,11 +105,12 @@ struct Association : std::enable_shared_from_this<Association> {
   }
 
   State state = State::kUnclaimed;
-  Instant deadline = kNever;       // for leaving that state, or for the replay
-  client::Up up;                   // with the checkpoint that was last committed
-  std::vector<IpAddress> peers;    // the handshake's, and then all that the peer has listed
-  std::vector<IpAddress> dialled;  // by this program, to open it
-  std::set<IpAddress> contested;   // of the peers: see AddressClaims
+  Instant deadline = kNever;         // for leaving that state, or for the replay
+  client::Up up;                     // with the checkpoint that was last committed
+  std::vector<IpAddress> peers;      // the handshake's, and then all that the peer has listed
+  std::vector<IpAddress> dialled;    // by this program, to open it
+  std::vector<IpAddress> asked_for;  // by the connect that has it, which may have inherited it
+  std::set<IpAddress> contested;     // of the peers: see AddressClaims
   std::vector<IpAddress> locals;
   std::set<IpAddress> unreachable;         // of the peers
   std::optional<client::Figures> figures;  // the gateway's last answer to Inspect

@@ -14,13 +14,20 @@ std::vector<IpAddress> Parse(const std::vector<std::string>& texts) {
   return addresses;
 }
 
+uint32_t ChecksumOfDialled(const Association& link) {
+  uint32_t sum = 0;
+  for (const IpAddress& ip : link.asked_for) sum += Crc32c(ip.bytes());
+  return std::max(sum, 1U);
+}
+
 }  // namespace
 
 // One that is ending is of use only for its messages: the program reads those and the end, and connects again.
 bool Fits(const Association& attempt, const Association& candidate) {
   const Socket& socket = *attempt.socket;
-  const bool same_port =
-      candidate.up.local_port == socket.port || (!socket.port_is_chosen && candidate.is_dialled_from_any_port());
+  const uint32_t dialled = candidate.transcript.dialled();
+  const bool is_alike = candidate.is_dialled_from_any_port() && (dialled == 0 || dialled == ChecksumOfDialled(attempt));
+  const bool same_port = candidate.up.local_port == socket.port || (!socket.port_is_chosen && is_alike);
   return same_port && candidate.SharesPeerWith(attempt) && (!candidate.is_ending() || candidate.has_messages());
 }
 
@@ -95,31 +102,36 @@ void AssociationTable::Attach(Association& association, Socket& socket) {
   socket.Publish();
 }
 
-// Nothing in a connect says which of the program's links to that peer it is for. So once a program has had two at a
-// time, none of them is ever given to a connect, even if the others are down. Its successors learn that from the marks.
-std::vector<AssociationRef> AssociationTable::MarkLinks(Association& attempt) {
-  if (attempt.socket->port_is_chosen) {
-    attempt.transcript.SetLink(Link::kFromChosenPort);
-    return {};
-  }
-  const uint16_t port = attempt.up.peer_port;
-  bool has_several = std::ranges::any_of(attempt.peers, [&](const IpAddress& ip) {
-    return with_several_links_.contains({ip, port});
-  });
-  std::vector<AssociationRef> unmarked{attempt.shared_from_this()};
-  const auto note = [&](const AssociationRef& other) {
-    if (other.get() == &attempt || !other->is_dialled_from_any_port() || !other->SharesPeerWith(attempt)) return;
-    const Socket* const socket = other->socket;
-    const bool is_in_use = socket && socket != attempt.socket && socket->dropped_at == kNever && !other->shut_down_here;
-    has_several |= is_in_use || other->transcript.link() == Link::kOneOfSeveral;
-    if (other->transcript.link() == Link::kOnly) unmarked.push_back(other);
+// Only its addresses say which of the program's links to that peer a connect is for. So once a program has had two at a
+// time that it has dialled alike, none of them is ever given to a connect, even if the others are down. Its successors
+// learn that from the marks. What a peer has listed only ties a link to the addresses at which it was dialled.
+std::vector<AssociationRef> AssociationTable::MarkLinks(Association& link) {
+  if (link.socket->port_is_chosen) link.transcript.SetLink(Link::kFromChosenPort);
+  if (!link.is_dialled_from_any_port()) return {};
+  const uint16_t port = link.up.peer_port;
+  const auto has_several = [&](const IpAddress& ip) { return with_several_links_.contains({ip, port}); };
+  if (std::ranges::any_of(link.asked_for, has_several)) link.transcript.SetLink(Link::kOneOfSeveral);
+  std::vector<AssociationRef> marked;
+  const auto mark = [&](Association& each, bool is_alike) {
+    if (is_alike ? each.transcript.link() == Link::kOneOfSeveral : each.transcript.dialled() != 0) return;
+    is_alike ? each.transcript.SetLink(Link::kOneOfSeveral) : each.transcript.SetDialled(ChecksumOfDialled(each));
+    marked.push_back(each.shared_from_this());
   };
-  for (const auto& [id, each] : all) note(each);
-  for (const auto& [context, each] : connecting) note(each);
-  if (!has_several) return {};
-  for (const IpAddress& ip : attempt.peers) with_several_links_.emplace(ip, port);
-  for (const AssociationRef& each : unmarked) each->transcript.SetLink(Link::kOneOfSeveral);
-  return unmarked;
+  const auto compare = [&](Association& other) {
+    const Socket* const socket = other.socket;
+    const bool is_in_use = socket && socket != link.socket && socket->dropped_at == kNever && !other.shut_down_here;
+    if (!is_in_use || other.asked_for.empty() || !other.is_dialled_from_any_port() || !other.SharesPeerWith(link))
+      return;
+    const bool is_alike = std::ranges::find_first_of(other.asked_for, link.asked_for) != other.asked_for.end();
+    mark(other, is_alike);
+    mark(link, is_alike);
+  };
+  for (const auto& [id, each] : all) compare(*each);
+  for (const auto& [context, each] : connecting) compare(*each);
+  if (link.transcript.link() == Link::kOneOfSeveral) {
+    for (const IpAddress& ip : link.asked_for) with_several_links_.emplace(ip, port);
+  }
+  return marked;
 }
 
 std::vector<AssociationRef> AssociationTable::Fitting(const Association& attempt, client::Client* gateway) {

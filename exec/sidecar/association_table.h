@@ -25,8 +25,8 @@ class AssociationTable {
 
   // Gives it a name that the program can use, if it has none.
   void Attach(Association& association, Socket& socket);
-  // Decides which Link the attempt is. Returns the associations that are thereby found to be one of several.
-  std::vector<AssociationRef> MarkLinks(Association& attempt);
+  // For an attempt to connect, and again once that has succeeded. Returns the links that it has given new marks.
+  std::vector<AssociationRef> MarkLinks(Association& link);
   // The unclaimed associations that could take the place of that attempt, the oldest first.
   std::vector<AssociationRef> Fitting(const Association& attempt, client::Client* gateway);
   void HoldBack(std::vector<AssociationRef> later, const AssociationRef& ended);

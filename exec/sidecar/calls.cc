@@ -250,6 +250,7 @@ Reply Calls::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   for (const Endpoint& each : std::span(peer).first(std::min(peer.size(), kMostAddresses))) {
     connecting->peers.push_back(IpOf(each));
   }
+  connecting->asked_for = connecting->peers;
   const bool needs_plug = !many && !std::exchange(socket.plugged, true);
   if (!many) socket.state = Socket::State::kConnecting;
   socket.asked_at = context_.now;

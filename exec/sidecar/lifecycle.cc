@@ -57,6 +57,7 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   association->up_sequence = association->last_sequence = sequence;
   context_.inflow.Skip(*association, sequence);
   context_.answers.Inherit(*association);
+  if (inherited) context_.replays.OnInherited(association);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
   if (association->transcript.lacks_writes()) {
@@ -286,20 +287,26 @@ void Lifecycle::Chain(Association& earlier, Association& association, Socket& so
   association.last_used = context_.now;
 }
 
-void Lifecycle::MarkLinks(Association& connecting) {
-  for (const AssociationRef& each : context_.associations.MarkLinks(connecting)) {
-    each->dues.transcript_changed = each->is_up();
-    if (each->is_up() && context_.succession.is_owner()) context_.uplink->Note(*each);
+void Lifecycle::MarkLinks(Association& link) {
+  for (const AssociationRef& each : context_.associations.MarkLinks(link)) {
+    if (!each->is_up() || !context_.succession.is_owner()) continue;
+    each->dues.transcript_changed = true;
+    context_.uplink->Note(*each);
   }
 }
 
 // A sidecar of 1.0.0 has left no marks, so two that are up show it too.
 void Lifecycle::EndLinksInDoubt(Association& connecting, std::vector<AssociationRef>& fitting) {
-  if (fitting.empty()) return;
-  MarkLinks(connecting);
   const auto is_elsewhere = [&](const AssociationRef& each) { return each->up.local_port != connecting.socket->port; };
   const auto is_rival = [&](const AssociationRef& each) { return is_elsewhere(each) && !each->is_ending(); };
-  if (connecting.transcript.link() != Link::kOneOfSeveral && std::ranges::count_if(fitting, is_rival) < 2) return;
+  const auto is_marked = [&](const AssociationRef& each) {
+    return is_elsewhere(each) && each->transcript.link() == Link::kOneOfSeveral;
+  };
+  if (std::ranges::any_of(fitting, is_marked) || std::ranges::count_if(fitting, is_rival) > 1) {
+    connecting.transcript.SetLink(Link::kOneOfSeveral);
+    MarkLinks(connecting);
+  }
+  if (connecting.transcript.link() != Link::kOneOfSeveral) return;
   std::erase_if(fitting, [&](const AssociationRef& each) {
     if (!is_elsewhere(each)) return false;
     ++context_.counters.links_not_told_apart;
@@ -404,12 +411,13 @@ void Lifecycle::Replace(Association& old, Association& successor, sctp_sac_state
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
-    successor.dues.transcript_changed |= successor.transcript.link() != old.transcript.link();
-    successor.transcript.SetLink(old.transcript.link());
+    successor.asked_for = old.asked_for;
+    successor.dues.transcript_changed |= successor.transcript.TakeMarksOf(old.transcript);
     successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     socket->slot.awaits_first_receive = was_connecting && successor.is_ending() && successor.has_messages();
     context_.associations.Attach(successor, *socket);
+    if (was_connecting) MarkLinks(successor);
     Open(successor, announcement);
   }
   const bool takes_writes = successor.socket || successor.next;

@@ -19,7 +19,7 @@ class Lifecycle {
   void Tick();
 
   void OfferAllToListeners();
-  void MarkLinks(Association& connecting);
+  void MarkLinks(Association& link);
   void Order(Association& connecting);
   void OrderAll();
   void Open(Association& association, sctp_sac_state announcement);

@@ -19,6 +19,12 @@ bool OpensSession(const Association& association) {
 void Replays::OnResumed() {
   claims_.reset();
   held_for_ = 0s;
+  registration_order_ = {};
+}
+
+void Replays::OnInherited(const AssociationRef& association) {
+  registration_order_.Add(association);
+  for (const Seniority& each : association->transcript.seniorities()) context_.uplink->CountMomentsFrom(each.moment);
 }
 
 // What passes between a call and its claim is our wait, and not the program's.
@@ -52,6 +58,22 @@ void Replays::BeginJoiners() {
   }
 }
 
+// A program may take up a link only when it has served the one before.
+void Replays::StepJuniors() {
+  if (juniors_.empty()) return;
+  const bool is_stuck = context_.now >= last_step_ + context_.settings.claim_within / 4 &&
+                        context_.sockets.unread.empty() && context_.threads.Look() != Activity::kRunning;
+  for (AssociationRef& each : std::exchange(juniors_, {})) {
+    if (!each->socket) continue;
+    if (!is_stuck && registration_order_.HoldsBack(*each, context_.associations.awaited)) {
+      juniors_.push_back(std::move(each));
+    } else {
+      context_.commits.OnStir();
+      GiveDue(*each);
+    }
+  }
+}
+
 void Replays::GiveDue(Association& association) {
   for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
     Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
@@ -65,6 +87,8 @@ void Replays::Step(Association& association) {
   context_.commits.OnStir();
   if (Replaying* const replaying = context_.succession.As<Replaying>())
     replaying->OnReplayStep(association.replay.has_value());
+  if (registration_order_.HoldsBack(association, context_.associations.awaited))
+    return juniors_.push_back(association.shared_from_this());
   GiveDue(association);
   if (association.is_replaying()) return;
   context_.counters.replays_done += association.replay ? 1 : 0;
@@ -132,6 +156,7 @@ void Replays::OnDeadline(Association& association) {
 
 Instant Replays::Turn() {
   BeginJoiners();
+  StepJuniors();
   const Instant release_due = ReleaseHeld();
   Replaying* const replaying = context_.succession.As<Replaying>();
   if (!replaying) return release_due;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sidecar/registration_order.h"
 #include "sidecar/socket.h"
 
 namespace hitless::exec {
@@ -12,6 +13,7 @@ class Replays {
   explicit Replays(Context& context) : context_(context) {}
 
   void OnResumed();
+  void OnInherited(const AssociationRef& association);
   void NoteClaimed(const Socket& socket);
   void Begin(Association& association);
   // Returns whether the write is part of a replay, and so not for the peer. Any other is made to agree with the opening
@@ -26,6 +28,7 @@ class Replays {
 
  private:
   void BeginJoiners();
+  void StepJuniors();
   void GiveDue(Association& association);
   void Step(Association& association);
   void Fail(Association& association, std::string_view why);
@@ -37,6 +40,8 @@ class Replays {
   Context& context_;
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last
   std::vector<AssociationRef> joiners_;                // whose replay has not begun
+  RegistrationOrder registration_order_;
+  std::vector<AssociationRef> juniors_;  // which that holds back
   Instant last_step_ = kLongAgo;
   Instant quiet_ends_ = kNever;
   Instant held_since_;

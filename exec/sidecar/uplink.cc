@@ -167,7 +167,7 @@ std::optional<Transcript> Uplink::TranscriptAfter(const Part& part, Stage stage)
     const Write& write = dues.writes[i];
     if (write.opening == Protocol::kNone) continue;
     changed().Observe(write.opening, Party::kProgram, write.payload, ntohl(write.info.sinfo_ppid),
-                      write.info.sinfo_stream);
+                      write.info.sinfo_stream, first_moment_ + write.step);
   }
   // An effect does not wait for a handshake or for a peer's room, so it may show that these sends have returned.
   const auto left_out = dues.writes.begin() + static_cast<ptrdiff_t>(part.writes);

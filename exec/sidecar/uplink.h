@@ -46,6 +46,7 @@ class Uplink {
   ApplicationCheckpoint& checkpoint() { return checkpoint_; }
 
   void Note(Association& association);  // its reads or dues have changed
+  void CountMomentsFrom(uint64_t moment) { first_moment_ = std::max(first_moment_, moment); }  // see Seniority
   void NoteAnswer() { has_answers_ = true; }
   void OrderAfterCommit(std::function<void()> order) { orders_.push_back(std::move(order)); }
   void Retry();  // those whose send queue was full
@@ -109,6 +110,7 @@ class Uplink {
   std::vector<std::function<void()>> orders_;
   std::deque<Unaccepted> unaccepted_;
   uint64_t accepted_step_ = 0;
+  uint64_t first_moment_ = 0;
   bool has_output_ = false;
   bool has_answers_ = false;
   bool is_reserve_spent_ = false;

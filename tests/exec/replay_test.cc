@@ -115,7 +115,7 @@ class Succession : public ::testing::Test {
     for (Messages due = Due(replay); !due.empty(); due = Due(replay)) {
       Bytes answer = asked.emplace_back(due.at(0));
       if (protocol == Protocol::kNgap) answer[0] = 0x20;
-      if (protocol == Protocol::kM3ua) answer[3] += answer[2] == 3 ? 3 : 2;
+      if (protocol == Protocol::kM3ua) answer[3] += answer[2] == 3 ? 3 : answer[2] == 4 ? 2 : 1;
       EXPECT_EQ(replay.OnWritten(answer), Verdict::kSwallow);
     }
     EXPECT_TRUE(replay.done());

@@ -134,7 +134,7 @@ while True:
     assert eventually(lambda: peer.got(later)) == [up_ack]
 
 
-def test_two_links_that_have_both_ended_hold_up_no_data_for_their_successors(run, peer, port):
+def test_two_links_that_have_both_ended_hold_up_no_data_for_their_successors(run, peer, port, aside):
     peer.listen(port)
     first = run(
         """
@@ -157,7 +157,11 @@ for ours in links: ours.connect(PEER)
 for ours in links: say("got", ours.recv(100).decode())
 time.sleep(100)
 """
-    assert run(text, "--claim-within", 100).await_saying("got", 2) == ["unread"] * 2
+    second = run(text, "--claim-within", 100)
+    for up in eventually(lambda: len(peer.of(hitless.Up)) == 6 and peer.of(hitless.Up)[4:]):
+        peer.send(up.association, b"new")
+    assert second.await_saying("got", 2) == ["new"] * 2
+    assert aside.await_payloads(2) == [b"unread"] * 2
 
 
 def test_an_answer_by_id_to_an_ended_association_does_not_reach_the_peers_next(run, peer, port):

@@ -4,7 +4,7 @@ import json
 
 import hitless
 import pytest
-from lab import eventually
+from lab import SERVICE, Peer, Program, eventually
 
 LINKS = """
 def link(number, blocking=True):
@@ -136,3 +136,22 @@ def test_the_unread_messages_of_one_of_several_links_are_set_aside(lab, run, pee
     start(run, "b", TWO)
     assert streams(peer, 4) == expected(anew=range(2))
     assert aside.await_payloads(1, "unread") == [b"unread"]
+
+
+def test_links_that_were_dialled_at_different_addresses_of_one_peer_are_kept(lab, name, port, tmp_path):
+    """The program runs at the single gateway, since only the pair has two addresses."""
+    peer = Peer(name, lab.endpoint(lab.primary()))
+    peer.listen(port)
+
+    def start_beside(who, order):
+        connect = f"links = {{}}\nfor number in {order}: PEER = {SERVICE}[number], PORT; links[number] = link(number)"
+        options = ["-a", name, "-g", lab.endpoint("p"), "--aside", tmp_path / "aside"]
+        return Program(LINKS.format(who=who, connect=connect, bound=()), port, options, tmp_path / who)
+
+    with peer.client:
+        first = start_beside("a", (0, 1))
+        peer.await_messages(2)
+        first.stop()
+        second = start_beside("b", (1, 0))
+        assert streams(peer, 4) == expected(kept=range(2))
+        second.stop()

@@ -1,0 +1,84 @@
+"""A successor of Debian's osmo-stp has the routes that its ASPs had registered."""
+
+import struct
+
+import hitless
+import pytest
+from lab import eventually
+
+UP, DOWN, ACTIVE, REGISTER, DATA = 0x0301, 0x0302, 0x0401, 0x0901, 0x0101
+ANSWERS = {UP: 0x0304, DOWN: 0x0305, ACTIVE: 0x0403, REGISTER: 0x0902}
+CONFIGURATION = """
+cs7 instance 0
+ xua rkm routing-key-allocation dynamic-permitted
+ listen m3ua %d
+  accept-asp-connections dynamic-permitted
+"""
+
+
+def part(tag, *words):
+    return struct.pack(f"!HH{len(words)}I", tag, 4 + 4 * len(words), *words)
+
+
+class Asp:
+    def __init__(self, peer, port):
+        self.peer, self.link = peer, peer.connect(port)
+        self.ask(UP)
+
+    def send(self, kind, body):
+        message = struct.pack("!BxHI", 1, kind, 8 + len(body)) + body
+        self.peer.send(self.link, message, stream=int(kind == DATA), payload_protocol=3)
+
+    def got(self, kind):
+        return [each for each in self.peer.got(self.link) if each[2:4] == kind.to_bytes(2, "big")]
+
+    def ask(self, kind, body=b""):
+        before = len(self.got(ANSWERS[kind]))
+        self.send(kind, body)
+        return eventually(lambda: self.got(ANSWERS[kind])[before:])[0]
+
+    def register(self, point_code):
+        answer = self.ask(REGISTER, part(0x0207, 0x020A0008, 1, 0x020B0008, point_code))
+        self.point_code, self.context = point_code, part(6, int.from_bytes(answer[-4:], "big"))
+        return self
+
+    def activate(self):
+        self.ask(ACTIVE, self.context)
+        return self
+
+    def reach(self, other):
+        before = len(other.got(DATA))
+        self.send(DATA, self.context + part(0x0210, self.point_code, other.point_code, 5 << 24, 0))
+        eventually(lambda: other.got(DATA)[before:] or self.peer.of(hitless.Down))
+        assert self.peer.of(hitless.Down) == []
+
+
+@pytest.fixture
+def start(run, port, tmp_path):
+    (tmp_path / "stp.cfg").write_text(CONFIGURATION % port)
+    (script := tmp_path / "stp").write_text(f"#!/bin/sh\nexec osmo-stp -c {tmp_path}/stp.cfg\n")
+    script.chmod(0o755)
+    return lambda: run(script)
+
+
+def test_the_older_of_two_routes_stays_the_older_though_its_link_is_the_younger(start, peer, port):
+    program, source = start(), Asp(peer, port).register(1).activate()
+    standby, active = Asp(peer, port), Asp(peer, port).register(11).activate()
+    program.stop()
+    program = start()
+    standby.register(11)
+    source.reach(active)
+    program.stop()
+    start()
+    source.reach(active)
+
+
+def test_a_route_that_has_outlasted_its_asps_session_outlasts_a_restart(start, peer, port):
+    program, source = start(), Asp(peer, port).register(1).activate()
+    target = Asp(peer, port).register(11)
+    target.ask(DOWN)
+    target.ask(UP)
+    source.reach(target.activate())
+    program.stop()
+    start()
+    source.reach(target)

@@ -9,14 +9,16 @@ uint64_t AsideRequests::Add(ByteView change, std::span<const Link> links) {
   frame::SetAside request{answered_ + frames_.size() + 1};
   Decoder decoder(change);
   decoder(request.change);
-  // Retained reads have nowhere else to go, so they wait for a primary like the commit that follows them.
+  // Retained reads have nowhere else to go, so they wait for a primary like the commit that follows them. Their sender
+  // bounds them, by reading no more.
   const bool can_wait = request.change.retention.run != 0;
-  if (!decoder.ok() || change.size() > frame::kMaxSize / 2 || bytes_ > kMostBytes ||
-      (!can_wait && std::ranges::none_of(links, can_take_it)) || std::ranges::any_of(links, is_earlier)) {
+  if (!decoder.ok() || change.size() > frame::kMaxSize / 2 ||
+      (!can_wait && (bytes_ > kMostBytes || std::ranges::none_of(links, can_take_it))) ||
+      std::ranges::any_of(links, is_earlier)) {
     return 0;
   }
   AppendRecord(frames_.emplace_back(Frame{.is_retention = can_wait}).bytes, request);
-  bytes_ += frames_.back().bytes.size();
+  if (!can_wait) bytes_ += frames_.back().bytes.size();
   return request.number;
 }
 
@@ -38,7 +40,7 @@ void AsideRequests::OnOutcome(const frame::SetAsideOutcome& outcome) {
   if (!outcome.has_all && !frames_.front().is_retention) last_refused_ = answered_;
   if (!outcome.has_all && frames_.front().is_retention) latest_without_room_.push_back(answered_);
   if (latest_without_room_.size() > kMostRemembered) latest_without_room_.pop_front();
-  bytes_ -= frames_.front().bytes.size();
+  if (!frames_.front().is_retention) bytes_ -= frames_.front().bytes.size();
   frames_.pop_front();
 }
 

@@ -6,7 +6,7 @@
 namespace hitless::exec {
 namespace {
 
-constexpr size_t kBytesInBlock = 256 * kKiB;
+constexpr size_t kBytesInBlock = 256 * kKiB, kMostUnansweredBytes = 32 * kMiB;
 // A program that ignores one message, or never rests, shows a sign for ever. But it cannot queue more than fits into
 // its memory. So a sign prolongs only the latest copies: these, and so many for each byte of that memory.
 constexpr size_t kLeastProlongedBytes = 128 * kMiB, kProlongedForEachByte = 2;
@@ -52,23 +52,29 @@ void Retainer::Send() {
   Encoder{encoded}(mailbox::AsideChange{.retention = change_});
   PollRoom();
   const uint64_t number = context_.uplink ? context_.uplink->client().SetAside(encoded) : 0;
-  if (asked_ == 0) asked_ = number;
-  if (asked_ == 0) lacks_room_ = false;  // A primary of version 2.0.0 will not say.
+  if (number != 0) {
+    unanswered_bytes_ += unanswered_.emplace_back(Request{number, encoded.size()}).bytes;
+  } else {
+    lacks_room_ = false;
+  }
   if (number == 0 && !change_.block.empty()) context_.complaints.Add("The pair does not retain the program's reads.");
   change_.block.clear();
 }
 
 void Retainer::PollRoom() {
-  if (asked_ == 0 || !context_.uplink) return;
-  const client::Status status = context_.uplink->client().SetAsideOutcome(asked_);
-  if (status == client::Status::kTimedOut) return;
-  asked_ = 0;
-  lacks_room_ = status == client::Status::kQueueFull;
+  for (; context_.uplink && !unanswered_.empty(); unanswered_.pop_front()) {
+    const client::Status status = context_.uplink->client().SetAsideOutcome(unanswered_.front().number);
+    if (status == client::Status::kTimedOut) break;
+    unanswered_bytes_ -= unanswered_.front().bytes;
+    lacks_room_ = status == client::Status::kQueueFull;
+  }
   if (lacks_room_)
     context_.complaints.Add("The pair has no room for more retained reads, so messages wait until it has.");
 }
 
-bool Retainer::lacks_room() const { return lacks_room_ && context_.can_commit(); }
+bool Retainer::lacks_room() const {
+  return (lacks_room_ || unanswered_bytes_ > kMostUnansweredBytes) && context_.can_commit();
+}
 
 void Retainer::KeepAll() {
   if (!change_.block.empty()) Send();
@@ -83,7 +89,7 @@ void Retainer::Tick() {
   PollRoom();
   if (!context_.can_commit() || context_.succession.is_leaving()) return;
   if (has_news) ReleaseOutlived();
-  if (has_news || (lacks_room_ && asked_ == 0)) Send();
+  if (has_news || (lacks_room_ && unanswered_.empty())) Send();
 }
 
 void Retainer::ReleaseOutlived() {

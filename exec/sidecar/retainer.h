@@ -14,7 +14,7 @@ struct Context;
 // All that the sidecar infers about a finished message may be wrong. It decides what a successor reads and what is set
 // aside, but it frees no last copy. A copy is released only when the program has outlived it by `retain_for`, and has
 // since been seen without a sign of holding any message, or has read more than it could queue. While the pair has no
-// room for copies, the program is not fed.
+// room for copies, or is behind in taking them, the program is not fed.
 class Retainer {
  public:
   explicit Retainer(Context& context);
@@ -31,6 +31,10 @@ class Retainer {
     uint32_t number = 0;
     size_t bytes = 0;
   };
+  struct Request {
+    uint64_t number = 0;
+    size_t bytes = 0;
+  };
 
   void BeginRun();
   void Send();
@@ -44,7 +48,8 @@ class Retainer {
   Instant last_tick_;
   Duration awake_{};
   uint32_t holds_none_before_ = 0;  // a second
-  uint64_t asked_ = 0;              // the request whose outcome will next tell of the room
+  std::deque<Request> unanswered_;
+  size_t unanswered_bytes_ = 0;
   bool lacks_room_ = false;
 };
 

@@ -123,7 +123,6 @@ class Server {
   void NoteFailure(const Connection& connection);
   void CountCrashes(const std::string& application);
   void Retain(const Connection& connection, const Retention& change);
-  void ShrinkRetained(Instant now, const std::string& application);
   void SweepRetained(Instant now);
   bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);

@@ -30,6 +30,7 @@ def lab(monkeypatch):
         yield lab
         for name in lab.processes:
             lab.kill(name)
+    subprocess.run("ip address flush dev lo scope global".split(), check=True)
 
 
 def messages(numbers):

@@ -88,6 +88,10 @@ TEST_F(Retaining, ADropTakesTheRunOfAnOwnerThatHasStayedAway) {
   EXPECT_EQ(reads.bytes(), 0U);
 }
 
+TEST_F(Retaining, NoBlockIsRefusedBecauseManyAreOnTheirWay) {
+  for (int count = 0; count < 700; ++count) ASSERT_NE(Retain(owner, {.run = 1}, large), 0U);
+}
+
 TEST_F(Retaining, TheBlocksOfOneSecondAreSpooledInTheirOrder) {
   Lines read, spooled;
   for (int number = 0; number < 40; ++number) Retain(owner, {.run = 1}, read.emplace_back(std::to_string(number)));

@@ -141,7 +141,10 @@ void SetAside::ReadSpool() {
   Save();
   if (status == client::Status::kOk || status == client::Status::kTimedOut) return;
   spooled_.clear();
-  spool_ = status == client::Status::kEndOfSpool ? Spool::kReleasing : Spool::kNone;
+  const bool is_damaged = status == client::Status::kSpoolDamaged;
+  spool_ = status == client::Status::kEndOfSpool || is_damaged ? Spool::kReleasing : Spool::kNone;
+  if (is_damaged)
+    return Log("All that can be read of a damaged spool is set aside. Its file stays: see `hitless spool`.");
   spool_ == Spool::kReleasing ? Log("All of the spool is set aside.")
                               : Log("The spool could not be set aside whole, and stays: see `hitless spool`.");
 }

@@ -1,0 +1,15 @@
+# A replay gave osmo-stp other routes than it had had
+
+**Found by** the outside tests of the clients, each at a planned restart with Debian's own file.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Of two ASPs with one point code, the standby got the route. 50 of 50 messages vanished. | osmo-stp prefers the older route, and the links were replayed by their own age. | The checkpoint says when each context was granted. Registrations for one point code are replayed in that order. |
+| An ASP that had deregistered one of two keys was aborted. | Its replay named the freed context, which another ASP had by then. | A deregistered context is taken out of all earlier steps. |
+| An ASP that had sent a second ASP Up was aborted. | By RFC 4666 that ends its registrations, but osmo-stp keeps them. | They are kept apart, and count again once the program lets the ASP become active for them. |
+
+To replay the second ASP Up itself would suit any program. But in the active state it also brings an Error, which would fail the replay's next step.
+
+**Tests.** `tests/exec_pair/test_registrations.py`, `Succession.ADeregisteredContext*` and `Succession.ARegistrationThatTheProgramHasKept*`.
+
+**Cost.** 16 bytes of checkpoint for each routing key. Registrations that were made under 2.0.0 have no order until the ASP makes them again.

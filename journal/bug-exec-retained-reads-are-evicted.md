@@ -1,0 +1,31 @@
+# `hitless exec`: retained reads were evicted at the bound
+
+**Decision.** No copy goes for want of room. The oldest move from the pair's state to files on both machines. When no disk takes them, the program is not fed.
+
+**Found by** the author of [the retained reads](bug-exec-inference-destroys.md). Two ends of a program at the rated load filled their room, and a message that the first had still held was then lost.
+The outside test of the commands found that `drop --retained` spared the last program's copies for ever, since the mailbox goes on naming its last owner.
+
+## The design
+
+`mailbox::RetainedReads` decides what is a surplus and when it may leave the state. `host::Archivist` writes it, and each machine fetches the files that only its mate has.
+A parcel leaves the state once both disks have it. One disk is enough if the mate is away, or has not taken it in 2 s and the room is nearly full.
+The admin port is in clear, so those calls are sealed with the pair's key. A mate of 2.0.0 does not answer them, and sees no new fact.
+
+| other way | why not |
+| --- | --- |
+| Stop feeding at the bound in memory. | Two restarts at the rated load would stop the service for 72 hours. |
+| Each machine writes from its own copy of the state. | A machine that was away would never get those files, and a power cut is just when a program ends. |
+| Spools. | They belong to ended lineages, are fetched whole into memory, and raise an alarm. |
+| Move every ended program's copies at once. | It is a burst of 550 MB just when a successor catches up. A surplus moves at the rate of the traffic, and most pairs never have one. |
+| Keep every copy for as long as there is a sign. | An STP that has dropped one message owes an answer for ever, and so does an AMF that reads more than it writes. Any disk would fill, and a sound program would be stopped. |
+
+So a sign prolongs 128 MiB of copies, and twice the program's memory. A queue behind a backend that hangs grows with its messages, so none of those expires, and that program is stopped when the disk is full.
+
+## What it costs
+
+An end at the rated load leaves up to 550 MB on each disk for 72 hours. So 200 ends that are over a minute apart need a disk of 220 GB, or a drop. The surplus crosses the management network once, at up to 9 MB/s.
+A full disk now stops the service, where it used to destroy copies.
+
+## Tests
+
+`tests/exec_pair/test_archive.py`, `tests/host/archive_test.cc` and `tests/mailbox/retained_test.cc`.

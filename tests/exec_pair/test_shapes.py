@@ -48,6 +48,17 @@ if os.fork() == 0:
     serve(store, source=lambda: os.read(source, 20)); os._exit(0)
 serve(lambda message: os.write(sink, message), answer)
 """
+CHILD = """
+if os.fork() == 0:
+    import ctypes; ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+    serve(store, answer); os._exit(0)
+ours.close(); os.read(stall, 1)
+"""
+HEARTBEATS = """
+def beat():
+    while True: ours.send(bytes(20)); time.sleep(0.1)
+thread(beat); serve(put_by)
+"""
 SHAPES = {
     "stores, then answers": "serve(store, answer)",
     "answers, then stores": "serve(answer, store)",
@@ -56,6 +67,8 @@ SHAPES = {
     "answers, and stores from a queue": "workers(1, store); serve(jobs.put, answer)",
     "answers late, from a pool": "workers(4, store, answer); serve(jobs.put)",
     "stores through a pipe to a child": PIPE,
+    "serves in a child": CHILD,
+    "sends heartbeats on a timer, and never answers": HEARTBEATS,
     "answers, and keeps it in memory": "serve(answer, put_by)",
     "sends a heartbeat in place of the answer": "serve(lambda _: ours.send(bytes(20)), put_by)",
 }
@@ -119,7 +132,7 @@ def check_cell(run, peer, port, aside, ledger, shape, end, protocol):
     for number in range(HALF):
         peer.send(association, request(number))
     eventually(lambda: len(stored()) == 40)
-    ENDS[end](first, start)
+    end(first, start)
     for number in *range(HALF, 2 * HALF), LAST:
         peer.send(association, request(number))
     eventually(lambda: {*range(HALF, 2 * HALF), LAST} <= set(stored()))
@@ -132,4 +145,4 @@ def check_cell(run, peer, port, aside, ledger, shape, end, protocol):
 @pytest.mark.parametrize("end", ENDS)
 @pytest.mark.parametrize("shape", SHAPES)
 def test_each_message_is_done_once_or_recoverable(run, peer, port, aside, tmp_path, shape, end):
-    check_cell(run, peer, port, aside, tmp_path / "ledger", shape, end, "none")
+    check_cell(run, peer, port, aside, tmp_path / "ledger", shape, ENDS[end], "none")

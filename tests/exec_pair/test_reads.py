@@ -153,8 +153,8 @@ if (spinner := os.fork()) == 0:
     while os.getppid() == parent:
         pass
     os._exit(0)
-for ours in links:
-    ours.connect(PEER)
+for number, ours in enumerate(links):
+    ours.bind(("", 20000 + number)); ours.connect(PEER)
     asked = time.monotonic()
     ours.send({ASP_UP})
     if %s:
@@ -444,8 +444,8 @@ def test_a_handover_gives_all_up_to_the_last_answer_in_order_and_leaves_the_rest
 def test_a_backlog_does_not_use_up_the_time_that_a_successor_has_to_connect(run, peer, port):
     text = """
 links = [sctp() for _ in range(20)]
-for ours in links:
-    ours.setblocking(False); ours.connect_ex(PEER)
+for number, ours in enumerate(links):
+    ours.bind(("", 21000 + number)); ours.setblocking(False); ours.connect_ex(PEER)
 say("asked")
 for ours in links:
     select.select([], [ours], []); ours.send(b"here")

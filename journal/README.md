@@ -157,9 +157,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
-- [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
-- [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
 - [exec-two-way-relay](bug-exec-two-way-relay.md): A planned restart lost the last answers of a Diameter relay with requests both ways.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
@@ -271,9 +269,12 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-feed-makes-others-repeat](bug-exec-feed-makes-others-repeat.md): An unsent message that was fed back made others repeat.
 - [exec-fenced-threads-are-starved](bug-exec-fenced-threads-are-starved.md): A program whose sends all wait is fed too slowly, however many threads it has.
 - [exec-finishes-what-is-in-hand](bug-exec-finishes-what-is-in-hand.md): An answer finished a message that the program still had.
+- [exec-inference-destroys](bug-exec-inference-destroys.md): A wrong guess about a finished message destroyed it, so the pair now retains each read.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
+- [exec-killed-sidecar-leaves-things](bug-exec-killed-sidecar-leaves-things.md): A kill of `hitless exec` lost held lines, and left the program's children.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the associations.
+- [exec-links-swapped](bug-exec-links-swapped.md): A successor was given its links to one peer swapped.
 - [exec-listed-address](bug-exec-listed-address.md): Under `hitless exec`, one peer's answers went to another that listed the same address.
 - [exec-message-kills-every-successor](bug-exec-message-kills-every-successor.md): One message killed every successor.
 - [exec-open-requests-uncounted](bug-exec-open-requests-uncounted.md): Under `hitless exec`, a Diameter relay that died lost more requests than were counted.
@@ -286,6 +287,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-recvmmsg-swallows-the-end](bug-exec-recvmmsg-swallows-the-end.md): Under `hitless exec`, `recvmmsg` swallowed the end of an aborted association.
 - [exec-rejoin-read-before-the-end](bug-exec-rejoin-read-before-the-end.md): A successor read a peer's new association before the end of its old one.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
+- [exec-replay-changes-routes](bug-exec-replay-changes-routes.md): A replay gave osmo-stp other routes than it had had.
 - [exec-replay-kills-every-successor](bug-exec-replay-kills-every-successor.md): A replayed request killed every successor.
 - [exec-replay-renumbers-contexts](bug-exec-replay-renumbers-contexts.md): A planned restart of the guide's osmo-stp aborted its ASPs.
 - [exec-replay-swallows-news](bug-exec-replay-swallows-news.md): A replay of M3UA swallowed announcements that were news to the peer.
@@ -293,6 +295,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-restart-cuts-a-replay](bug-exec-restart-cuts-a-replay.md): Under `hitless exec`, a peer's restart cut a successor's replay short.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
+- [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.

@@ -24,3 +24,10 @@ And a tool that gave up a query, closed and failed left the late answer to its n
 **Cost.** The peer of a busy program sees a close up to 250 ms later. A program that is killed within that time leaves the association to its successor.
 
 **Tests.** `tests/exec_pair/test_closes.py`.
+
+## Shutdowns, and sockets that have dialled
+
+A `shutdown` is now put off like a close, since a Go panic under `defer conn.Close()` makes one. So is the close of a dialled socket that carries a signaling protocol, whose messages say what they answer.
+For an unknown protocol it still takes effect at once. A tool that gives up a query makes the same calls as a client that unwinds, and its next run took the late answer for its own when we had put that close off.
+
+With `max_deliveries`, an exit with the status 0 had counted against the oldest waiting message, as the outside test of the clients found. It now ends in good order (`test_max_deliveries.py`).

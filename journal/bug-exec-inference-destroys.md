@@ -20,7 +20,7 @@ Each second the sidecar says which of its seconds may go. It counts only time in
 | A file on the program's machine. | It dies with that machine. |
 | Stop feeding at the bound. | An STP that has dropped one message owes an answer for ever, and two restarts at the rated load fill the bound with copies of finished work. Either would stop the service. |
 
-So at the bound the oldest copies go, with a warning. That is a miss against "kept for 72 hours", and is among the known issues.
+So at first the oldest copies went at the bound. They now [move to the disks](bug-exec-retained-reads-are-evicted.md).
 We deleted no heuristic: each still decides whether the operator is told of a message.
 
 ## What it costs

@@ -1,20 +1,23 @@
 # A successor was given its links to one peer swapped
 
-Review: new. Found by a tester. Status: a limit, which is reported.
+**Decision.** A `connect` from an unbound port is given an inherited association only if that was the program's only such link to its peer.
+Once a program has had two at a time, all are marked. A successor shuts those down, sets their unread messages aside, dials anew, and logs that the ports should be bound.
+That costs the calls on such links at each succession, also where they are alike, or one was only renewed before the old one had ended. `tests/exec_pair/test_links.py` has the cases.
+
+A program that has only ever asked for one link looks like one that has no other. If its successor asks first for another, it is given that association.
+
+An outside tester found the bug. The rest is the first fix, which matched links by their order and is gone.
 
 **How it showed.** A program had six links to one peer address and port. Its twin wrote each link's data on another's association. It was also given a link for which it had not bound the port, and the `connect` that had then failed.
 
 **Cause.** A `connect` from a port that the program had not chosen took the oldest association with that peer. But the calls that had waited for the twin's turn were taken in random order, and a link that has been opened anew is the youngest, whichever it is.
 
-**Fix.** Each link has a rank in its checkpoint: the lowest that no other link to that peer had at its `connect`. A successor counts in the same way, and takes the association of that rank, or else the oldest. Ranks count only if several links are up, and those that the program has not ended have them without a gap. Calls that wait are taken in their order.
+**That fix.** Each link has a rank in its checkpoint: the lowest that no other link to that peer had at its `connect`. A successor counts in the same way, and takes the association of that rank, or else the oldest. Ranks count only if several links are up, and those that the program has not ended have them without a gap. Calls that wait are taken in their order.
 
 **What is left.** Ranks differ if threads race to connect, if two links were down together and came back in the other order, if an earlier link is down at the succession or only one is up, or if only some links were opened anew before their old association had ended. Nothing else in a `connect` says which link it is for, so no rule can tell.
 To abort all such links instead would drop the calls of every program whose links are alike. A program that binds its ports is safe.
 
-**Why it is a limit.** Take two programs that make the same two `connect` calls, one of which means them the other way round after a restart. The sidecar sees the same calls from both, so whichever it does is wrong for one.
-So each succession that rests on the order is logged with the peer's address, and counted in `links_matched_by_order` (`test_links_that_only_their_order*`, `test_a_link_that_may_have_moved_up*`).
-
-**Tests.** `tests/exec_pair/test_links.py`. `*[reordered]` and `test_a_link_that_the_peer_has_ended*` are expected to fail. So is `*[one-shut-down]`, which depends on a race and is not run.
+**Why we took it for a limit.** Take two programs that make the same two `connect` calls, one of which means them the other way round after a restart. The sidecar sees the same calls from both, so whichever it does is wrong for one.
 
 **Cost.** Two bytes in a checkpoint, which a second link and one from a bound port now always have. Each `connect` looks at all associations once more.
 

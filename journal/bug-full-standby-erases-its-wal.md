@@ -15,4 +15,4 @@ Found by the outside test of the disks. Status: mended.
 | seed | what happened |
 | --- | --- |
 | `disks` 80003628, at 90b246e2 | A lone primary's WAL was damaged, and the checker found the lost message on the mate's disk. That was an earlier transmission, never acknowledged, in a segment that a whole copy had replaced. The checker is unchanged. It can still say so, but only if the damage hits that message's own batch. |
-| `disks` 770010443, at c1eee994 | A send was accepted that no disk had. That is the checker's fault. The plan has `wal.optional`, syncs of up to 14.3 ms, and a `wal_window` of 2 KiB, where a real gateway has 8 MiB. So few batches share a sync, and the traffic queued for 340 ms on both disks with no fault announced. The primary logged `wal_given_up`, as that setting allows. With the window set to 8 MiB in a debugger, no disk is late and the seed passes. The checker is unchanged, so such a plan can raise the same false alarm. |
+| `disks` 770010443, at c1eee994 | A send was accepted that no disk had. The run has `wal.optional`, and both disks were slow, so the primary had logged `wal_given_up`. [The plan itself had made them slow](bug-checker-overlooks-narrow-disks.md). |

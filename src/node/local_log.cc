@@ -3,7 +3,9 @@
 namespace hitless::node {
 
 LocalLog::LocalLog(Context& context, Replica& replica, const std::optional<WalEnd>& recovered)
-    : context_(context), log_(replica, recovered ? recovered->index : Log::kInherited), recovered_(recovered) {}
+    : context_(context), log_(replica, recovered ? recovered->index : Log::kInherited), recovered_(recovered) {
+  if (recovered) context_.mates_disk_size = recovered->mates_disk_size;
+}
 
 // A primary of version 1 tells no index, so its batches are only counted. No other log can be compared with that.
 bool LocalLog::Follow(const link::Facts& batch, EarlierCopies earlier) {
@@ -44,6 +46,7 @@ void LocalLog::EraseWal(Permit permit) {
 
 size_t LocalLog::EndTurn(Wal::Relief relief, uint64_t sole) {
   log_.EndTurn();
+  if (mates_disk_.room.at_most != SIZE_MAX) context_.mates_disk_size = mates_disk_.room.at_most;
   if (!wal_) return 0;
   wal_->SetTerms(sole, comparable_);
   relief.mates_disk_reached = std::min(mates_disk_.holds, log_.latest());
@@ -61,15 +64,14 @@ link::OnDisk LocalLog::Report() const {
           .disk_size = context_.disk_size()};
 }
 
-// Either machine may have to go on alone, so the smaller disk counts. But other files that fill one disk are a single
-// fault, which must close no window while the other disk carries the log.
+// Either machine may have to go on alone, so the smaller disk counts, even while it is away. But other files that fill
+// one disk are a single fault, which must close no window while the other disk carries the log.
 DiskRoom LocalLog::room() const {
   const pair::Config& pair = context_.config.pair;
   if (pair.wal_optional || (pair.single && !pair.wal_always)) return {};
   DiskRoom room{wal_ || pair.wal_always ? context_.wal_room : SIZE_MAX, context_.disk_size()};
-  if (!context_.mate.alive()) return room;
-  if (mates_disk_.is_sound) room.now = std::max(room.now, mates_disk_.room.now);
-  room.at_most = std::min(room.at_most, mates_disk_.room.at_most);
+  if (context_.mate.alive() && mates_disk_.is_sound) room.now = std::max(room.now, mates_disk_.room.now);
+  if (!pair.single) room.at_most = std::min(room.at_most, context_.mates_disk_size);
   return room;
 }
 

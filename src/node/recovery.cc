@@ -46,6 +46,7 @@ void Recovery::Take(const replication::WalBatch& batch) {
   if (misfit_) return TakeBehindFlaw(batch);
 
   found.end.position = batch.position;
+  found.end.mates_disk_size = batch.mates_disk_size;
   found.end.index = batch.has_stamp() ? batch.index : replication::LogIndex{batch.position.value};
   found.remains.reach.reset();
   if (!batch.has_stamp()) return;
@@ -96,6 +97,7 @@ void Recovery::EndSalvage(bool is_corrupt) {
   Keep(salvage_->ToCopy(is_corrupt ? applications_ : std::set<std::string>()));
   if (!may_lack_end_ && reader_->ends_with_batch_behind_flaw())
     latest_->salvaged.back()->loss_ends_at = index_behind_flaw_;
+  if (!is_corrupt) latest_->salvaged.back()->loss_ends_at = 0;
   salvage_.reset();
 }
 

@@ -3,7 +3,8 @@
 namespace hitless::node {
 
 Salvage::Salvage(const Replica& before)
-    : founded_{before.associations.secret(), AssociationId{1}, before.associations.first_since_wal()} {
+    : founded_{before.associations.secret(), AssociationId{1}, before.associations.first_since_wal()},
+      releases_(before.mailboxes.releases()) {
   const sctp::TcbTable& table = before.associations.table();
   for (const sctp::Tcb* tcb = table.After({}); tcb != nullptr; tcb = table.After(tcb->id)) {
     if (tcb->is_up()) On(AssociationNamed{tcb->application, before.associations.InfoOf(tcb->id)});
@@ -24,7 +25,8 @@ void Salvage::Take(const replication::WalBatch& batch) {
   };
   ByteView facts = batch.facts;
   while (const auto raw = TakeRecord(facts)) {
-    if (!VisitRecord<sctp::Fact>(*raw, take)) VisitRecord<mailbox::Fact>(*raw, take);
+    if (VisitRecord<sctp::Fact>(*raw, take) || VisitRecord<mailbox::Fact>(*raw, take)) continue;
+    VisitRecord<std::variant<SnapshotEnded, ReleasesRestated>>(*raw, take);
   }
   ByteView signposts = batch.signposts;
   while (const auto raw = TakeRecord(signposts)) VisitRecord<Signpost>(*raw, take);
@@ -51,6 +53,11 @@ void Salvage::On(const mailbox::Overtaken& fact) {
 
 void Salvage::On(const sctp::Founded& fact) {
   founded_.first_since_wal = std::max(founded_.first_since_wal, fact.first_since_wal);
+}
+
+void Salvage::On(const mailbox::ReleasesImage& image) {
+  for (const mailbox::ReleasePieceRestated& piece : image.pieces.oldest) On(piece);
+  for (const mailbox::SpoolReleased& pending : image.pending) On(pending);
 }
 
 // Only a store can say what an application is told of an association.
@@ -145,6 +152,7 @@ bool Salvage::IsWithin(const Application& application, const Entry& entry, Deliv
 void Salvage::KeepOnlyMessages() {
   applications_.clear();
   table_facts_.clear();
+  releases_ = {};
   for (auto& [id, association] : associations_) {
     association.sends.clear();
     association.failed_sends.clear();
@@ -205,6 +213,9 @@ std::unique_ptr<Replica> Salvage::ToCopy(const std::set<std::string>& applicatio
     std::ignore = copy->mailboxes.Apply(fact);
     if (const auto* const changed = std::get_if<mailbox::TableChanged>(&fact)) copy->deletions.Note(*changed);
   }
+  for (const auto& [serial, piece] : releases_.pieces())
+    std::ignore =
+        copy->mailboxes.Apply(mailbox::ReleasePieceRestated{serial, piece.application, piece.awaits, *piece.names});
 
   sctp::Orphans fragments;
   for (auto& [id, association] : associations_) {

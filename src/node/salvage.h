@@ -9,9 +9,9 @@ namespace hitless::node {
 
 // Gathers what the intact batches behind a segment's first flaw hold for the applications.
 //
-// No store can apply their facts, since it lacks the ones before. So this picks out the messages, sends, checkpoints
-// and table entries, and makes a copy of them that is fit only for the spool. It leaves something out only if a
-// signpost proves that a replicated commit has consumed it.
+// No store can apply their facts, since it lacks the ones before. So this picks out the messages, sends, checkpoints,
+// table entries and releases, and makes a copy of them that is fit only for the spool. It leaves something out only if
+// a signpost proves that a replicated commit has consumed it.
 class Salvage {
  public:
   // `before` is what the WAL held up to the flaw. It is empty if the flaw has taken the segment's header.
@@ -89,6 +89,13 @@ class Salvage {
   void On(const mailbox::CheckpointRestated& fact) { associations_[fact.association].checkpoint = fact.checkpoint; }
   void On(const mailbox::TableChanged& fact) { table_facts_.emplace_back(fact); }
   void On(const mailbox::TableRestated& fact) { table_facts_.emplace_back(fact); }
+  void On(const mailbox::SpoolReleased& fact) { std::ignore = releases_.Apply(fact); }
+  void On(const mailbox::ReleasesSettled& fact) { std::ignore = releases_.Apply(fact); }
+  void On(const mailbox::ReleasePartStored& fact) { std::ignore = releases_.Apply(fact); }
+  void On(const mailbox::ReleasePieceRestated& fact) { std::ignore = releases_.Apply(fact); }
+  void On(const SnapshotEnded& fact) { On(fact.releases); }
+  void On(const ReleasesRestated& fact) { On(fact.releases); }
+  void On(const mailbox::ReleasesImage& image);
 
   void Name(const sctp::Image& image);
   void Add(const mailbox::Received& received, std::optional<Entry> entry);
@@ -102,6 +109,7 @@ class Salvage {
   std::map<AssociationId, Association> associations_;
   std::map<std::string, Application> applications_;
   std::vector<mailbox::Fact> table_facts_;
+  mailbox::Releases releases_;
   replication::Position batch_;                 // that is being read
   replication::Position after_gap_;             // the batch that follows the latest gap
   std::vector<replication::Position> commits_;  // the batch of each

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kWidestBadBlock = 4 * kKiB;
 constexpr size_t kWalBytesPerByteOfStandings = 32;
+constexpr size_t kWalBytesPerByteOfNames = 64;
 
 // A mailbox that is still being restated may lack what has been set aside.
 mailbox::DeliveryNumber ConsumedThrough(const mailbox::Mailbox& mailbox) {
@@ -20,7 +21,7 @@ void Signposts::BeginSegment() {
   handshakes_.clear();
   new_names_.clear();
   repeated_.clear();
-  standings_due_at_ = 0;
+  standings_due_at_ = turn_due_at_ = 0;
 }
 
 void Signposts::OnRestated(const sctp::Fact& fact) {
@@ -57,9 +58,26 @@ void Signposts::AddStandings(size_t offset) {
   standings_due_at_ = offset + kWalBytesPerByteOfStandings * encoded_.size();
 }
 
+// Wider damage may take all of an association's first names.
+void Signposts::NameOthersInTurn(size_t offset) {
+  const sctp::Store& store = replica_.associations;
+  constexpr size_t kMostInBatch = 64;
+  for (size_t left = std::min(store.associations(), kMostInBatch); left > 0 && turn_due_at_ <= offset; --left) {
+    const sctp::Tcb* tcb = store.table().After(named_in_turn_);
+    if (tcb == nullptr) tcb = store.table().After({});
+    if (tcb == nullptr) break;
+    named_in_turn_ = tcb->id;
+    const size_t before = encoded_.size();
+    if (tcb->is_up()) AppendRecord(encoded_, AssociationNamed{tcb->application, store.InfoOf(tcb->id)});
+    turn_due_at_ += kWalBytesPerByteOfNames * (encoded_.size() - before);
+  }
+  turn_due_at_ = std::max(turn_due_at_, offset);
+}
+
 ByteView Signposts::OfBatch(size_t offset, size_t facts) {
   encoded_.clear();
   AddStandings(offset + facts);
+  NameOthersInTurn(offset + facts);
   // Only now is it known where the batch with the latest facts has ended.
   if (!repeated_.empty() && repeated_.back().until_offset == 0)
     repeated_.back().until_offset = offset + kWidestBadBlock;

@@ -49,6 +49,7 @@ class Signposts {
   void Name(AssociationId id);
   void NameNewAssociations();
   void AddStandings(size_t offset);
+  void NameOthersInTurn(size_t offset);
 
   const Replica& replica_;
   AssociationId first_unseen_;
@@ -57,6 +58,8 @@ class Signposts {
   Bytes new_names_;
   std::deque<Names> repeated_;
   size_t standings_due_at_ = 0;
+  AssociationId named_in_turn_;
+  size_t turn_due_at_ = 0;
   Bytes encoded_;
 };
 

@@ -16,7 +16,8 @@ struct WalEnd {
   uint64_t id = 0;  // of its segments
   replication::Position position;
   replication::LogIndex index;
-  uint64_t sole = 0;  // as in its last batch
+  uint64_t sole = 0;                      // as in its last batch
+  uint64_t mates_disk_size = UINT64_MAX;  // likewise
 };
 
 // The follower on the local disk. It lasts as long as the copy that it describes, through every change of role.
@@ -70,6 +71,8 @@ class Wal {
   std::optional<Permit> PermitBy(const Relief& relief) const;
 
   void OnSynced(uint64_t ticket);
+  // The disk no longer has what it had synced. OnFailed follows.
+  void OnLost(uint64_t segment);
   void OnFailed(uint64_t segment, std::string_view why);
   // Returns the size of the turn's batch.
   size_t EndTurn(const Relief& relief);
@@ -160,6 +163,7 @@ class Wal {
   std::optional<UnsavedFacts> unsaved_;  // while it is stopped
   replication::LogIndex held_;
   replication::LogIndex whole_through_;
+  uint64_t whole_from_segment_ = 0;  // where the chain begins that reaches so far
   bool is_saving_ = false;
   Relief relief_;  // as of the last turn
 

@@ -66,6 +66,7 @@ struct WalBatch {
   // For a reader that has lost the header, or other batches: see node/signposts.h. Version 2.0.0 has neither.
   Lineage lineage;
   ByteView signposts;
+  uint64_t mates_disk_size = UINT64_MAX;  // as last heard: see node::DiskBudget
 
   bool has_stamp() const { return epoch != Epoch{}; }
   static void Fields(auto& self, auto&& visit) {
@@ -75,7 +76,7 @@ struct WalBatch {
   static void FieldsAfterFacts(auto& self, auto&& visit) {
     visit(Appended(self.home), Appended(self.epoch), Appended(self.index), Appended(self.sole),
           Appended(self.comparable), Appended(self.relied_on), Appended(self.mate), Appended(self.lineage),
-          Appended(self.signposts));
+          Appended(self.signposts), Appended(self.mates_disk_size));
   }
 };
 

@@ -14,10 +14,11 @@ struct Custody {
   bool has_fixed_holders = false;  // No lineage has.
   size_t memory = SIZE_MAX;        // for each application's names
 
-  bool MayBeElsewhere(const Lineage& lineage) const {
+  bool MayBeElsewhere(const Lineage& lineage) const { return !are_all_present || MayBeOnFormerHolder(lineage); }
+  bool MayBeOnFormerHolder(const Lineage& lineage) const {
     const bool began_since = same_holders_since && same_holders_since->cluster_id == lineage.cluster_id &&
                              same_holders_since->first_epoch <= lineage.first_epoch;
-    return !are_all_present || !(has_fixed_holders || began_since);
+    return !has_fixed_holders && !began_since;
   }
   friend bool operator==(const Custody&, const Custody&) = default;
 };

@@ -38,6 +38,7 @@ Extract::Extract(Copy copy, const std::string& application)
   head_.is_salvaged = copy_.is_salvaged;
   head_.index = copy_.mailboxes->last_stamp();
   head_.loss_ends_at = copy_.loss_ends_at;
+  if (mailbox.lacks_deliveries()) head_.lacks_through = mailbox.before_first();
   head_.summary.seating.generation = position.generation;
   // The seats would count requests whose changes the table no longer has.
   if (!copy_.mailboxes->has_undone_commits()) head_.summary.seating.seats = position.seats;

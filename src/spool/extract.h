@@ -43,7 +43,7 @@ class Extract {
 
   const Head& head() const { return head_; }
   bool empty() const {
-    return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty() && !head_.is_salvaged;
+    return slices_.empty() && head_.summary.checkpoint.empty() && head_.releases.empty() && !head_.has_lost_some();
   }
   uint32_t blocks() const { return static_cast<uint32_t>(slices_.size()); }
   mailbox::SpoolBlock Block(uint32_t number) const;

@@ -52,13 +52,16 @@ struct Head {
   bool is_partial = false;   // The copy's snapshot had not ended, so its table may lack what an earlier copy's has.
   bool is_salvaged = false;  // It stems from a WAL that has lost something.
   uint64_t index = 0;        // of the log, that the copy had reached in its epoch
-  std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index.
+  std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
+  mailbox::DeliveryNumber
+      lacks_through;  // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
 
+  bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
   // Version 2.0.0 lacks these, so whatever carries a head appends them.
   static void LaterFields(auto& self, auto&& visit) {
-    visit(Appended(self.is_salvaged), Appended(self.summary.seating), Appended(self.index),
-          Appended(self.loss_ends_at));
+    visit(Appended(self.is_salvaged), Appended(self.summary.seating), Appended(self.index), Appended(self.loss_ends_at),
+          Appended(self.lacks_through));
   }
 };
 
@@ -106,7 +109,7 @@ struct Index {
 
   bool is_damaged() const { return !head || blocks.size() < label.blocks; }
   // The application must be told that something is missing, here or in the WAL that it stems from.
-  bool shows_loss() const { return is_damaged() || head->is_salvaged; }
+  bool shows_loss() const { return is_damaged() || head->has_lost_some(); }
   // It has only the fragments of a spool that has been released. They wait for a copy with the rest of their messages.
   bool is_leftover() const { return label.epoch == Epoch{} && !label.application.empty(); }
   // Version 1 recorded so that it had been released to its end.

@@ -46,7 +46,7 @@ bool LacksWhatNoneHas(const Spool& spool, std::span<const Spool* const> all) {
     return !other->index.is_damaged() && !others.is_partial && others.branch == head.branch &&
            other->index.label.epoch >= spool.index.label.epoch && others.index >= *head.loss_ends_at;
   };
-  return head.is_salvaged && (!head.loss_ends_at || std::ranges::none_of(all, has_got_past_loss));
+  return head.has_lost_some() && (!head.loss_ends_at || std::ranges::none_of(all, has_got_past_loss));
 }
 
 Place StartOf(const Spool& spool, std::span<const Spool* const> all) {
@@ -91,6 +91,16 @@ bool Reading::LacksOldest(std::span<const Spool* const> spools) {
   return latest.is_partial && !latest.is_salvaged;
 }
 
+bool Reading::HasGap(std::span<const Spool* const> spools) {
+  const Head& latest = HeadOf(**std::ranges::max_element(spools, {}, Recency));
+  const auto closes_it = [&](const Spool* other) {
+    const Head& head = HeadOf(*other);
+    return head.has_lost_some() || (!head.is_partial && head.summary.last >= latest.lacks_through);
+  };
+  return LacksOldest(spools) && latest.lacks_through != mailbox::DeliveryNumber{} &&
+         std::ranges::none_of(spools, closes_it);
+}
+
 void Reading::RankTables() {
   for (size_t rank = 0; rank < sources_.size(); ++rank) {
     sources_[rank].table_rank = rank;
@@ -104,6 +114,7 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
   opened_.damaged = std::ranges::any_of(spools, [](const Spool* spool) { return spool->index.is_damaged(); });
   // A WAL that was put back can pass for the last, but not with a reader that has seen more.
   opened_.summary.exact = opened_.summary.exact && !opened_.damaged && accepted <= opened_.summary.last_request;
+  opened_.damaged |= HasGap(spools);
   for (const Spool* spool : spools) {
     // All that an older copy has beyond an exact one was committed, or was never acknowledged.
     const bool is_skipped = opened_.summary.exact && spool != spools.front();

@@ -23,6 +23,8 @@ class Reading {
 
   // Whether the latest of them stems from a snapshot that had not ended, and so has only each stream's newest messages.
   static bool LacksOldest(std::span<const Spool* const> spools);
+  // Moreover, no other has got as far as the messages that it lacks.
+  static bool HasGap(std::span<const Spool* const> spools);
   // The reader is told that something is missing, though all that is here can be read.
   void ReportDamage() { opened_.damaged = true; }
 

@@ -156,7 +156,9 @@ void Shelf::Review() {
     const std::vector<const Spool*> spools = SpoolsOf(application, lineage);
     if (!HasSomethingToGive(spools)) continue;
     report_.offers[application] = lineage;
-    if (view_.lacks_mate && Reading::LacksOldest(spools)) report_.awaiting_mate.insert(application);
+    const bool awaits_former_mate = view_.custody.MayBeOnFormerHolder(lineage) && Reading::HasGap(spools);
+    if ((view_.lacks_mate && Reading::LacksOldest(spools)) || awaits_former_mate)
+      report_.awaiting_mate.insert(application);
   }
   std::set<std::string> unread = std::move(held_up);
   for (const auto& [application, lineage] : report_.offers) unread.insert(application);

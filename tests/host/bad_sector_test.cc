@@ -93,7 +93,7 @@ TEST_F(BadSector, AnywhereAndOfAnyKindIsRestored) {
   for (const size_t size : {100, 3836, 5000}) {
     const Bytes sound = AppendAndSync(Noise(size));
     for (const size_t width : {kDiskSector, kDiskBlockSize}) {
-      const size_t end = WalFile::SizeFor(stream_.size());
+      const size_t end = (stream_.size() / (8 * node::DamagedWal::kSector) + 1) * kDiskBlockSize;
       for (size_t at = 0; at < WalFile::kSize; at = at + width == end ? kParityOffset : at + width) {
         for (const Harm harm : {Harm::kZeros, Harm::kNoise, Harm::kFlippedBit})
           ASSERT_TRUE(RecoverFrom(Spoilt(sound, at, width, harm), stream_.size()) == stream_) << width << " at " << at;

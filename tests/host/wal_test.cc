@@ -121,7 +121,8 @@ class WalTest : public testing::Test {
                    last_synced_ = tickets.back();
                    last_synced_.notify_all();
                  },
-             .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
+             .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); },
+             .lost = [&](uint64_t segment) { lost_.push_back(segment); }});
     Contents found;
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       found[numbers.segment].append(piece.begin(), piece.end());
@@ -156,7 +157,7 @@ class WalTest : public testing::Test {
   ScratchFolder folder_;
   RecordingLog log_;
   std::mutex mutex_;
-  std::vector<uint64_t> synced_, failed_;
+  std::vector<uint64_t> synced_, failed_, lost_;
   std::atomic<uint64_t> last_synced_ = 0;
 };
 
@@ -468,6 +469,45 @@ class LongSegment : public WalTest {
 TEST_F(LongSegment, ThatLacksAFileIsNotTakenForAShorterOne) {
   std::filesystem::remove(FileOf(1, 1));
   EXPECT_TRUE(Live().at(1).starts_with("unreadable " + bytes_.substr(0, 3 * kMiB)));
+}
+
+TEST_F(LongSegment, ThatLacksItsFirstFileIsNotTakenForARemovedOne) {
+  std::filesystem::remove(FileOf(1));
+  const std::string found = Live().at(1);
+  EXPECT_TRUE(found.starts_with("unreadable ") && found.ends_with(bytes_.substr(WalFile::kSize)));
+}
+
+TEST_F(WalTest, FileThatSomebodyHasRemovedConfirmsNothingMore) {
+  Live([&](Wal& wal) {
+    AppendAndWait(wal, 1, "a");
+    std::filesystem::remove(FileOf(1));
+    wal.Append(1, AsAppend("b"), 2);
+  });
+  EXPECT_EQ(synced_, std::vector<uint64_t>{1});
+  EXPECT_EQ(lost_, std::vector<uint64_t>{1});
+}
+
+TEST_F(WalTest, FileThatSomebodyHasRemovedIsMissedThoughNothingIsWritten) {
+  Live([&](Wal& wal) {
+    AppendAndWait(wal, 1, "a");
+    std::filesystem::remove(FileOf(1));
+    wal.Restock();
+  });
+  EXPECT_EQ(lost_, std::vector<uint64_t>{1});
+  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+}
+
+TEST_F(WalTest, RemovalThatHasFailedIsTriedAgain) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  const std::filesystem::path obstacle = folder_.Write(kDamagedWalFolder, "");
+  Live([&](Wal& wal) {
+    wal.Preserve(1);
+    wal.Remove(0, 2);
+    while (!log_.Has("wal_not_removed")) std::this_thread::yield();
+    std::filesystem::remove(obstacle);
+    wal.Restock();
+  });
+  EXPECT_EQ(Live(), Contents{});
 }
 
 TEST_F(LongSegment, IsWholeOrGoneAfterACrashInItsRemoval) {

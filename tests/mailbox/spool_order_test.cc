@@ -41,6 +41,33 @@ TEST_F(PartialSpool, IsOfferedAsDamagedIfThatMachineStaysAway) {
   EXPECT_EQ(status, Status::kSpoolDamaged);
 }
 
+// A spare has taken that machine's place, so the primary has a mate again.
+class PartialSpoolBesideASpare : public Spools {
+ protected:
+  PartialSpoolBesideASpare() : whole_(Strand({"one"})) {
+    AppendRecord(partial_, PositionRestated{"app", a().replica->mailboxes.PositionOf("app")});
+    Lose();
+    b().custody = {.are_all_present = true};
+    b().Spool(now, kFirst, {2}, partial_, /*exact=*/false, /*is_partial=*/true);
+    Run(2s);
+  }
+
+  Bytes whole_;
+  Bytes partial_;
+};
+
+TEST_F(PartialSpoolBesideASpare, StillWaits) {
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  ComeBack(whole_, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
+}
+
+TEST_F(PartialSpoolBesideASpare, SaysDamagedAtOnceIfNoMachineCanHaveTheRest) {
+  b().custody.has_fixed_holders = true;
+  Run(1s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' damaged"));
+}
+
 TEST_F(Spools, OfSeveralClustersComeInTheOrderOfTheirEpochs) {
   const Bytes older = Strand({"one"});
   const Bytes newer = Strand({"two"});

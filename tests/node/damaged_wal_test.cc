@@ -59,6 +59,49 @@ TEST(BadBlockInTheWal, AnywhereCostsOnlyTheBatchesThatItTouchesAndIsTold) {
   }
 }
 
+TEST(BadBlockInTheWal, IsNotWhatATornWriteIsCalled) {
+  DamagedWal site;
+  site.Receive(5);
+  fuzz::SmallPair::Wal wal = site.pair.wal(Side::kA);
+  auto& [number, segment] = *wal.rbegin();
+  segment.resize(segment.size() + DamagedWal::kSector);
+  const Lineage lineage = site.pair.node(Side::kA).copies().front()->lineage;
+  Bytes facts;
+  const AssociationId id = site.pair.node(Side::kA).store().table().After({})->id;
+  AppendRecord(facts, mailbox::FedBack{"echo", {id, {.payload = Payload(AsBytes("unsynced"))}, {{9}, {9}}}});
+  replication::AppendEntry(segment, number,
+                           replication::WalBatch{.position = {1000}, .facts = facts, .lineage = lineage});
+  site.RestartWith(wal);
+  EXPECT_EQ(site.spooled.size(), 6U);
+  EXPECT_FALSE(ReadTogether(site.copies).damaged);
+}
+
+TEST(BadStretchOfTheWal, ThatHasTheOpeningOfAnAssociationSparesItsLaterMessages) {
+  DamagedWal site;
+  site.Receive(120);
+  site.RestartWithZeros(site.pair.wal(Side::kA), 0, site.places[60].first);
+  EXPECT_GE(site.spooled.size(), 60U);
+}
+
+TEST(BadBlockInTheWal, ForgetsNoReleaseBehindIt) {
+  Bytes facts;
+  AppendRecord(facts, mailbox::SpoolReleased{.sequence = 4, .application = "echo", .names = {.spools = {{7}}}});
+  AppendRecord(facts, mailbox::ReleasesSettled{4});
+  Salvage salvage{Replica()};
+  salvage.Take({.position = {9}, .facts = facts});
+  EXPECT_TRUE(spool::HasMark(salvage.ToCopy({"echo"})->mailboxes.releases(), {.application = "echo"}, {7}));
+}
+
+// journal/bug-message-split-by-old-wal.md
+// Fails with: the oldest fragments are dropped
+TEST(ResumedWal, KnownBugKeepsTheFragmentsOfEveryAssociation) {
+  sctp::ReassemblyQueue held;
+  held.Hold({1}, {.payload = Payload(Bytes(60'000)), .beginning = true});
+  sctp::Orphans orphans;
+  for (uint64_t id = 1; id <= 100; ++id) orphans.Add("echo", {.id = {id}}, held);
+  EXPECT_EQ(orphans.all().size(), 100U) << "the oldest fragments are dropped";
+}
+
 TEST(BadBlockInTheWal, IsToldThoughNothingAtAllCanBeRead) {
   DamagedWal site;
   site.Receive(5);

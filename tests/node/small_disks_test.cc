@@ -76,6 +76,21 @@ TEST_P(SmallerDiskOfTheStandby, HoldsTheBacklogThatItInherits) {
   ExpectThatItCanBeRead(Side::kB);
 }
 
+TEST_P(SmallerDiskOfTheStandby, CountsWhileThatMachineIsAwayAndThroughARestart) {
+  pair.wal_always = GetParam();
+  pair.file_system_sizes[Index(Side::kB)] = pair.disk_size = kDisk;
+  pair.sound_disk = Side::kA;
+  OpenAssociations();
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  pair.RunFor(3s);
+  OfferABacklog();
+  EXPECT_GT(pair.node(Side::kA).store().inbound_bytes(), kDisk / 10);
+  EXPECT_LT(pair.node(Side::kA).store().inbound_bytes(), kDisk / 2);
+}
+
 TEST_F(SmallDisks, CloseNoWindowWhileTheOtherHasRoom) {
   pair.disk_size = kDisk;
   pair.sound_disk = Side::kB;

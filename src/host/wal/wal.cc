@@ -1,10 +1,10 @@
 #include "host/wal/wal.h"
 
-#include <sys/stat.h>
+#include <unistd.h>
 
 #include "host/system/durable_file.h"
-#include "host/system/errors.h"
 #include "host/wal/plain_segment.h"
+#include "host/wal/segment_removal.h"
 
 namespace hitless::host {
 namespace {
@@ -134,6 +134,7 @@ absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesyste
   if (!file.ok()) return file.status();
   HITLESS_ASSERT(segments_[place.segment].chain.emplace(place.offset, file->path()).second);
   file_ = *std::move(file);
+  keeper_.Push(FileBegun{place.segment, file_->path()});
   return absl::OkStatus();
 }
 
@@ -146,7 +147,7 @@ void Wal::Perform(const Removing& removing) {
   if (const absl::Status adopted = AdoptPlainSegments(); !adopted.ok()) return keeper_.Push(FailedRemoval{adopted});
   for (; segment != segments_.end() && segment->first < removing.end; segment = segments_.erase(segment)) {
     if (current_ == segment->first) file_.reset();
-    keeper_.Push(Removal{std::move(segment->second)});
+    keeper_.Push(Removal{std::move(segment->second), segment->first});
   }
 }
 
@@ -166,40 +167,48 @@ void Wal::Fail(const absl::Status& why) {
   file_.reset();
   unsynced_tickets_.clear();
   if (const auto segment = segments_.find(*current_); segment != segments_.end()) segment->second.suspect = true;
+  if (absl::IsNotFound(why)) reports_.lost(*current_);
   reports_.failed(*current_, std::string(why.message()));
 }
 
-// The first file's going removes the segment, and must be durable before any other goes.
 void Wal::AsKeeper(const Removal& removal) {
-  const SegmentFiles& files = removal.files;
+  written_.erase(removal.segment);
   stock_.Trim();
-  for (const auto& [offset, path] : files.chain) {
-    if (offset == 0 && path != RevokedPath(path) && !Check(RemoveFile(RevokedPath(path)))) return;
-    const bool is_reusable = !files.plain && !files.suspect;
-    if (!Check(files.is_preserved ? SetAside(path) : is_reusable ? stock_.Recycle(path) : RemoveFile(path))) return;
-    if (offset == 0 && files.chain.size() > 1 && !Check(stock_.Settle())) return;
-  }
-  stock_.Settle().IgnoreError();
+  const absl::Status removed = RemoveSegment(folder_, removal.segment, removal.files, stock_, log_);
+  if (removed.ok()) return;
+  WarnOfRemoval(removed);
+  unfinished_.push_back(removal);
 }
 
-// It keeps its name, without which its stamps mean nothing.
-absl::Status Wal::SetAside(const std::filesystem::path& path) {
-  const std::filesystem::path kept = folder_ / kDamagedWalFolder / path.filename();
-  mkdir(kept.parent_path().c_str(), 0700);
-  if (rename(path.c_str(), kept.c_str()) != 0) return SystemError("move " + path.string());
-  log_.Write(Severity::kWarning, "wal_kept", "A file of a damaged segment is kept as " + kept.string() + ".");
-  return SyncFolder(kept.parent_path());
+void Wal::AsKeeper(const FailedRemoval& failed) {
+  adoption_failed_ = true;
+  WarnOfRemoval(failed.why);
 }
-
-void Wal::AsKeeper(const FailedRemoval& failed) { Check(failed.why); }
 
 void Wal::AsKeeper(SyncingRemovals syncing) {
   const absl::Status synced = stock_.Settle();
-  if (!synced.ok()) log_.Write(Severity::kWarning, "wal_not_removed", std::string(synced.message()));
-  if (synced.ok() && !removal_failed_) reports_.synced({syncing.ticket});
+  if (!synced.ok()) WarnOfRemoval(synced);
+  if (synced.ok() && !adoption_failed_ && unfinished_.empty()) reports_.synced({syncing.ticket});
+}
+
+// A later segment may build on the one that has lost a file, so the latest is given up.
+void Wal::LookForLostFiles() {
+  const auto is_gone = [](const std::filesystem::path& path) {
+    return access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+  };
+  for (const auto& [segment, paths] : written_) {
+    const auto gone = std::ranges::find_if(paths, is_gone);
+    if (gone == paths.end()) continue;
+    reports_.lost(written_.rbegin()->first);
+    reports_.failed(written_.rbegin()->first, gone->string() + " has been removed");
+    return written_.clear();
+  }
 }
 
 void Wal::AsKeeper(Restocking restocking) {
+  LookForLostFiles();
+  std::erase_if(unfinished_,
+                [&](const Removal& one) { return RemoveSegment(folder_, one.segment, one.files, stock_, log_).ok(); });
   if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
   if (const auto wanted = restocking.stopping ? 0 : restocking.for_backlog) stock_.for_backlog().Fit(*wanted);
@@ -216,11 +225,8 @@ void Wal::GrowStock() {
   if (stock_.IsShort() && !growing_.exchange(true)) keeper_.Push(Growing{});
 }
 
-bool Wal::Check(const absl::Status& removal) {
-  if (removal.ok()) return true;
-  removal_failed_ = true;
-  log_.Write(Severity::kWarning, "wal_not_removed", std::string(removal.message()));
-  return false;
+void Wal::WarnOfRemoval(const absl::Status& failure) {
+  log_.Write(Severity::kWarning, "wal_not_removed", std::string(failure.message()));
 }
 
 }  // namespace hitless::host

@@ -19,6 +19,8 @@ class Wal {
   struct Reports {
     std::function<void(std::vector<uint64_t> tickets)> synced;
     std::function<void(uint64_t segment, std::string why)> failed;
+    // Somebody has removed a file of that segment, so what was synced is gone too. `failed` follows.
+    std::function<void(uint64_t segment)> lost = [](uint64_t) {};
   };
 
   // The folder must be ours alone.
@@ -63,6 +65,11 @@ class Wal {
 
   struct Removal {
     SegmentFiles files;
+    uint64_t segment = 0;
+  };
+  struct FileBegun {
+    uint64_t segment;
+    std::filesystem::path path;
   };
   struct FailedRemoval {
     absl::Status why;
@@ -72,7 +79,7 @@ class Wal {
     std::optional<size_t> for_backlog;
   };
   struct Growing {};
-  using Chore = std::variant<Removal, FailedRemoval, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, FileBegun, FailedRemoval, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
@@ -86,13 +93,14 @@ class Wal {
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
-  absl::Status SetAside(const std::filesystem::path& path);
+  void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
+  void LookForLostFiles();
   void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking restocking);
   void AsKeeper(Growing);
   void GrowStock();
-  bool Check(const absl::Status& removal);
+  void WarnOfRemoval(const absl::Status& failure);
 
   const std::filesystem::path folder_;
   EventLog& log_;
@@ -110,7 +118,10 @@ class Wal {
   std::vector<uint64_t> unsynced_tickets_;
   size_t unsynced_bytes_ = 0;
 
-  bool removal_failed_ = false;  // the keeper's own
+  // The keeper's own.
+  bool adoption_failed_ = false;
+  std::vector<Removal> unfinished_;                                 // They are tried again at each Restock.
+  std::map<uint64_t, std::vector<std::filesystem::path>> written_;  // by this process, and still part of the WAL
 
   // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.
   Worker<Chore> keeper_;

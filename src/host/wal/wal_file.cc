@@ -233,8 +233,6 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
       fmt::format("segment {} lacks {} bytes after {}", place.segment, *size - stream.size(), path.string()));
 }
 
-size_t WalFile::SizeFor(uint64_t bytes) { return (bytes + kBytesPerBlock - 1) / kBytesPerBlock * kBlockSize; }
-
 absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, PlaceInWal place) {
   const std::filesystem::path path = NewWalFilePath(folder);
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
@@ -327,6 +325,9 @@ absl::Status WalFile::Sync() {
   if (absl::Status begun = BeginToWriteParity(); !begun.ok()) return begun;
   if (absl::Status written = WriteBlocks(); !written.ok()) return written;
   if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
+  // To ask for the file's times would have each later write log finer ones.
+  if (struct statx facts{}; statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 && facts.stx_nlink == 0)
+    return absl::NotFoundError(path_.string() + " has been removed");
   return std::exchange(name_is_durable_, true) ? absl::OkStatus() : SyncFolder(path_.parent_path());
 }
 

@@ -50,8 +50,6 @@ class WalFile {
  public:
   static constexpr size_t kSize = 4 * kMiB;
 
-  // Of one that version 2.0.0 has grown to hold so many bytes of the stream.
-  static size_t SizeFor(uint64_t bytes);
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
   // One of kSize, whose name is durable and has not been used.
@@ -59,7 +57,7 @@ class WalFile {
 
   // At most room().
   absl::Status Append(ByteView bytes);
-  // Makes all appends durable, and the file's name with them.
+  // Makes all appends durable, and the file's name with them. NotFound, if somebody has removed the file.
   absl::Status Sync();
 
   const std::filesystem::path& path() const { return path_; }

@@ -6,6 +6,8 @@
 namespace hitless::host {
 namespace {
 
+constexpr std::string_view kMarkExtension = ".wal-removal";
+
 absl::Status AddToSegment(SegmentFiles& files, uint64_t offset, const std::filesystem::path& path,
                           std::optional<uint64_t> plain) {
   const bool fits = files.chain.empty() || (!files.plain && !plain && !files.chain.contains(offset));
@@ -36,23 +38,11 @@ absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-// In version 2.0.0, a segment's first file may be so short that one bad block takes all its stamps. The segment would
-// then pass for one whose removal was cut short. But a removal leaves no short file behind, so its size tells it.
-void FindFirstFile(WalFolder& found, SegmentFiles& files) {
-  const size_t size = WalFile::SizeFor(files.chain.begin()->first);
-  if (size == 0 || size >= WalFile::kSize) return;
-  std::vector<std::filesystem::path> nameless = found.unused;
-  for (const auto& [path, failure] : found.unreadable) nameless.push_back(path);
-  for (const std::filesystem::path& path : nameless) {
-    if (std::error_code gone; std::filesystem::file_size(path, gone) != size) continue;
-    files.chain[0] = path;
-    std::erase(found.unused, path);
-    found.unreadable.erase(path);
-    return;
-  }
-}
-
 }  // namespace
+
+std::filesystem::path RemovalMarkPath(const std::filesystem::path& folder, uint64_t segment) {
+  return folder / fmt::format("{}{}", segment, kMarkExtension);
+}
 
 bool SegmentFiles::IsRevoked() const {
   if (!chain.contains(0)) return false;
@@ -61,9 +51,10 @@ bool SegmentFiles::IsRevoked() const {
 
 absl::Status SegmentFiles::Read(uint64_t segment, const TakePiece& take, EventLog& log, bool& has_end) const {
   take({});
-  if (!chain.contains(0)) return absl::OkStatus();
+  if (!chain.contains(0) && is_being_removed) return absl::OkStatus();
   if (plain) return ReadPlainSegment(chain.at(0), take);
   absl::Status status;
+  if (!chain.contains(0)) status = absl::DataLossError(fmt::format("segment {} lacks its first file", segment));
   for (auto file = chain.begin(); file != chain.end(); ++file) {
     const auto next = std::next(file);
     const auto size = next == chain.end() ? std::nullopt : std::optional(next->first - file->first);
@@ -76,12 +67,16 @@ absl::StatusOr<WalFolder> WalFolder::Survey(const std::filesystem::path& folder)
   const absl::StatusOr<std::set<uint64_t>> plain = ListPlainSegments(folder);
   if (!plain.ok()) return plain.status();
   WalFolder found;
+  std::set<std::filesystem::path> marks;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == kMarkExtension) marks.insert(entry->path());
     if (absl::Status added = AddFile(found, entry->path()); !added.ok()) return added;
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
-  for (auto& [segment, files] : found.segments) FindFirstFile(found, files);
+  for (auto& [segment, files] : found.segments)
+    files.is_being_removed = marks.erase(RemovalMarkPath(folder, segment)) > 0;
+  found.unused.insert(found.unused.end(), marks.begin(), marks.end());
   for (const uint64_t number : *plain) {
     const uint64_t segment = found.segments.empty() ? number : std::max(number, found.segments.rbegin()->first + 1);
     found.segments[segment] = {.chain = {{0, PlainSegmentPath(folder, number)}}, .plain = number};

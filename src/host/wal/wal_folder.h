@@ -10,12 +10,16 @@ namespace hitless::host {
 
 inline constexpr std::string_view kDamagedWalFolder = "damaged-wal";
 
+// Of an empty file.
+std::filesystem::path RemovalMarkPath(const std::filesystem::path& folder, uint64_t segment);
+
 // The files of one segment.
 struct SegmentFiles {
-  // By the offset at which each begins. A segment exists for as long as the file at offset 0 does, so that one step
-  // removes it, and a crash never leaves an earlier part of it.
+  // By the offset at which each begins. A removal makes its mark, and then takes the file at offset 0 first. So one
+  // step removes the segment, and one that lacks that file without the mark has lost it.
   std::map<uint64_t, std::filesystem::path> chain;
   std::optional<uint64_t> plain;  // If its one file is of version 1.0.0, the number that this gave it.
+  bool is_being_removed = false;  // It has that mark.
   bool suspect = false;           // the disk has failed on one of its files, so none is used again
   bool is_preserved = false;      // Its removal moves its files to the folder kDamagedWalFolder.
 

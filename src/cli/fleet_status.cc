@@ -7,8 +7,17 @@
 namespace hitless::cli {
 namespace {
 
-enum class Health { kUnreadable, kDown, kUnprotected, kStalled, kExposed, kProtected };  // worst first
-constexpr std::array kHealthNames = {"unreadable", "down", "unprotected", "stalled", "exposed", "protected"};
+enum class Health {
+  kUnreadable,
+  kDown,
+  kUnprotected,
+  kStalled,
+  kExposed,
+  kPartlyProtected,
+  kProtected
+};  // worst first
+constexpr std::array kHealthNames = {"unreadable",       "down",     "unprotected", "stalled", "exposed",
+                                     "partly-protected", "protected"};
 
 struct Summary {
   Health health;
@@ -37,8 +46,8 @@ Summary Summarize(const FleetMember& member) {
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";
   if (exposed == 0) {
     const std::string untested = (*primary)->Caveats(methods);
-    const std::string caveat = untested.empty() ? "" : "only in part: " + untested + (remark.empty() ? "" : "; ");
-    return {Health::kProtected, caveat + remark, status, exposed};
+    if (untested.empty()) return {Health::kProtected, remark, status, exposed};
+    return {Health::kPartlyProtected, remark.empty() ? untested : untested + "; " + remark, status, exposed};
   }
   return {Health::kExposed, exposed.is_null() ? "its peers' failover methods are unknown" : "see its `hitless status`",
           status, exposed};
@@ -124,7 +133,11 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
     PrintSpares(spares, format);
   }
   if (rows.front().first == Health::kStalled) return Exit::kUnserved;
-  return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
+  if (rows.front().first <= Health::kUnprotected) return Exit::kUnprotected;
+  const auto risks_calls = [](const auto& row) {
+    return row.first != Health::kProtected && row.second.at("associations") != 0;
+  };
+  return std::ranges::any_of(rows, risks_calls) ? Exit::kPartlyProtected : Exit::kDone;
 }
 
 }  // namespace hitless::cli

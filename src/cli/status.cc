@@ -133,17 +133,21 @@ void PrintUntested(const Json& status) {
   }
 }
 
+std::string CaveatsOf(const Pair& pair, const Json& self) {
+  return pair.nodes.front().Caveats(self.at("failover_method"));
+}
+
+std::string StandingOf(const Pair& pair, const Json& self) {
+  const std::string caveats = CaveatsOf(pair, self);
+  if (self.at("protected")) return caveats.empty() ? "protected" : "PARTLY PROTECTED: " + caveats;
+  const std::string standing =
+      self.at("single") ? "a single gateway" : "UNPROTECTED: " + Text(self.at("why_unprotected"));
+  return caveats.empty() ? standing : standing + "; " + caveats;
+}
+
 void Print(const Pair& pair, const Json& self, bool away) {
-  const std::string standing = self.at("single")      ? "a single gateway"
-                               : self.at("protected") ? "protected"
-                                                      : "UNPROTECTED: " + Text(self.at("why_unprotected"));
-  const std::string caveats = pair.nodes.front().Caveats(self.at("failover_method"));
   fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
-             standing +
-                 (caveats.empty()        ? ""
-                  : self.at("protected") ? " ONLY IN PART: "
-                                         : "; ") +
-                 caveats);
+             StandingOf(pair, self));
   Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "WAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
   if (!away) table[1][0] += " (here)";
@@ -208,7 +212,10 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
   if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
-  return MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool() ? Exit::kUnserved : Exit::kDone;
+  if (MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool()) return Exit::kUnserved;
+  // An installation waits for this command before it has any peer, and only a peer can lift some caveats.
+  const bool risks_calls = self->at("protected") && self->at("associations") != 0 && !CaveatsOf(pair, *self).empty();
+  return risks_calls ? Exit::kPartlyProtected : Exit::kDone;
 }
 
 }  // namespace hitless::cli

@@ -41,6 +41,8 @@ class Site : public testing::TestWithParam<Family> {
  public:
   static constexpr uint16_t kPort = 9899;
 
+  static bool Eventually(const std::function<bool()>& condition);
+
  protected:
   static constexpr int kA = 1, kB = 2, kPeer = 100;
   static constexpr char kMacOfA[] = "02:00:00:00:00:0a", kMacOfB[] = "02:00:00:00:00:0b";
@@ -66,7 +68,6 @@ class Site : public testing::TestWithParam<Family> {
   void Send(const FileDescriptor& socket, int from, int to, uint32_t mark = 0) const;
   static int Count(const FileDescriptor& socket, int expected, Duration timeout = 1s);
   static bool StaysSilent(const FileDescriptor& socket) { return Count(socket, 1, 100ms) == 0; }
-  static bool Eventually(const std::function<bool()>& condition);
 
   Machine switch_, a_, b_, peer_;
   FileDescriptor at_a_, at_b_, at_peer_;

@@ -21,6 +21,8 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
   **Partly mended:** while packets wait for room in the log, those of an association with at most 4 KB waiting overtake the others, in at most every other turn (`node::InputQueue`). Nothing overtakes a replay or a packet with its own tag, and an INIT overtakes nothing.
   `Primary.CloseDoesNotWaitBehindAnotherAssociationsBurst` and `WaitingPackets.*` show it. It costs the bursting associations up to half of the turns.
+- **A shut window.** A peer that waits to close sets the I bit on every chunk (RFC 7053, 4.2). **Mended:** if such a chunk meets a full window, the window grows by its own size and 1.25 MiB, within the limits on memory. A sender that always sets the bit gets that room too.
+  `RealUsrsctp.CloseOutlastsAShutWindowWheneverItBegins` shows it. A peer with more than that to send, or behind full memory, still aborts.
 
 **What is the peer's.** usrsctp aborts a close five times RTO.Max after it began (T5-shutdown-guard, RFC 9260, 9.2), which is 0.6 s with carrier timers. Nothing that it is sent puts that off:
 `RealUsrsctp.ClosingPeerAbortsAfterFiveTimeoutsThoughItHearsFromUs`. So any endpoint that needs longer to find a path, or to finish sending, is aborted. The wait behind back-pressure is ours.
@@ -30,6 +32,6 @@ Linux has the same guard: it aborted one close at 2% loss, when a chunk of ours 
 
 **Still open: back-pressure.** `test_promises_are_kept[holding-3101]` shows it by chance, since a close must meet the burst, so it is not run. In its last run before that fix, the abort came during the burst, 8 s before the kill. The peer's last two chunks waited 0.33 and 0.39 s for their SACKs,
 so its first SHUTDOWN left with 0.25 s to spare. Two sends that the application had made 0.6 s earlier were still to leave. Our SHUTDOWN ACK came 58 ms after the ABORT.
-It has passed twice since, which proves little. A closing peer that is itself part of the burst still waits, and so does every peer for the log itself, or behind a closed window. In `little-memory` 192401 one peer again aborted there, between two answered probes, which fits its guard.
+It has passed twice since, which proves little. A closing peer that is itself part of the burst still waits, and so does every peer for the log itself. In `little-memory` 192401 one peer again aborted there, between two answered probes, which fits its guard.
 
 A successor never sends from the address that it has adopted. In one run of `multihomed` that was the only path that worked both ways, and a close was aborted. That has no test of its own.

@@ -24,7 +24,8 @@ Throttle::Sack SackOf(const Tcb& tcb, size_t bytes) {
 
 // Fragments are not counted against the association's own window, so the largest message passes the smallest.
 size_t ReceiveWindow::OwnRoom() const {
-  return Remainder(tcb_.group.receive_window, holding() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance));
+  const size_t window = may_be_closing_ ? Ceiling() - kReassemblyAllowance : tcb_.group.receive_window;
+  return Remainder(window, holding() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance));
 }
 
 // One that waits for a loan leaves what is freed to those ahead of it, who can finish a message with it.

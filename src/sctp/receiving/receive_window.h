@@ -22,6 +22,9 @@ class ReceiveWindow {
   // Whether the window has opened enough to be worth a SACK of its own.
   bool DeservesUpdate() const;
 
+  // With each new chunk. A peer that waits to close sets the I bit on all (RFC 7053, 4.2), and
+  // aborts if it takes five times RTO.Max to get rid of them. So it is offered the room of a second window.
+  void OnImmediateBit(bool is_set) { may_be_closing_ = is_set && (may_be_closing_ || OwnRoom() < tcb_.group.path_mtu); }
   // Whether to take a chunk that is new.
   bool Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
@@ -86,6 +89,7 @@ class ReceiveWindow {
   bool narrow_ : 1 = false;
   bool throttled_ : 1 = false;  // so far that the peer may be waiting for our SACK
   bool offers_under_a_packet_ : 1 = false;
+  bool may_be_closing_ : 1 = false;
   Instant credit_ends_at_ = kNever;
 };
 

@@ -42,6 +42,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     bundler.AddCause(paths_.RouteOf(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
+  window_.OnImmediateBit(data.immediate);
   // A peer sends its copies to our addresses in turn.
   const size_t addresses = tcb_.local_addresses.size();
   const bool sees_all = addresses == 1 || (addresses == 2 && reply_path_.came_to() != last_came_to);
@@ -56,6 +57,7 @@ bool Receiver::TakeIfNextMessage(const wire::Data& data) {
   if (!is_next || !data.beginning || !data.ending || !window_.SpendCredit(data.payload.size())) return false;
   sack_due_ = true;
   peer_waits_ |= data.immediate;
+  window_.OnImmediateBit(data.immediate);
   bytes_since_sack_ += data.payload.size();
   context_.work += work::kChunkTaken;
   Reassembler(context_, tcb_).AcceptMessage(tsn, data);

@@ -311,18 +311,23 @@ TEST_F(RealUsrsctp, KnownBugCloseOutlastsTheWaitForTheSurvivorsAddress) {
 }
 
 // journal/bug-closes-that-meet-a-dead-path.md
-// Fails with: has given up its close
-TEST_F(RealUsrsctp, KnownBugCloseOutlastsAShutWindow) {
+TEST_F(RealUsrsctp, CloseOutlastsAShutWindowWheneverItBegins) {
   gateway.config.listeners[0].group.receive_window = 4 * kKiB;
-  RealPeer& peer = AddPeer();
-  Run(100ms);
   gateway.StopReading();
   bool has_aborted = false;
   loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), false; };
-  for (int count = 0; count < 100; ++count) ASSERT_TRUE(peer.Send(500));
-  peer.Shutdown();
-  Run(2s);
-  EXPECT_FALSE(has_aborted) << "the peer has given up its close";
+  for (Duration shut_for = 0s; shut_for < 1200ms; shut_for += kStep) {
+    RealPeer& peer = AddPeer();
+    Run(100ms);
+    for (int count = 0; count < 100; ++count) ASSERT_TRUE(peer.Send(500));
+    if (shut_for > 0s) Run(shut_for);
+    peer.Shutdown();
+    Run(2s);
+    ASSERT_FALSE(has_aborted) << "the peer has given up a close that began after " << shut_for / 1ms << " ms";
+  }
+  gateway.ResumeReading();
+  Run(100ms);
+  EXPECT_EQ(received(), 100 * peers.size());
 }
 
 // As Initiator::RepeatAborts sends it: with the T bit, and a tag of ours.

@@ -6,16 +6,16 @@
 
 **Cause.** With two networks a dead port fails only the check `some-peers`. Against flapping, that moved the role once in ten minutes. The pause doubled each time, and nothing ever ended or shortened it. Applications had the same rule.
 
-**Fix.** A pause ends once its cause has reached both machines for a second. That time doubles with each move, up to a minute, and an hour of calm resets it. A primary that misses all the peers of one network has no pause, if they are several.
+**Fix.** A pause ends once its cause has reached both machines for a second. A primary that misses all the peers of one network has no pause, if they are several.
 
 | other option | why not |
 | --- | --- |
 | End the pause at the first pass | A peer that ignores whichever machine is the primary could move the role every few seconds. |
 | End it only at an operator's switchover | The role may come back by a takeover, or by the mate's giving way. |
-| Let the time for a repair double without a bound | A port that flaps every few minutes would in the end keep its address for hours. |
+| Let the time for a repair double, as our first fix did up to a minute | The pair said "protected", and then did not follow the next fault for ten minutes. |
 
-**Cost.** A peer or an application that misleads us on purpose can cause one hitless switchover a minute from each machine. Before, it was twenty a year.
+**Cost.** A peer or an application that misleads us on purpose can cause a hitless switchover every few seconds. Before, it was twenty a year.
 
-**What is left.** One peer or application is not followed if its fault keeps returning within seconds of its repair.
+**What is left.** One peer or application is not followed if it has lost each machine in turn, and never reached both for a second. That cannot be told from one that ignores whichever is the primary.
 
 **Tests.** `PrimaryThatMissesAPeer.*`, `PortOfOneNetwork.*`, `AfterARepair.*`. In the outside script the longest wait is now 1.02 s.

@@ -7,9 +7,8 @@ namespace {
 
 constexpr Duration kFirstPauseForApplication = 1min;
 constexpr Duration kFirstPauseForSomePeers = 10min;
-constexpr Duration kFirstRepairCountsAfter = 1s;
-constexpr Duration kAnyRepairCountsAfter = 1min;
-constexpr Duration kCauseIsForgottenAfter = 1h;
+// Longer than it takes to blame the new primary for a cause that has only followed the role.
+constexpr Duration kRepairCountsAfter = 1s;
 
 }  // namespace
 
@@ -40,8 +39,6 @@ void GivingWay::OnGaveWay() {
         std::max(2 * pause.length, cause == kSomePeers ? kFirstPauseForSomePeers : kFirstPauseForApplication);
     pause.until = watch_.awake() + pause.length;
     pause.unrepaired_at = watch_.awake();
-    pause.repair_counts_after =
-        std::clamp(2 * pause.repair_counts_after, kFirstRepairCountsAfter, kAnyRepairCountsAfter);
   }
 }
 
@@ -50,11 +47,9 @@ void GivingWay::NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_
   for (auto& [cause, pause] : pauses_) {
     const bool is_gone = cause == kSomePeers ? std::ranges::all_of(kSides, reaches_peers) : !heard_by_one[cause];
     if (!is_gone || !verdict.in_sync()) pause.unrepaired_at = watch_.awake();
-    const Duration repaired_for = watch_.AwakeSince(pause.unrepaired_at);
-    if (repaired_for <= pause.repair_counts_after) continue;
+    if (watch_.AwakeSince(pause.unrepaired_at) <= kRepairCountsAfter) continue;
     pause.until = kLongAgoAwake;
     pause.length = 0s;
-    if (repaired_for >= kCauseIsForgottenAfter) pause.repair_counts_after = 0s;
   }
 }
 

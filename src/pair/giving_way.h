@@ -14,7 +14,7 @@ namespace hitless::pair {
 // A peer or an application that ignores the primary cannot be told from one to which the primary has lost its way. So
 // unless it stands for all the traffic there is, it is followed once, and then there is a *pause*, which is twice as
 // long each time. But a fault that returns after a repair is a new one. So the pause ends once the cause has reached
-// both machines for a while. That while doubles too, from a second up to a minute, and an hour of calm resets it.
+// both machines for a second.
 class GivingWay {
  public:
   explicit GivingWay(const Watch& watch) : watch_(watch) {}
@@ -39,7 +39,6 @@ class GivingWay {
     AwakeTime until = kLongAgoAwake;
     Duration length{};
     AwakeTime unrepaired_at = kLongAgoAwake;
-    Duration repair_counts_after{};
   };
 
   bool Ask(size_t cause);

@@ -21,8 +21,7 @@ TEST(PrimaryThatMissesAPeer, GivesWayAgainIfTheFaultReturnsAfterItsRepair) {
 }
 
 // journal/bug-port-fails-again.md
-// Fails with: is not followed
-TEST(PrimaryThatMissesAPeer, KnownBugFaultThatStaysAfterFlappingIsFollowed) {
+TEST(PrimaryThatMissesAPeer, FaultThatStaysAfterFlappingIsFollowed) {
   ProbedPair site(2, /*adoption=*/true);
   for (int fault = 0; fault < 8; ++fault) {
     const Side broken = site.primary();

@@ -142,11 +142,9 @@ TEST_P(AfterARepair, TheSameFaultMovesTheRoleAtOnceHoweverOftenItReturns) {
   for (int fault = 0; fault < 30; ++fault) EXPECT_TRUE(MovesAfter(61s));
 }
 
-TEST_P(AfterARepair, ThatNeverLastsTheRoleStopsMovingUntilAnHourOfCalm) {
-  for (int hour = 0; hour < 2; ++hour) {
-    EXPECT_TRUE(MovesAfter(1h));
-    for (const bool moves : {true, true, false, false}) EXPECT_EQ(MovesAfter(3s), moves);
-  }
+TEST_P(AfterARepair, ThatNeverLastsASecondTheRoleStopsMoving) {
+  for (int fault = 0; fault < 5; ++fault) EXPECT_TRUE(MovesAfter(3s));
+  for (int fault = 0; fault < 30; ++fault) EXPECT_FALSE(MovesAfter(500ms));
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ usrsctp takes its scope only from the address that it dials, or from the INIT's.
 
 **Cost.** A peer that lists no private address, and dials a global one, no longer gets paths on our private network. A dial to both networks prefers the private one.
 
+**The verdict missed a private peer behind such a NAT.** It took any private address of the peer's as proof of scope. Now only a peer on our subnet counts, or a pair whose `public` is set. So a routed private peer that takes only one address is exposed until `public` repeats the service addresses.
+
 **What is left.** Behind a NAT without `public` the handshake still names the private addresses, so a crash can stall usrsctp for 7 s. So it can if a dial to both networks has had to fall back on the global one. Associations that 2.0.0 has opened keep their addresses.
 
 **Tests.** `Scopes.*`, `RoundTripSamples.GoByTheAddressesThatThePeerSees`.

@@ -27,6 +27,9 @@ class ProbedPair {
     pair.tick = kTick;
     pair.adoption = adoption;
     pair.on_packet = [this](Side from, const sim::Packet& packet) { OnPacket(from, packet); };
+    pair.configure_sctp = [](sctp::Config& config) {  // There is no NAT.
+      for (const auto& ours : config.addresses) config.public_addresses.emplace_back(ours.front(), ours.front());
+    };
     pair.Form();
     for (int number = 0; number < peers; ++number) AddPeerThatProbesBoth();
     Run(2s);

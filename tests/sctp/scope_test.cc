@@ -145,6 +145,17 @@ TEST_F(Scopes, PrivateAddressOfThePeersOwnRulesOutNoNat) {
   EXPECT_EQ(Obey(), Addresses{});
 }
 
+TEST_F(Scopes, PrivatePeerMayBeBeyondANatUnlessItIsANeighbourOrTheOperatorSaysNot) {
+  peer.route.remote = private_peer_;
+  ConnectToPrivateAddress();
+  EXPECT_TRUE(Status().may_not_use_private_addresses);
+  gateway.config.subnets = {*IpNetwork::Parse("10.1.0.1/0")};
+  EXPECT_FALSE(Status().may_not_use_private_addresses);
+  gateway.config.subnets.clear();
+  gateway.config.public_addresses = {{private_a_, private_a_}, {private_b_, private_b_}};
+  EXPECT_FALSE(Status().may_not_use_private_addresses);
+}
+
 TEST_F(Scopes, SuccessorFinishesAnInvitationWithoutSteering) {
   ConnectToPrivateAddress();
   gateway.Advance(510ms);

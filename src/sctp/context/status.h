@@ -50,7 +50,7 @@ struct AssociationStatus {
   uint32_t peer_window = 0;                 // these two are zero until this primary has woken the association
   size_t outstanding_chunks = 0;
   Duration queue_age{};  // of the oldest send; see node::QueueAges
-  // We have named some. The peer has none itself, and has not shown that it can use ours.
+  // We have named some. The peer may be beyond a NAT, and has not shown that it can use ours.
   bool may_not_use_private_addresses = false;
 };
 

@@ -60,8 +60,14 @@ bool UsesPrivateAddresses(const Config& config, const Control& control) {
 
 bool MayNotUsePrivateAddresses(const Config& config, const Control& control) {
   const auto is_private = [&](const IpAddress& ours) { return IsPrivate(AsPeersSee(config, ours)); };
-  return control.local_addresses.size() > 1 && absl::c_any_of(control.local_addresses, is_private) &&
-         !HasPrivateAddress(control.addresses) && !UsesPrivateAddresses(config, control);
+  const auto is_neighbour = [&](const PeerAddress& theirs) {
+    return ShareSubnet(config, control.local_addresses.front(), theirs.ip);
+  };
+  // A private peer may have dialled a NAT too, unless it is on our subnet, or the operator has said how peers see us.
+  const bool is_in_scope = HasPrivateAddress(control.addresses) &&
+                           (!config.public_addresses.empty() || absl::c_any_of(control.addresses.list, is_neighbour));
+  return control.local_addresses.size() > 1 && absl::c_any_of(control.local_addresses, is_private) && !is_in_scope &&
+         !UsesPrivateAddresses(config, control);
 }
 
 bool HasPrivateAddress(const PeerAddresses& addresses) {

@@ -143,7 +143,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 ### Open
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
-- [choked-link-stays-open](bug-choked-link-stays-open.md): A choked link still stalls the peers.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
@@ -155,6 +154,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
+- [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalled the peers.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
@@ -176,6 +176,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
 - [machines-differ-yet-protected](bug-machines-differ-yet-protected.md): Machines that differed stayed "protected".
 - [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
+- [one-address-peer-gives-up](bug-one-address-peer-gives-up.md): A peer that takes one address gave up before that address moved.
 - [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
 - [one-packet-crashes-both](bug-one-packet-crashes-both.md): A bug that a packet reaches cost both machines.

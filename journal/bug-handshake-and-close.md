@@ -15,7 +15,8 @@ Review: B72. Found by an outside review. Status: partly mended.
 
 **Cost.** For 10 s after a change of primary, a stranger's lone heartbeat gets no ABORT. Two facts have a further field, which an earlier version ignores: as a successor it behaves as before.
 
-**Still open.** A dial's first association is not renewed after a pair's very first start: `Stalls.KnownBugFirstStartRenewsItsFirstDial`. That start looks the same whether the pair is new, or replaces an endpoint that the peer still has an association with.
+**A pair's very first start** did not renew a dial's first association, though the pair may be replacing an endpoint that the peer still has one with. To abort every first dial would show each new installation a failure.
+So a peer whose cookie is usrsctp's is first asked whether it has an association, for up to 0.3 s, and only one that does not deny it is dialled anew: `FirstDial.*`. A firewall that drops the question costs that one needless renewal. A successor does not ask.
 To renew always would show every new installation's peers an ABORT. `hitless reset` ends such an association, and it is dialled anew.
 
 **Failed attempt.** Each first dial asked its peer with the heartbeat of `Initiator::AskIfVacant`, and renewed the association if 16 INITs were answered and no question. That cured a real usrsctp peer, and was undone, because a tester broke it in plain use.

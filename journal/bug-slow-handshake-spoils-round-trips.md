@@ -36,9 +36,9 @@ Without the rule one got none, because its heartbeat went to the absent standby.
 The cost is that a peer whose association is under a second old may try a dead address again, as older associations do. Under the same load, 21 crashes and power cuts stalled for at most 1.07 s with the rule, and 1.05 s without.
 The second run lost one association that had got its samples before the fault. It aborted behind its own burst, apparently [while closing](bug-closes-that-meet-a-dead-path.md).
 
-**Still open: the samples are sent only once.** With seed 2, on a host that was often stopped, `slow-handshakes` lost three associations at one fault of nine. Their heartbeats came about 10 ms after the standby had frozen, and no samples reached the wire.
+**The samples were sent only once.** With seed 2, on a host that was often stopped, `slow-handshakes` lost three associations at one fault of nine. Their heartbeats came about 10 ms after the standby had frozen, and no samples reached the wire.
 We took them to have perished while the lease had lapsed, so late samples are now [corrected and sent](bug-late-samples-lengthen-the-timeout.md) (`SamplesThatWaitForTheLease.*`). Seed 3 then passed, but seed 2 still lost two.
 Heartbeats that came a few milliseconds later did get their samples, after 165 ms. In the first run one peer got only one of the two packets. So the fence probably closed between their release and their sending, which was not proven.
-A second copy that waits for the heartbeat's own commit should cure that, and was not tried: `test_promises_are_kept[slow-handshakes-2]`.
+A second copy for every association would double the cost. The primary now keeps its last 128 such packets, and when its lease returns it repeats those that left just before the lapse: `SamplesThatWaitForTheLease.AreRepeated*`.
 
 Attacked: the samples without that rule withstood [the same runs](bug-late-samples-lengthen-the-timeout.md) as their correction.

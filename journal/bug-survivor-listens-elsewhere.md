@@ -16,6 +16,7 @@ An address that only one machine lacks is `standby-address` or `primary-address`
 
 **Cost.** Three more fields in a heartbeat. With adoption, a change of port needs `drain --force`, even if no peer uses UDP. An earlier version tells neither, so beside it neither flaw is found.
 
-**Limit.** These mend the answers, and not the stall. A machine that is restarted all the same stalls the peers that send to its former address or port, and `drain` cannot foresee a later edit (`test_peers_are_still_heard_if_the_port_is_edited_after_the_drain`, which is expected to fail). The runbook says how to move the peers off an address first.
+**An edit after `drain`** still stalled the peers, since the restarted machine took its address back. With adoption the primary now keeps the addresses of a mate that has another port, or lacks one that associations name, unless it needs that mate for a fault of its own: `test_peers_are_still_heard_if_the_port_is_edited_after_the_drain`.
+That mate's way to the peers is untested meanwhile. To stop the primary too takes `--force`, and does stall them. The runbook says how to move the peers off an address first.
 
 Attacked: beside c223497, an address that both machines had given up counted against the new one, and stopped the upgrade at `drain`. That is mended: `Flaws.AddressIsNotMissed*`.

@@ -32,4 +32,4 @@ Behind a narrow path, 15 of 35 first trials failed on a sound pair. The sample t
 
 If the machine that has the dialled address drops that peer's packets, neither machine is answered, and the peer passed for dead. The other machine now makes one trial whenever such a peer falls silent.
 One answer may be the peer's return. Two, with three more of the holder's failures between, blame the holder, and the usual rules then take its address away.
-That takes up to 2.5 s, which a carrier's timers may not bear, and a primary gives way for one peer only once in ten minutes.
+That took up to 2.5 s, which [a carrier's timers did not bear](bug-one-address-peer-gives-up.md).

@@ -7,9 +7,22 @@
 namespace hitless::node {
 
 void Egress::TransmitSamples(sctp::Datagram datagram, Duration waited) {
-  Bytes packet(datagram.packet.begin(), datagram.packet.end());
-  datagram.packet = packet;
-  if (sctp::DiscountWait(packet, waited)) Transmit(datagram);
+  constexpr size_t kMostKept = 128;
+  const Instant now = context_.watch.now();
+  if (last_samples_.size() == kMostKept) last_samples_.pop_front();
+  last_samples_.push_back({datagram, {datagram.packet.begin(), datagram.packet.end()}, now - waited, now});
+  Send(last_samples_.back());
+}
+
+void Egress::RepeatSamplesSentSince(Instant time) {
+  for (Samples& samples : std::exchange(last_samples_, {})) {
+    if (samples.sent_at >= time) Send(std::move(samples));
+  }
+}
+
+void Egress::Send(Samples samples) {
+  samples.datagram.packet = samples.packet;
+  if (sctp::DiscountWait(samples.packet, context_.watch.now() - samples.made_at)) Transmit(samples.datagram);
 }
 
 // A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours
@@ -54,7 +67,8 @@ bool Egress::OfferToMate(const sctp::PacketList& packets) {
 bool Egress::MateServes() const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   const std::optional<Session> session = mate_ ? mate_->session() : std::nullopt;
-  return session && context_.mate.WorksBothWays(session->network) && mate.speaks && mate.holds_own_address;
+  return session && context_.mate.WorksBothWays(session->network) && mate.speaks && mate.holds_own_address &&
+         choke_.is_borne();
 }
 
 bool Egress::IsMateCutOff() const {

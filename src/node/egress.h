@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+
+#include "node/choke.h"
 #include "node/mate_feed.h"
 
 namespace hitless::node {
@@ -7,13 +10,15 @@ namespace hitless::node {
 // Chooses the machine by which a packet leaves, once the primary's gate has released it.
 class Egress {
  public:
-  Egress(Context& context, Epoch epoch, std::optional<MateFeed>& mate)
-      : context_(context), epoch_(epoch), mate_(mate) {}
+  Egress(Context& context, Epoch epoch, std::optional<MateFeed>& mate, const Choke& choke)
+      : context_(context), epoch_(epoch), mate_(mate), choke_(choke) {}
 
   void Transmit(sctp::Datagram datagram);
   void TransmitAll(const sctp::SharedPackets& packets);
   // For a packet that measures a round trip. The time that it has `waited` in the gate must not count.
   void TransmitSamples(sctp::Datagram datagram, Duration waited);
+  // The fence may have dropped the last of those as the lease ran out, and the peer will never ask for them again.
+  void RepeatSamplesSentSince(Instant time);
 
   // Whether the mate can send from its own address for us.
   bool MateServes() const;
@@ -21,12 +26,22 @@ class Egress {
   bool IsOwn(const IpAddress& address) const;
 
  private:
+  struct Samples {
+    sctp::Datagram datagram;
+    Bytes packet;
+    Instant made_at;
+    Instant sent_at;
+  };
+
+  void Send(Samples samples);
   bool OfferToMate(const sctp::PacketList& packets);
 
   Context& context_;
   const Epoch epoch_;
   std::optional<MateFeed>& mate_;
+  const Choke& choke_;
   ByteBuffer emits_;
+  std::deque<Samples> last_samples_;
 };
 
 }  // namespace hitless::node

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/promise.h"
 #include "node/earlier_mate.h"
 #include "sctp/multihoming/routes.h"
 #include "sctp/types/addresses.h"
@@ -161,6 +162,27 @@ void PeerProbes::Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin)
   }
   if (peer.unheard != was_unheard || peer.wall != Wall::kUnknown) peer.from_mates_address = {};
   if (heard[0] && heard[1]) peer.wall = Wall::kUnknown;
+  const PeerTable::Row& row = peer.any.rows[0];
+  if (peer.Shuns(self()) && row.failures(Side::kA) + row.failures(Side::kB) > 0 && can_send()) Reassure(peer, tcb);
+}
+
+// The mate may be dropping this peer's packets, and its address then takes longer to move than short timers bear.
+void PeerProbes::Reassure(Peer& peer, const sctp::Tcb& tcb) {
+  constexpr Duration kRepeatAfter = 250ms;
+  const pair::Watch& watch = context_.watch;
+  const sctp::Config& config = context_.config.sctp;
+  // The handshake's own COOKIE ACK may still be waiting for its commit.
+  const bool may_be_unrevealed =
+      config.clock_origin + watch.now().time_since_epoch() < tcb.opened_at + kPromisedStall ||
+      context_.verdict.of(self())[pair::Check::kDisk].is_flaw();
+  if (may_be_unrevealed || watch.AwakeSince(peer.answered_at) > kPromisedStall) return;
+  if (watch.AwakeSince(peer.reassured_at) >= kRepeatAfter) {
+    peer.reassured_at = watch.awake();
+    peer.reassured_in_pass = pass_;
+  }
+  // The pass may have begun before the failure, so the next one counts too.
+  if (pass_ > peer.reassured_in_pass + 1) return;
+  for (const sctp::Route& route : sctp::RoutesToProbe(config, Other(self()), tcb)) prober_.Reassure(tcb, route);
 }
 
 // A new association lists an address before it has tested it, and never finds a broken way to work.

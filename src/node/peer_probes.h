@@ -48,6 +48,7 @@ class PeerProbes {
 
   void Discover(const sctp::Store& store);
   void Meet(const sctp::Store& store, const sctp::Tcb& tcb, bool coin);
+  void Reassure(Peer& peer, const sctp::Tcb& tcb);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   void WalkOn(const sctp::Store& store);
   bool IsDue(const sctp::Store& store, uint32_t key, const Peer& peer) const;

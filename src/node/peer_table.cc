@@ -19,6 +19,8 @@ constexpr Duration kPauseOnceBlamed = 250ms;
 // the mate missed it, and its first repeat comes after RTO.Min, 1 s. Our own loss of it must be known by then.
 constexpr Duration kPauseIfReliedOn = 150ms;
 constexpr Duration kLongestReliance = 60s;
+// A peer that takes one address has no other path to try, and with a carrier's timers gives up after 0.7 s.
+constexpr Duration kPauseBehindWall = 400ms;
 
 // Each peer has a round a second, and a dispute is over in 0.6 s. A proof outlasts one round that is lost on its way.
 constexpr Duration kDoubtCountsAfter = 1500ms;
@@ -154,6 +156,7 @@ void PeerTable::Judge(Peer& peer) {
     FollowBlame(peer, way);
     JudgeNetwork(peer, way);
   }
+  if (peer.is_required && peer.wall == Wall::kPresent && !peer.pause) peer.pause = kPauseBehindWall * slowdown();
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
   if (peer.is_required && peer.Shuns(self_) && SettledOutcome(peer, peer.any, Other(self_)) == Outcome::kSilent)
     survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);

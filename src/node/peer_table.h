@@ -69,6 +69,9 @@ class PeerTable {
     pair::ProbeTally from_mates_address;      // for finding that out
     int holder_had_failed = 0;  // so many rounds in a row, when the machine that it shuns was first answered
 
+    uint64_t reassured_in_pass = 0;
+    AwakeTime reassured_at = kLongAgoAwake;  // when that began
+
     AwakeTime seen_at = kLongAgoAwake;
     AwakeTime probed_at = kLongAgoAwake;
     AwakeTime answered_at = kLongAgoAwake;  // to either machine

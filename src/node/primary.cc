@@ -35,6 +35,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
           .steer_after = (reason == kTakeover || reason == kGaveWay) && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .steer_from_adopted_after = reason == kGaveWay ? kBeforeSteeringIfGivenWay : 0s,
           .expects_leftovers = reason == kColdStart,
+          .is_first = reason == kFirstStart,
           .has_predecessor = !inherits_nothing,
           .from_wal = context.membership.has_resumed_unproved(),
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
@@ -190,6 +191,9 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
   NoteCatchUp();
+  if (session())
+    choke_.Note(context_.watch.awake(), mate_->link(), engine_->throttles() && YieldsToMate(),
+                durability_.mate_gates());
   const bool released = Release();
   ReportLoad();
 
@@ -220,8 +224,10 @@ bool Primary::Release() {
   // Output that the fence would drop is better kept: the lease may yet be renewed.
   const Instant now = context_.watch.now();
   const bool leased = context_.membership.fence() >= now + context_.config.pair.lease_reserve();
+  if (leased && !leased_) egress_.RepeatSamplesSentSince(leased_at_ - context_.config.pair.suspect_after);
   context_.counters.lease_lapses += std::exchange(leased_, leased) && !leased;
   if (!leased) return false;
+  leased_at_ = now;
 
   const LogIndex committed = durability_.Committed();
   if (committed > durability_.inherited()) context_.revealed.OnCommitted(committed.value);
@@ -258,8 +264,10 @@ pair::Progress Primary::progress() const {
   pair::Progress progress;
   if (mate_) progress.follower = mate_->progress(released_, ingress_->PacketsWait());
   if (mate_) progress.follower->is_starved = MateAloneIsStarved();
+  if (mate_) progress.follower->is_choked = choke_.costs_the_standby();
   durability_.Describe(progress);
-  progress.linked = progress.follower && progress.follower->linked;
+  // Behind a choked link the mate is of no use as a relay, so it loses its address.
+  progress.linked = progress.follower && progress.follower->linked && (choke_.is_borne() || rules().gating_mate());
   return progress;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/promise.h"
 #include "mailbox/server.h"
+#include "node/choke.h"
 #include "node/durability.h"
 #include "node/ingress.h"
 #include "node/overload_log.h"
@@ -85,7 +86,7 @@ class Primary final : private sctp::PacketSink {
   void ReportLoad();
   void NoteCatchUp();
   bool YieldsToMate() const {
-    return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
+    return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved() && choke_.is_borne());
   }
   bool PacketsYieldToMate() const;
   bool MateAloneIsStarved() const;
@@ -110,13 +111,15 @@ class Primary final : private sctp::PacketSink {
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;
-  Egress egress_{context_, term_.epoch, mate_};
+  Choke choke_;
+  Egress egress_{context_, term_.epoch, mate_, choke_};
   Shards shards_{context_, log_, gate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;
   OverloadLog overload_;
   size_t dealt_request_bytes_ = 0;  // in this turn
   bool leased_ = false;
+  Instant leased_at_ = kLongAgo;
   bool mate_was_cut_off_ = false;
   std::optional<AwakeTime> predecessor_heard_at_;  // until our first output
 };

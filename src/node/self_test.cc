@@ -81,6 +81,7 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   }
   // With adoption, the primary must find out which of the two has lost the segment.
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
+  if (mate.hears_segment) mate_heard_segment_at_ = context_.watch.awake();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
   way_in_.Step(state == PeerProbes::State::kProbing && !host_.steers_late && context_.verdict.ReachesAllPeers(self()),
@@ -187,18 +188,27 @@ pair::Steering::Probed SelfTest::probed() const {
   const bool has_flaw = ours.misses_peers || ours.half_works || ours.loses_some ||
                         context_.verdict.Fails(self(), Check::kApplication) || table.loss.LosesMuch(self());
   // A primary that does not probe has no reason to doubt itself. Nor has one whose answers must all come through a mate
-  // that gets none. Those peers have been heard at the mate's address, so only its silence since then counts.
-  const bool relies_on_mate = context_.watch.AwakeSince(unwalled_at_) >= kFewRounds + 2 * probes_.round_trip();
+  // that gets none. Those peers have been heard at the mate's address, so only its silence since then counts. If they
+  // came there after the mate had lost us from the segment, that loss is ours.
+  const bool relies_on_mate = unwalled_at_ <= mate_heard_segment_at_ &&
+                              context_.watch.AwakeSince(unwalled_at_) >= kFewRounds + 2 * probes_.round_trip();
   const bool is_sure = !tests_peers() || (relies_on_mate && table.anybody.failures(Other(self())) > 4);
   return {.hears_peers = is_sure || context_.watch.AwakeSince(table.answered_at[Index(self())]) < 30ms,
           .unanswered = is_sure ? 0s : probes_.unanswered_for(),
           .has_flaw = has_flaw,
           .does_better = table.found().does_better || !context_.MateIsCurrent(),
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
+          .mate_listens_elsewhere = MateListensElsewhere(),
           .mate = ReachOf(Other(self())),
           .wants_loan = way_in_.wants_loan(),
           .host_is_late = host_.steers_late,
           .awaits_hook = host_.awaits_hook};
+}
+
+bool SelfTest::MateListensElsewhere() const {
+  const pair::Fitness& mates = context_.mate.node_status().fitness;
+  const bool has_other_port = mates.digests.udp_port != 0 && mates.digests.udp_port != context_.config.digests.udp_port;
+  return has_other_port || (mates.unknown_addresses & ~needs_.unknown_addresses()) != 0;
 }
 
 pair::Fitness SelfTest::mate_fitness() const {
@@ -212,7 +222,8 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Set(Check::kPort, port_.finding());
   findings.Set(Check::kWayIn, way_in_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
-  if (context_.config.pair.moves_by_hook) findings.Note(Check::kHook, !host_.hook);
+  if (context_.config.pair.moves_by_hook)
+    findings.Note(Check::kHook, !host_.hook, 0s, pair::kBetweenHookTrials + context_.config.pair.address_move);
   if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
   if (host_.between_route_trials == 0s) return;
@@ -249,7 +260,9 @@ void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
     const bool is_known = context_.peers.found().machines[Index(side)].is_answered || reach.misses_peers ||
                           reach.half_works || reach.reach == pair::Reach::kCutOff;
     if (are_apart || is_known) findings[Index(side)].Set(Check::kPort, {});
-    context_.peers.NoteFindings(side, reach, findings[Index(side)]);
+    // A mate that is denied its address for its settings cannot probe, and those are its flaw.
+    if (side == self() || !MateListensElsewhere() || context_.mate.node_status().holds_own_address)
+      context_.peers.NoteFindings(side, reach, findings[Index(side)]);
     if (context_.steering.shadows()) findings[Index(side)].Set(Check::kNetwork, {});  // No peer would send again.
     findings[Index(side)].Set(Check::kApplication, applications_.FindingOf(side));
   }

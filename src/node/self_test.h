@@ -84,6 +84,7 @@ class SelfTest {
     return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }
   pair::Fitness mate_fitness() const;
+  bool MateListensElsewhere() const;
   pair::PeerReach ReachOf(Side side) const;
   Side self() const { return context_.config.pair.side; }
 
@@ -112,6 +113,7 @@ class SelfTest {
   bool reads_requests_ = true;
   AwakeTime borrowed_at_ = kLongAgoAwake;  // the mate's address
   AwakeTime unwalled_at_ = kLongAgoAwake;  // when there was last no sign that every peer takes only that
+  AwakeTime mate_heard_segment_at_ = kLongAgoAwake;
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
   bool gave_way_ = false;

@@ -10,6 +10,8 @@ constexpr Duration kLongestExcuse = 1500ms;
 constexpr Duration kPeersTimeout = 200ms;
 constexpr Duration kTrial = 2s;
 
+bool NeedsMate(const Steering::Probed& probed) { return probed.unanswered >= kPeersTimeout || probed.has_flaw; }
+
 }  // namespace
 
 bool Steering::adopting() const {
@@ -46,8 +48,8 @@ void Steering::Step(bool linked, const Probed& probed) {
     Hold(Other(config_.side), shadows());
   } else if (role_ == Role::kPrimary) {
     const NodeStatus& mate = mate_.node_status();
-    hold_down_.Step(mate.hears_segment && mate.role == Role::kStandby, probed.mate,
-                    probed.unanswered >= kPeersTimeout || probed.has_flaw, probed.does_better);
+    hold_down_.Step(mate.hears_segment && mate.role == Role::kStandby, probed.mate, NeedsMate(probed),
+                    probed.does_better);
     StepPrimary(linked, probed);
   } else {
     StepFollower();
@@ -77,7 +79,7 @@ void Steering::StepPrimary(bool linked, const Probed& probed) {
   if (!linked || !mate_.LogNetwork()) {
     // A mate that lives needs its address for a moment more, to find out whether the peers answer it: see Witnesses.
     if (!mate_.alive() || watch_.AwakeSince(linked_at_) >= config_.suspect_after) lends_ = false;
-  } else if (hold_down_.withholds() || probed.borrows) {
+  } else if (hold_down_.withholds() || probed.borrows || (probed.mate_listens_elsewhere && !NeedsMate(probed))) {
     lends_ = false;
   } else if (mate.hears_segment || in_doubt) {
     lends_ = true;

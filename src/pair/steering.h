@@ -23,11 +23,12 @@ class Steering {
   void OnRoleChanged(Role role, Reason reason, bool standby_reaches_peers);
   // What a primary's probes show.
   struct Probed {
-    bool hears_peers = true;   // Some have just answered this machine.
-    Duration unanswered{};     // for how long it has been probing them in vain
-    bool has_flaw = false;     // It misses some of them, or an application.
-    bool does_better = false;  // It reaches a peer that the mate misses.
-    bool borrows = false;      // It needs the mate's address for a moment, to probe from that.
+    bool hears_peers = true;              // Some have just answered this machine.
+    Duration unanswered{};                // for how long it has been probing them in vain
+    bool has_flaw = false;                // It misses some of them, or an application.
+    bool does_better = false;             // It reaches a peer that the mate misses.
+    bool borrows = false;                 // It needs the mate's address for a moment, to probe from that.
+    bool mate_listens_elsewhere = false;  // It lacks the port, or an address, that the peers send to.
     PeerReach mate;
     // These hold for a standby too.
     bool wants_loan = false;

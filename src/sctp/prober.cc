@@ -56,6 +56,12 @@ void Prober::Ask(const Target& peer, const Route& route, Instant now, bool full_
   if (!full_size && SeemsFirewalled()) ask(peer.local_port, kStatelessPort);
 }
 
+void Prober::Reassure(const Tcb& tcb, const Route& route) {
+  PacketBuilder packet(tcb, packet_);
+  packet.WriterFor(wire::ChunkType::kCookieAck).PutChunk(wire::ChunkType::kCookieAck);
+  send_({.route = route, .packet = packet.Seal(), .dscp = tcb.group.dscp});
+}
+
 void Prober::ProbeMatesPort(const Store& store, const Listener& listener, uint16_t udp_port) {
   const size_t largest = PacketSizeFor(listener.group.path_mtu) - wire::CommonHeader::kSize - 2 * wire::kTlvHeaderSize;
   for (const size_t padding : {size_t{0}, largest}) {

@@ -76,17 +76,18 @@ TEST_F(Stalls, HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
 class SamplesThatWaitForTheLease : public Stalls {
  protected:
   // The times in those that reach the peer, in microseconds.
-  std::vector<uint32_t> TimesAfter(Duration wait) {
+  std::vector<uint32_t> TimesAfter(Duration wait, bool is_released_at_once = false) {
     pair.Form();
     const uint32_t tag = pair.Open(Side::kB).value();
     pair.RunFor(20ms);
+    Bytes info = sim::Writer{}.U16(1).U16(40).U32(7).U32(1).U32(0).U32(0).U32(0x0210'0000).U32(0x0a00'0001).bytes;
+    info.resize(40);
+    if (is_released_at_once) pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
     pair.paused = Side::kB;
     pair.arbiter_away = true;
     pair.RunFor(50ms);
-    Bytes info = sim::Writer{}.U16(1).U16(40).U32(7).U32(1).U32(0).U32(0).U32(0x0210'0000).U32(0x0a00'0001).bytes;
-    info.resize(40);
     sent.clear();
-    pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
+    if (!is_released_at_once) pair.FromPeer(Side::kA, tag, {ChunkType::kHeartbeat, 0, info});
     pair.RunFor(wait);
     EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 0u);
     pair.paused.reset();
@@ -105,6 +106,12 @@ class SamplesThatWaitForTheLease : public Stalls {
 
 TEST_F(SamplesThatWaitForTheLease, ArriveWithoutThatWait) {
   const std::vector<uint32_t> times = TimesAfter(200ms);
+  ASSERT_EQ(times.size(), 60u);
+  EXPECT_GE(times.front(), 170'000u);
+}
+
+TEST_F(SamplesThatWaitForTheLease, AreRepeatedIfTheyLeftJustAsItRanOut) {
+  const std::vector<uint32_t> times = TimesAfter(150ms, /*is_released_at_once=*/true);
   ASSERT_EQ(times.size(), 60u);
   EXPECT_GE(times.front(), 170'000u);
 }
@@ -222,22 +229,31 @@ TEST_F(Stalls, RefusalOfAnInitDoesNotFollowTheAnswerToItsRepeat) {
 }
 
 // journal/bug-handshake-and-close.md
-// Fails with: (Count(ChunkType::kAbort)) > (0u)
-TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
-  pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
-  pair.Form();
-  pair.RunFor(5s);
-  const auto init = std::ranges::find_if(sent, [](const sim::Packet& each) { return each.Has(ChunkType::kInit); });
-  ASSERT_NE(init, sent.end());
-  const uint32_t tag = sim::Reader(init->chunks.front().value).U32();
-  const Bytes with_cookie = sim::Writer{}.U32(1).U32(65536).U16(2).U16(2).U32(1).U16(7).U16(8).U32(0).bytes;
-  pair.FromPeer(Side::kA, tag, {ChunkType::kInitAck, 0, with_cookie});
-  pair.RunFor(50ms);
-  ASSERT_GT(Count(ChunkType::kCookieEcho), 0u);
-  pair.FromPeer(Side::kA, tag, {ChunkType::kCookieAck, 0, {}});
-  pair.RunFor(200ms);
-  EXPECT_GT(Count(ChunkType::kAbort), 0u);
-}
+class FirstDial : public Stalls {
+ protected:
+  bool IsRenewed(std::string_view cookie, bool is_vacant) {
+    pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
+    pair.Form();
+    pair.RunFor(5s);
+    const auto init = std::ranges::find_if(sent, [](const sim::Packet& each) { return each.Has(ChunkType::kInit); });
+    HITLESS_ASSERT(init != sent.end());
+    const uint32_t tag = sim::Reader(init->chunks.front().value).U32();
+    Bytes answer = sim::Writer{}.U32(1).U32(65536).U16(2).U16(2).U32(1).U16(7).U16(4 + cookie.size()).bytes;
+    Append(answer, AsBytes(cookie));
+    pair.FromPeer(Side::kA, tag, {ChunkType::kInitAck, 0, answer});
+    pair.RunFor(50ms);
+    if (is_vacant) pair.FromPeer(Side::kA, tag, {ChunkType::kAbort, wire::kTagReflected, {}});
+    pair.RunFor(is_vacant ? 50ms : 500ms);
+    EXPECT_GT(Count(ChunkType::kCookieEcho), 0u);
+    pair.FromPeer(Side::kA, tag, {ChunkType::kCookieAck, 0, {}});
+    pair.RunFor(200ms);
+    return Count(ChunkType::kAbort) > 0;
+  }
+};
+
+TEST_F(FirstDial, IsRenewedIfUsrsctpMayHaveTakenItForARestart) { EXPECT_TRUE(IsRenewed("KAME-BSD 1.1", false)); }
+TEST_F(FirstDial, StaysIfUsrsctpHadNoAssociation) { EXPECT_FALSE(IsRenewed("KAME-BSD 1.1", true)); }
+TEST_F(FirstDial, StaysWithAnotherStack) { EXPECT_FALSE(IsRenewed("crumbles", false)); }
 
 }  // namespace
 }  // namespace hitless::node

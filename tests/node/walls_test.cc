@@ -166,23 +166,30 @@ TEST_P(BehindAWall, AddressLeavesAMachineThatDropsOnlyThatPeersPackets) {
   }
 }
 
-// A peer with a carrier's timers gives up after 0.7 s.
-// Fails with: has not moved
-TEST(Wall, KnownBugAddressLeavesAMachineThatDropsOnePeersPacketsBeforeACarrierGivesUp) {
-  ProbedPair site(0, /*adoption=*/true);
-  site.pair.reaches_mate = [](Side, size_t) { return true; };
-  site.follows_announcements = true;
-  const auto has_moved = [&] { return site.pair.announced_by[Index(Side::kA)] == Side::kB; };
-  bool drops = false;
-  site.is_answered = [&](const ProbedPair::Probe& probe) {
-    return probe.peer != 0 || (probe.address == Side::kA && (!drops || has_moved()));
-  };
-  for (int peer = 0; peer < 2; ++peer) site.AddPeer(Side::kA);
-  site.Run(5s);
-  drops = true;
-  const Duration took = site.RunUntil([&] { return has_moved() && site.primary() == Side::kB; }, 5s);
-  ASSERT_LT(took / 1ms, 3000);
-  EXPECT_LT(took / 1ms, 700) << "it has not moved by then";
+// A peer with a carrier's timers gives up after 0.7 s without a SACK or a COOKIE ACK.
+TEST(Wall, PeerWhosePacketsTheHolderDropsIsReassuredUntilTheAddressHasMoved) {
+  for (Duration before = 5s; before < 6s; before += 200ms) {
+    ProbedPair site(0, /*adoption=*/true);
+    site.pair.reaches_mate = [](Side, size_t) { return true; };
+    site.follows_announcements = true;
+    const auto has_moved = [&] { return site.pair.announced_by[Index(Side::kA)] == Side::kB; };
+    bool drops = false;
+    site.is_answered = [&](const ProbedPair::Probe& probe) {
+      return probe.peer != 0 || (probe.address == Side::kA && (!drops || has_moved()));
+    };
+    for (int peer = 0; peer < 20; ++peer) site.AddPeer(Side::kA);
+    site.Run(before);
+    drops = true;
+    Duration reassured_at = site.now;
+    site.pair.on_packet = [&, answer = site.pair.on_packet](Side from, const sim::Packet& packet) {
+      if (from == Side::kB && packet.Has(sim::ChunkType::kCookieAck)) reassured_at = site.now;
+      answer(from, packet);
+    };
+    Duration longest_silence{};
+    site.on_tick = [&] { longest_silence = std::max(longest_silence, site.now - reassured_at); };
+    EXPECT_LT(site.RunUntil([&] { return has_moved() && site.primary() == Side::kB; }, 5s) / 1ms, 1400);
+    EXPECT_LT(longest_silence / 1ms, 550);
+  }
 }
 
 TEST_P(BehindAWall, PeerThatIsAwayForAWhileIsBlamedOnNeither) {
@@ -283,8 +290,7 @@ TEST(Wall, IsNoReasonForAMutePrimaryToTakeTheAddressAtWhichAPeerHasJustReturned)
 }
 
 // journal/bug-peers-that-come-and-go-mislead-the-checks.md
-// Fails with: has taken the only address that works
-TEST(Wall, KnownBugMutePrimaryLeavesTheAddressAtWhichAPeerHasReturnedAndFallenSilent) {
+TEST(Wall, MutePrimaryLeavesTheAddressAtWhichAPeerHasReturnedAndFallenSilent) {
   ProbedPair site(1, /*adoption=*/true);
   site.follows_announcements = true;
   site.pair.segment_is_silent = true;

@@ -87,7 +87,6 @@ def test_adoption_is_not_counted_on_while_the_udp_ports_differ(make_site):
     _assert_that_the_primary_is_needed(site, "udp-port")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-survivor-listens-elsewhere.md", shows="listens_as_before or")
 def test_peers_are_still_heard_if_the_port_is_edited_after_the_drain(make_site):
     site = make_site(steering="adoption")
     _start_with_adoption_and_a_plain_peer(site)

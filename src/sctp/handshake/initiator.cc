@@ -10,6 +10,9 @@ using wire::ChunkType;
 
 constexpr size_t kAttemptsPerTurn = 128;
 
+constexpr size_t kQuestions = 12;  // whether a peer is vacant, after a first start
+constexpr Duration kBetweenQuestions = 25ms;
+
 bool ReportsStaleCookie(const wire::Chunk& error) {
   const auto causes = wire::Causes::Parse(error.value());
   return causes && causes->Find(CauseCode::kStaleCookie);
@@ -17,6 +20,11 @@ bool ReportsStaleCookie(const wire::Chunk& error) {
 
 PeerEndpoint EndpointOf(const Dial& dial) {
   return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
+}
+
+bool IsUsrsctpsCookie(ByteView cookie) {
+  const ByteView mark = AsBytes("KAME-BSD");
+  return cookie.size() >= mark.size() && std::ranges::equal(cookie.first(mark.size()), mark);
 }
 
 // An attempt may leave from any of our addresses, and which of them its INIT names depends on that one.
@@ -49,10 +57,11 @@ Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
 
 Initiator::Initiator(Context& context, AssociationTable& association_table)
     : context_(context), association_table_(association_table) {
-  if (!context.startup.expects_leftovers) return;
-  std::vector<PeerEndpoint> leftovers;
-  for (const Dial& dial : context.config.dials) leftovers.push_back(EndpointOf(dial));
-  RecordLeftovers(context.store, leftovers, context.recorder);
+  std::vector<PeerEndpoint> dialled;
+  dialled.reserve(context.config.dials.size());
+  for (const Dial& dial : context.config.dials) dialled.push_back(EndpointOf(dial));
+  if (context.startup.expects_leftovers) RecordLeftovers(context.store, dialled, context.recorder);
+  if (context.startup.is_first) never_reached_.insert(dialled.begin(), dialled.end());
 }
 
 AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
@@ -83,6 +92,11 @@ void Initiator::Begin(const Tcb& tcb, std::span<const ByteView> unrecognized) {
 }
 
 void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized) {
+  if (MayRestartUsrsctp(tcb) && attempt.questions < kQuestions) {
+    attempt.retransmit_at = context_.now + kBetweenQuestions;
+    schedule_.emplace(attempt.retransmit_at, tcb.id);
+    return AskIfVacant(tcb, RouteOfAttempt(context_, tcb, attempt.questions++));
+  }
   const Route route = RouteOfAttempt(context_, tcb, attempt.transmissions++);
   attempt.retransmit_at = context_.now + attempt.timeout.value();
   schedule_.emplace(attempt.retransmit_at, tcb.id);
@@ -136,10 +150,11 @@ void Initiator::RepeatAborts(const Tcb& tcb, const Route& route) {
 
 void Initiator::OnVacant(const Tcb& tcb) {
   const auto found = attempts_.find(tcb.id);
+  NoteReached(tcb);
   if (found == attempts_.end() || std::exchange(found->second.may_echo, true)) return;
   Attempt& attempt = found->second;
   schedule_.erase({attempt.retransmit_at, tcb.id});
-  --attempt.transmissions;  // The way that the question took works.
+  if (attempt.transmissions > 0) --attempt.transmissions;  // The way that the question took works.
   Transmit(tcb, attempt);
 }
 
@@ -175,10 +190,12 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
 // Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
 bool Initiator::OnCookieAck(const Tcb& echoed) {
   const size_t leftovers = context_.store.leftovers().size();
+  const bool may_have_restarted = MayRestartUsrsctp(echoed);
+  NoteReached(echoed);
   const Tcb& tcb = association_table_.Establish(echoed.ToImage(), context_.stamp());
   // A restarted usrsctp rejects every AUTH chunk, and may wait for ever for the rest of an old message. Now we have a
   // tag to abort it with.
-  if (context_.store.leftovers().size() < leftovers) {
+  if (context_.store.leftovers().size() < leftovers || may_have_restarted) {
     association_table_.Close(
         tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
               Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});
@@ -187,6 +204,19 @@ bool Initiator::OnCookieAck(const Tcb& echoed) {
   // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
   if (MayHaveRestartedPeer(tcb)) association_table_.Attend(tcb).Resume(Association::Wakening::kSweptAsBusy);
   return true;
+}
+
+// Most first starts replace nothing, so such a peer is asked before its association is given up.
+bool Initiator::MayRestartUsrsctp(const Tcb& tcb) const {
+  const auto is_new = [&](const PeerAddress& address) {
+    return never_reached_.contains(PeerEndpoint::Of(tcb.identity, address.ip));
+  };
+  return IsUsrsctpsCookie(tcb.peer_cookie) && absl::c_any_of(tcb.addresses.list, is_new);
+}
+
+void Initiator::NoteReached(const Tcb& tcb) {
+  for (const PeerAddress& address : tcb.addresses.list)
+    never_reached_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
 }
 
 // Otherwise RFC 9260, 6.2 allows no SACK unasked. A WAL may have forgotten an association altogether.

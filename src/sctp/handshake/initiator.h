@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sctp/handshake/negotiation.h"
 #include "sctp/shards/association_table.h"
 
@@ -27,12 +29,15 @@ class Initiator {
     uint32_t transmissions = 0;
     uint32_t forgiven = 0;  // of those, the ones before the peer was last heard
     bool may_echo = false;  // The cookie is known to restart no successor's association.
+    size_t questions = 0;   // before the first transmission
   };
 
   bool OnCookieAck(const Tcb& tcb);
   void OnInitAck(const Tcb& tcb, const Incoming& incoming);
   void Reject(const Tcb& tcb, const Incoming& incoming, const wire::Init& init_ack, const Objection& objection);
   bool MayHaveRestartedPeer(const Tcb& tcb) const;
+  bool MayRestartUsrsctp(const Tcb& tcb) const;
+  void NoteReached(const Tcb& tcb);
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
   void AskIfVacant(const Tcb& tcb, const Route& route);
@@ -44,6 +49,8 @@ class Initiator {
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;
+  absl::flat_hash_set<PeerEndpoint>
+      never_reached_;  // the dials of a first start, until they are up or known to be vacant
 };
 
 }  // namespace hitless::sctp

@@ -19,6 +19,7 @@ struct Startup {
   Duration steer_from_adopted_after{};  // nor one that has answered at an address which we have adopted
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
+  bool is_first = false;         // No state is known to be lost, but the pair may be replacing another endpoint.
   bool has_predecessor = false;  // in this lineage, whose cookies are good
   bool from_wal = false;         // which may lack its last moments
   // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor

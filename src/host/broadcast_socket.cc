@@ -18,6 +18,16 @@ constexpr size_t kBroadcastLengthSize = 2;  // Ethernet pads a short frame.
 
 Key BroadcastKey(const Key& pair_key, const Config& config) { return pair_key.Derive("broadcast/" + config.pair); }
 
+// It tells pairs apart without their keys. Two pairs may have one name, but not the same service addresses too.
+Bytes MarkOf(const Config& config) {
+  uint32_t sum = Crc32c(AsBytes(config.pair));
+  for (const Machine& machine : config.machines) {
+    for (const IpNetwork& service : machine.service) sum = Crc32c(AsBytes(service.address.ToString()), sum);
+  }
+  return {static_cast<uint8_t>(sum >> 24), static_cast<uint8_t>(sum >> 16), static_cast<uint8_t>(sum >> 8),
+          static_cast<uint8_t>(sum)};
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<BroadcastSocket>> BroadcastSocket::Open(const Config& config, EventLoop& loop,
@@ -41,6 +51,7 @@ BroadcastSocket::BroadcastSocket(std::set<std::string> interfaces, FileDescripto
 
 void BroadcastSocket::SetKeys(const Config& config) {
   outbound_.emplace(BroadcastKey(config.key, config));
+  mark_ = MarkOf(config);
   inbound_.clear();
   for (const Key& key : config.accepted_keys()) inbound_.emplace_back(BroadcastKey(key, config));
 }
@@ -49,6 +60,7 @@ void BroadcastSocket::Send(ByteView message) {
   Bytes frame = {static_cast<uint8_t>(message.size() >> 8), static_cast<uint8_t>(message.size())};
   Append(frame, message);
   Append(frame, outbound_->Sign(message));
+  Append(frame, mark_);
   sender_.Push(std::move(frame));
 }
 
@@ -65,7 +77,7 @@ void BroadcastSocket::Transmit(std::span<Bytes> frames) const {
   }
 }
 
-// Other pairs may share the segment, so a frame that does not verify is no news.
+// Other pairs may share the segment, so a frame that does not verify is news only if it has our mark.
 void BroadcastSocket::Receive() {
   std::array<uint8_t, ETH_DATA_LEN> buffer{};
   for (int reads = 0; reads < kMostBroadcastsPerCall; ++reads) {
@@ -75,7 +87,12 @@ void BroadcastSocket::Receive() {
     if (static_cast<size_t>(size) < kBroadcastLengthSize + length + sizeof(Authenticator::Tag)) continue;
     const ByteView message = ByteView(buffer).subspan(kBroadcastLengthSize, length);
     const ByteView tag = ByteView(buffer).subspan(kBroadcastLengthSize + length, sizeof(Authenticator::Tag));
-    if (std::ranges::any_of(inbound_, [&](Authenticator& key) { return key.Verify(message, tag); })) handler_(message);
+    const ByteView rest = ByteView(buffer).first(size).subspan(kBroadcastLengthSize + length + tag.size());
+    if (std::ranges::any_of(inbound_, [&](Authenticator& key) { return key.Verify(message, tag); })) {
+      handler_(message);
+    } else if (rest.size() >= mark_.size() && std::ranges::equal(rest.first(mark_.size()), mark_)) {
+      handler_(std::nullopt);
+    }
   }
 }
 

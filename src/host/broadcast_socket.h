@@ -9,11 +9,12 @@
 
 namespace hitless::host {
 
-// Carries pair::Search: Ethernet broadcasts on every interface that the configuration names, each with its length and
-// a tag. They have no IP address, so neither the fence nor a lapsed tenure stops them.
+// Carries pair::Search: Ethernet broadcasts on every interface that the configuration names, each with its length, a
+// tag and the pair's mark. They have no IP address, so neither the fence nor a lapsed tenure stops them.
 class BroadcastSocket {
  public:
-  using Handler = std::function<void(ByteView message)>;
+  // No message: the frame has this pair's mark, but the tag of another key.
+  using Handler = std::function<void(std::optional<ByteView> message)>;
 
   // Null if the configuration names no interface.
   static absl::StatusOr<std::unique_ptr<BroadcastSocket>> Open(const Config& config, EventLoop& loop, Handler handler);
@@ -30,6 +31,7 @@ class BroadcastSocket {
   FileDescriptor socket_;
   std::optional<Authenticator> outbound_;
   std::vector<Authenticator> inbound_;
+  Bytes mark_;
   Handler handler_;
   Watch watch_;
   // To look up an interface can wait for the kernel.

@@ -397,13 +397,13 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
 }
 
-// A WAL may have forgotten what was offered to the last owner.
+// A WAL may have forgotten what was offered to the last owner. And the mate's spool may have been read.
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
-  const DeliveryNumber inherited = last_inherited_[application];
-  if (service_->from_wal && inherited > service_->store.PositionOf(application).offered) {
-    service_->recorder.Record(Offered{application, inherited});
-  }
+  DeliveryNumber maybe_seen = service_->from_wal ? last_inherited_[application] : DeliveryNumber{};
+  if (service_->copied) maybe_seen = std::max(maybe_seen, service_->copied->MaybeSeenThrough(application));
+  if (maybe_seen > service_->store.PositionOf(application).offered)
+    service_->recorder.Record(Offered{application, maybe_seen});
   CountCrashes(application);
 }
 

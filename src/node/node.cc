@@ -94,6 +94,11 @@ void Node::OnBroadcast(Instant now, ByteView message) {
   context_.membership.OnBroadcast(message);
 }
 
+void Node::OnOtherKey(Instant now) {
+  context_.watch.Advance(now);
+  context_.membership.OnOtherKey();
+}
+
 void Node::OnSegmentAnswered(Instant now) {
   context_.watch.Advance(now);
   context_.steering.OnSegmentAnswered();
@@ -303,6 +308,7 @@ void Node::FollowMatesVersion() {
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
   if (!primary()) return server_.Flush(now);
+  if (copied_) copied_->Step(context_.membership.is_followed(), context_.membership.may_be_given_up());
   // In these orders, which the braces guarantee. Packets make deliveries, and the engine sends what both have asked
   // for. But packets that have been dealt to the shards make their deliveries only when the engine is flushed.
   const Instant input = primary()->ingress().ProcessQueued();

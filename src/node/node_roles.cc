@@ -86,7 +86,9 @@ void Node::BecomePrimary(Role former) {
   work_ = std::make_unique<Primary>(context_, *local_, std::move(legacy));
   if (resuming) kept_.ReplaceWith(*replica_);
   FollowMatesVersion();
-  server_.Serve(context_.watch.now(), primary()->service());
+  mailbox::Service service = primary()->service();
+  if (!context_.config.pair.single) service.copied = &copied_.emplace(service.store, context_.environment);
+  server_.Serve(context_.watch.now(), service);
 }
 
 void Node::BecomeStandby() {

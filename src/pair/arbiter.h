@@ -38,6 +38,8 @@ class Arbiter {
   void SetMayBeRestoredIn(std::optional<uint64_t> store) { restored_in_ = store; }
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
+  // The store has been reset, and holds no record, or one of ours that is out of date.
+  bool has_only_forgotten() const;
   // Asks for a read sooner than the routine one.
   void ReadSoon() { hurry_ = true; }
   // Asks for a read at once. An answer to any request from now on answers the question.

@@ -78,7 +78,7 @@ void Audit::CheckSpool(const LineageEnd& end) const {
 
 void Audit::CheckSwap(const Record& next) const {
   if (next.is_posted_offer()) {
-    HITLESS_ASSERT(context_.arbiter.after_reset() && !context_.arbiter.after_reset()->record && !next.standby);
+    HITLESS_ASSERT(context_.arbiter.has_only_forgotten() && !next.standby);
     return;
   }
   if (context_.arbiter.after_reset()) {

@@ -9,7 +9,9 @@ void Search::OnBroadcast(ByteView bytes) {
   if (!raw) return;
   if (const auto query = DecodeRecordAs<Query>(*raw)) {
     std::erase_if(unanswered_, [&](const Query& each) { return each.asker == query->asker; });
-    if (query->asker != self_ && unanswered_.size() < kMostMachines) unanswered_.push_back(*query);
+    if (query->asker == self_) return;
+    if (unanswered_.size() < kMostMachines) unanswered_.push_back(*query);
+    if (!context_.mate.IsAliveAs(query->asker.incarnation)) sought_at_ = context_.watch.now();
   }
   const auto answer = DecodeRecordAs<Answer>(*raw);
   if (!answer || !IsFresh(*answer)) return;

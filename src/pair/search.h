@@ -46,6 +46,8 @@ class Search {
   explicit Search(const Context& context) : context_(context) {}
 
   void OnBroadcast(ByteView bytes);
+  // A broadcast or a heartbeat seems to be from a machine of this pair, but has a key that this one lacks.
+  void OnOtherKey() { other_key_at_ = context_.watch.now(); }
   void Step(const Member& self, bool asks);
   // Call it until there is none. `ours` lacks only its query.
   std::optional<Bytes> PollBroadcast(const Answer& ours);
@@ -54,6 +56,10 @@ class Search {
   // The latest of each machine that has just answered.
   const std::vector<Answer>& answers() const { return answers_; }
   bool FindsPrimary() const { return std::ranges::count(answers_, Role::kPrimary, &Answer::role) > 0; }
+  // That machine may be a primary, or use any side. Anybody can fake this, so it may only make a node wait.
+  bool hears_other_key() const { return context_.watch.now() < other_key_at_ + kAnswerLasts; }
+  // Some machine other than the mate is searching.
+  bool is_sought() const { return context_.watch.now() < sought_at_ + kAnswerLasts; }
   // When this node last told the standby that the record still names it, which renews that machine's Tenure.
   Instant vouched_at() const { return vouched_at_; }
 
@@ -66,6 +72,8 @@ class Search {
   Member self_;
   Instant asked_at_ = kLongAgo;
   Instant vouched_at_ = kLongAgo;
+  Instant other_key_at_ = kLongAgo;
+  Instant sought_at_ = kLongAgo;
   std::optional<Query> query_;  // ours, until it is polled
   std::vector<Query> unanswered_;
   std::vector<Answer> answers_;

@@ -39,7 +39,8 @@ Instant Tenure::ConfirmedAt() const {
 // The node searches for as long as it lacks the addresses.
 void Tenure::WatchRivals(bool wants_side) {
   const bool has_rival = std::ranges::any_of(search_.answers(), std::bind_front(&Tenure::Outranks, this));
-  if (has_rival || holds()) unused_since_ = context_.watch.awake();
+  const bool cannot_tell = !context_.arbiter.record() && search_.hears_other_key();
+  if (has_rival || cannot_tell || holds()) unused_since_ = context_.watch.awake();
   if (!std::exchange(is_contested_, wants_side && has_rival) && is_contested_) {
     context_.log.Write(Severity::kAlarm, "side_in_use",
                        "Another machine serves this side, and this node's arbiter does not say so. This node waits.");

@@ -120,13 +120,59 @@ TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedLineage) {
   ExpectLineageToEndAsAWakes();
 }
 
-// Fails with: it serves an ended lineage
-TEST_F(ForgetfulArbiter, KnownBugLetsNoStalePrimaryServeBeforeItsMateIsBack) {
+TEST_F(ForgetfulArbiter, LetsNoStalePrimaryRepeatMessagesBeforeItsMateIsBack) {
   EndLineageOfSleepingA(/*in_empty_store=*/false);
   pair.PowerOff(Side::kB);
   pair.paused.reset();
+  pair.Bid(Side::kA, {1}, 65536);
   pair.RunFor(5s);
-  EXPECT_NE(pair.node(Side::kA).role(), Role::kPrimary) << "it serves an ended lineage";
+  EXPECT_EQ(pair.attachments, 1U);
+  EXPECT_EQ(pair.messages_delivered, 0U);
+  pair.carries_heartbeats = [](pair::Network) { return true; };
+  pair.Start(Side::kB);
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.messages_delivered, 0U);
+}
+
+TEST_F(ForgetfulArbiter, ThatConfirmsAStalePrimaryHasItsMessagesFlagged) {
+  pair.PowerOff(Side::kB);
+  pair.RunFor(2s);
+  pair.PauseBoth(20s);
+  pair.RunFor(1s);
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 2U);
+  EXPECT_EQ(pair.maybe_seen.value, 3U);  // The first delivery is the Up.
+}
+
+class PrimaryWithoutMateAndArbiter : public TwoDisks {
+ protected:
+  void LoseBoth() {
+    pair.PowerOff(Side::kB);
+    pair.RunFor(2s);
+    pair.arbiter_away = true;
+    pair.RunFor(20s);
+  }
+};
+
+TEST_F(PrimaryWithoutMateAndArbiter, GoesOnDeliveringToAnApplicationThatHasKeptUp) {
+  pair.Bid(Side::kA, {1}, 65536);
+  LoseBoth();
+  pair.FromApplication(Side::kA, mailbox::frame::Ping{});
+  Receive(3);
+  pair.RunFor(100ms);
+  EXPECT_EQ(pair.messages_delivered, 5U);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, DeliversWhatItWithheldOnceItsMateFollows) {
+  LoseBoth();
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.messages_delivered, 0U);
+  pair.wal(Side::kB).clear();
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 2U);
 }
 
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {

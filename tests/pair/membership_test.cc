@@ -595,6 +595,32 @@ TEST_F(Pair, LonePrimaryCallsASpareThroughAnEmptiedArbiterAndRestoresItWithWhoev
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
+TEST_F(Pair, LonePrimaryCallsASpareThroughAnOlderArbiter) {
+  a_->config.vacant_after = 5s;
+  const Reading older = world_.store;
+  b_->running = false;
+  Run(100ms);
+  world_.store = older;
+  Run(2 * a_->config.cold_start_after + 4s);
+  EXPECT_TRUE(world_.store.record->is_posted_offer() && world_.store.record->holders.vacant);
+}
+
+TEST_F(Pair, KnockInAnOlderArbiterDoesNotHideTheTakeoverThatItForgot) {
+  const Reading older = world_.store;
+  a_->running = false;
+  Run(100ms);
+  ASSERT_EQ(world_.store.record->sequence, older.record->sequence + 1);
+  b_->running = false;
+  world_.store = older;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  Run(3s);
+  ASSERT_TRUE(world_.store.record->knocked);
+  b_->running = true;
+  Run(3s);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
+  EXPECT_EQ(world_.store.record->lineage, older.record->lineage);
+}
+
 TEST_F(Pair, EmptyNodeColdStartsOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
   b_->running = false;
   Run(100ms);

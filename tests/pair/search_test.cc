@@ -23,7 +23,9 @@ class OneSegment : public Pair {
     while (const std::optional<Bytes> message = from.membership.PollBroadcast()) {
       if (&from == a_.get()) recording_.push_back(*message);
       for (Machine* const to : {a_.get(), b_.get(), third_.get()}) {
-        if (to && to->running && carries_broadcasts_) to->membership.OnBroadcast(*message);
+        if (!to || !to->running || !carries_broadcasts_) continue;
+        const bool keys_differ = third_has_other_key_ && (to == third_.get()) != (&from == third_.get());
+        keys_differ ? to->membership.OnOtherKey() : to->membership.OnBroadcast(*message);
       }
     }
   }
@@ -46,6 +48,7 @@ class OneSegment : public Pair {
   std::vector<Bytes> recording_;  // of A
   bool carries_heartbeats_ = true;
   bool carries_broadcasts_ = true;
+  bool third_has_other_key_ = false;
   bool both_spoke_ = false;
   bool third_had_addresses_ = false;
 };
@@ -154,6 +157,30 @@ TEST_F(ReplacedMachine, ThatAFormerRecordStillNamesTakesNoAddresses) {
   third_->asks_other_store = true;
   Pass(40s);
   ExpectUndisturbed();
+}
+
+TEST_F(ReplacedMachine, ThatHasBegunALineageUnheardLeavesOnePrimary) {
+  world_.other_store.revision = 1;
+  Record& former = world_.other_store.record.emplace(formed_);
+  former.arbiter = world_.other_store.arbiter;
+  former.holders = {};
+  third_ = Start(Side::kA, "");
+  third_->asks_other_store = true;
+  carries_broadcasts_ = false;
+  Pass(20s);
+  ASSERT_TRUE(Serves(third_) && Serves(a_));
+  carries_broadcasts_ = true;
+  Pass(1s);
+  EXPECT_TRUE(Serves(third_));
+  EXPECT_FALSE(Serves(a_) || Serves(b_));
+}
+
+TEST_F(ReplacedMachine, ThatHasAFormerKeyAndNoRecordWaits) {
+  third_ = Start(Side::kA, "");
+  third_->asks_other_store = third_has_other_key_ = true;
+  Pass(20s);
+  ExpectUndisturbed();
+  EXPECT_FALSE(world_.other_store.record);
 }
 
 TEST_F(ReplacedMachine, ThatIsHeardInThePrimarysPlaceIsNotTakenForItsNextProcess) {

@@ -102,8 +102,9 @@ absl::Status Gateway::MeetMateAndArbiter() {
     heartbeats_.push_back(*std::move(socket));
   }
   RenewDeathNotice();
-  auto broadcasts =
-      BroadcastSocket::Open(config_, loop_, [this](ByteView message) { node_.OnBroadcast(Now(), message); });
+  auto broadcasts = BroadcastSocket::Open(config_, loop_, [this](std::optional<ByteView> message) {
+    message ? node_.OnBroadcast(Now(), *message) : node_.OnOtherKey(Now());
+  });
   if (!broadcasts.ok()) return broadcasts.status();
   broadcasts_ = *std::move(broadcasts);
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
@@ -161,6 +162,8 @@ Instant Gateway::RunNode(Instant now) {
 }
 
 void Gateway::FollowHost(Instant now) {
+  if (node_.role() == pair::Role::kJoining && std::ranges::any_of(heartbeats_, &HeartbeatSocket::refuses_mate))
+    node_.OnOtherKey(now);
   constexpr size_t kAssociationsForHugePages = 5000;
   huge_pages_.set_wanted(node_.pace().heavy || node_.store().table().size() >= kAssociationsForHugePages);
   if (node_.holds_associations_over_ip() && !has_bare_ip_ && now >= bare_ip_tried_at_ + kSocketRetry) {

@@ -343,6 +343,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [joins-count-as-crashes](bug-joins-count-as-crashes.md): Workers that merely started had good messages set aside as deadly.
 - [judge-strikes-returned-sends](bug-judge-strikes-returned-sends.md): The judge failed `twins-apart` by chance.
 - [key-change-deposes](bug-key-change-deposes.md): A change of key gave the mailbox to the twin.
+- [knock-hides-a-takeover](bug-knock-hides-a-takeover.md): A knock in an older arbiter kept the pair apart for good.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
@@ -356,9 +357,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
+- [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.
+- [no-offer-in-an-older-arbiter](bug-no-offer-in-an-older-arbiter.md): A lone primary with an older arbiter got no spare.
 - [note-of-service-strands-a-wal](bug-note-of-service-strands-a-wal.md): A spare relied on its note of the side that it served.
 - [notice-aborts-both-gateways](bug-notice-aborts-both-gateways.md): A peer's address came back in a burst, and both gateways aborted.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.

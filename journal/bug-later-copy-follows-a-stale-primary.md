@@ -22,4 +22,4 @@ A new field in the heartbeat reaches no primary from a displaced machine, and no
 
 **Cost.** Calls drop where they went on with a wrong history. Suppose that an arbiter has forgotten a lineage, and another began under a lower name. The forgotten one's machine then ends it needlessly on its return, because names alone cannot tell it from a stale one.
 
-**What remains.** The stale primary serves until the machine with the later copy reaches the arbiter, or an application gives it away.
+**What remains.** The stale primary serves until the machine with the later copy reaches the arbiter, or an application gives it away. Meanwhile it [withholds or flags](bug-two-primaries.md#what-a-cut-off-primary-may-deliver) what may have been spooled.

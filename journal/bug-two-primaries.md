@@ -21,5 +21,27 @@ A node that has no record begins nothing beside a primary. Frames are signed wit
 
 **Cost.** Up to twenty broadcasts a second from each searching node, and an answer to each. The record travels on the peers' segment in clear, as it does in heartbeats. Such a cold start takes about 0.1 s longer.
 
-**Still open.** Machines that share no segment, as on a routed site or without `interface`, or that have lost every network, still make two primaries: `OneSegment.KnownBugPrimaryThatSharesNoSegmentStopsBeforeItsMateBeginsALineage`. So does a primary of 2.0.0.
-Only a lease ends that for a complete cut. Two narrower steps were not tried: a search over routed addresses, and to stop a cut-off primary only while it holds unconsumed messages that its mate may hold too, which are those that can come twice without a flag.
+Two primaries with an arbiter each were both confirmed, so neither searched (`hitless-sim --class spares --seed 2210146523`, on a tree between commits). A lone primary now asks once for each answer of its arbiter, and a primary that is asked asks back.
+The earlier lineage ends. `ReplacedMachine.ThatHasBegunALineageUnheardLeavesOnePrimary` shows it.
+
+## What a cut-off primary may deliver
+
+The search left one harm. A stale primary that nobody could reach gave a new instance about 1,000 messages, unflagged, that had been released from the mate's spool. The outside test of the lineages showed it with an emptied arbiter.
+
+Only messages that the mate has a copy of can come twice. `mailbox::CopiedMessages` notes where they end when the mate stops following.
+Once the primary has gone unconfirmed for `cold_start_after_ms` less a knock, it delivers none of them, and nothing behind them. If the arbiter then confirms it, a new instance gets them flagged, because that arbiter may have been put back. Only a mate that follows again clears it.
+
+| option | why not |
+| --- | --- |
+| Flag them, and withhold nothing | No call would wait, but released messages would come again. |
+| End the lineage on waking to an emptied arbiter | It misses a primary that was only cut off, and drops calls that have no backlog. |
+| Admit no new instance while cut off | It stops an application that merely restarts, and misses one that was attached and not reading. |
+
+**Cost.** With the mate and the arbiter both away for 13.5 s, an application that has not yet got all that arrived before the mate left gets nothing until one returns. Its peers' windows close in time.
+
+**Tests.** `ForgetfulArbiter.LetsNoStalePrimaryRepeatMessagesBeforeItsMateIsBack`, `ThatConfirmsAStalePrimaryHasItsMessagesFlagged`, `PrimaryWithoutMateAndArbiter.*` and `tests/model/lineages.pml`.
+
+## Still open
+
+Machines that share no segment, as on a routed site or without `interface`, or that have lost every network, still make two primaries: `OneSegment.KnownBugPrimaryThatSharesNoSegmentStopsBeforeItsMateBeginsALineage`. So does a primary of 2.0.0, which also withholds nothing.
+For a complete cut, the primary cannot tell this from a dead mate and arbiter, and the mate cannot tell it from a dead primary. So one of those two must stop serving for no reason, and we have chosen neither. A search over routed addresses was not tried.

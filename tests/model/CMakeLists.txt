@@ -42,6 +42,19 @@ resets_test(catches_an_admission_before_the_wal_has_moved 7 1 2 ADMISSION_BEFORE
 resets_test(catches_an_agreement_that_binds_nobody 6 0 3 AGREEMENT_BINDS_NOBODY)
 resets_test(catches_tries_that_are_never_disowned 6 0 3 TRIES_ARE_NEVER_DISOWNED)
 
+# A primary that sleeps while the arbiter goes back. The arguments bound the epochs, the crashes and the resets.
+function(lineages_test name)
+  model_test(${name} 5 3 2 ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=lineages)
+endfunction()
+
+lineages_test(stale_primary_is_deposed_and_a_sound_one_is_not)
+foreach(defect OUTDATED_RECORD_IS_ENDED OUTDATED_RECORD_IS_FOLLOWED VOID_RECORD_DEPOSES_ANY_PRIMARY
+               ARBITER_ALONE_CLEARS_A_PRIMARY NOTHING_IS_WITHHELD)
+  string(TOLOWER ${defect} name)
+  lineages_test(catches_${name} ${defect})
+endforeach()
+
 # What becomes of each copy. Here the arguments bound the epochs and the crashes.
 function(copies_test name)
   model_test(${name} ${ARGN})

@@ -83,10 +83,11 @@ class JsonLines final : public SpoolExporter {
  private:
   void AddEntries(ByteView packed) {
     while (const std::optional<mailbox::TableEntry> entry = mailbox::TakeEntry(packed)) {
+      if (!entry->value) continue;  // It only takes an entry out of an earlier spool.
       Write({{"type", "entry"},
              {"association", entry->association.value},
              {"key", Base64(entry->key)},
-             {"value", Base64(entry->value.value_or(ByteView()))}});
+             {"value", Base64(*entry->value)}});
     }
   }
 

@@ -15,9 +15,23 @@ void Deletions::Note(const mailbox::TableChanged& fact) {
   }
 }
 
-std::span<const Bytes> Deletions::Of(const std::string& application) const {
+std::vector<Bytes> Deletions::Lasting(const std::string& application, const mailbox::Table& table) const {
   const auto found = by_application_.find(application);
-  return found == by_application_.end() ? std::span<const Bytes>() : found->second;
+  if (found == by_application_.end()) return {};
+  absl::flat_hash_set<mailbox::TableEntry::Name> deleted;
+  for (ByteView rest : found->second) {
+    while (const auto entry = mailbox::TakeEntry(rest)) deleted.insert(entry->name());
+  }
+  Bytes living;
+  for (uint64_t after = 0; after < table.version(); living.clear()) {
+    after = table.Pack(after, {}, living);
+    for (ByteView rest = living; const auto entry = mailbox::TakeEntry(rest);) deleted.erase(entry->name());
+  }
+  std::vector<Bytes> blocks;
+  for (const Bytes& noted : found->second)
+    blocks.push_back(mailbox::FilterEntries(noted, [&](const auto& entry) { return deleted.erase(entry.name()) > 0; }));
+  std::erase(blocks, Bytes());
+  return blocks;
 }
 
 }  // namespace hitless::spool

@@ -11,8 +11,8 @@ namespace hitless::spool {
 class Deletions {
  public:
   void Note(const mailbox::TableChanged& fact);
-  // Each is packed, and makes one block.
-  std::span<const Bytes> Of(const std::string& application) const;
+  // Those whose keys have not been put into `table` again. Each piece is packed, and makes one block.
+  std::vector<Bytes> Lasting(const std::string& application, const mailbox::Table& table) const;
 
  private:
   std::map<std::string, std::vector<Bytes>> by_application_;

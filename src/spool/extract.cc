@@ -133,10 +133,9 @@ void Extract::Sort(Remnant& remnant) {
                            [](const sctp::Send* send) { return std::pair(send->request(), send->number); });
 }
 
-// An entry that was put again after its deletion is in the table, which therefore comes last.
 void Extract::CutTable(const std::string& application) {
-  for (const Bytes& packed : copy_.deletions != nullptr ? copy_.deletions->Of(application) : std::span<const Bytes>())
-    slices_.push_back({.of = nullptr, .deletions = packed});
+  if (copy_.deletions != nullptr && table_ != nullptr) deletions_ = copy_.deletions->Lasting(application, *table_);
+  for (const Bytes& packed : deletions_) slices_.push_back({.of = nullptr, .deletions = packed});
   Bytes entries;
   for (uint64_t after = 0; table_ != nullptr && after < table_->version(); entries.clear()) {
     const uint64_t start = std::exchange(after, table_->Pack(after, {}, entries));

@@ -90,6 +90,7 @@ class Extract {
   Head head_;
   std::map<AssociationId, Remnant> remnants_;
   std::deque<sctp::Message> assembled_;  // from held chunks
+  std::vector<Bytes> deletions_;
   std::vector<Slice> slices_;
 };
 

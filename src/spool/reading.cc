@@ -104,6 +104,7 @@ bool Reading::HasGap(std::span<const Spool* const> spools) {
 void Reading::RankTables() {
   for (size_t rank = 0; rank < sources_.size(); ++rank) {
     sources_[rank].table_rank = rank;
+    if (rank >= 2) sources_[rank - 2].repeats_table = true;
     const Spool& spool = *collection_.Find(sources_[rank].id);
     if (!spool.index.is_damaged() && !HeadOf(spool).is_partial) return;
   }
@@ -146,6 +147,7 @@ std::optional<frame::SpoolBlocks> Reading::Next() {
 
 bool Reading::Wants(const Source& source, uint32_t number, const Index::Entry& entry) const {
   if (opened_.is_fork) return entry.is_checkpoint();
+  if (source.repeats_table && entry.is_checkpoint()) return true;
   if (entry.fragments) return released_.Awaits(entry);
   return Place{number, static_cast<uint32_t>(std::max<uint64_t>(entry.count.messages + entry.count.sends, 1))} >
          source.start;
@@ -167,7 +169,8 @@ bool Reading::Fill(Source& source) {
     auto read = collection_.Read(*spool, number);
     if (auto* const block = std::get_if<mailbox::SpoolBlock>(&read)) {
       work_ += SizeOf(*block);
-      source.item = number == source.start.block && block->fragments.empty() ? source.start.item : 0;
+      source.item =
+          number == source.start.block && block->fragments.empty() && block->checkpoint.empty() ? source.start.item : 0;
       source.block = std::move(*block);
     } else if (std::get<Collection::Absence>(read) == Collection::Absence::kForNow) {
       return false;
@@ -196,7 +199,7 @@ Reading::Source* Reading::FirstInOrder() {
 void Reading::Take(Source& source, frame::SpoolBlocks& out) {
   const mailbox::SpoolBlock& block = *source.block;
   const size_t item = source.item++;
-  if (block.is_table()) return source.table_rank ? TakeTable(block, out) : void();
+  if (block.is_table()) return source.table_rank ? TakeTable(source, out) : void();
   if (!block.checkpoint.empty()) return TakeCheckpoint(source, out);
   if (!block.fragments.empty()) {
     if (const auto joined = joiner_.Add(lineage_, block)) TakeMessage(block.association, *joined, out);
@@ -211,8 +214,9 @@ void Reading::Take(Source& source, frame::SpoolBlocks& out) {
   }
 }
 
-void Reading::TakeTable(const mailbox::SpoolBlock& block, frame::SpoolBlocks& out) {
-  Bytes entries = opened_.is_fork ? block.checkpoint : released_.UnreleasedEntries(block);
+void Reading::TakeTable(const Source& source, frame::SpoolBlocks& out) {
+  const mailbox::SpoolBlock& block = *source.block;
+  Bytes entries = opened_.is_fork || source.repeats_table ? block.checkpoint : released_.UnreleasedEntries(block);
   output_ += entries.size();
   if (!entries.empty()) out.blocks.push_back({.checkpoint = std::move(entries)});
 }

@@ -47,6 +47,8 @@ class Reading {
     size_t blocks_on_other_disk = 0;  // when the reading began
     // Tables come from the highest rank down. Nothing, if a later copy has a whole one.
     std::optional<uint64_t> table_rank;
+    // It may put back an entry that was released from the first table and changed by the next. So it comes in full.
+    bool repeats_table = false;
 
     Key key() const;
   };
@@ -57,7 +59,7 @@ class Reading {
   bool Fill(Source& source);  // false if the reading is broken
   Source* FirstInOrder();
   void Take(Source& source, mailbox::frame::SpoolBlocks& out);
-  void TakeTable(const mailbox::SpoolBlock& block, mailbox::frame::SpoolBlocks& out);
+  void TakeTable(const Source& source, mailbox::frame::SpoolBlocks& out);
   void TakeCheckpoint(const Source& source, mailbox::frame::SpoolBlocks& out);
   void TakeMessage(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message,
                    mailbox::frame::SpoolBlocks& out);

@@ -186,6 +186,7 @@ TEST_P(StaleTable, RevivesNoEntryThatAPartialCopyHasSeenDeleted) {
     for (ByteView rest = block.checkpoint; const auto entry = mailbox::TakeEntry(rest);) {
       const std::string key(entry->name().second);
       entry->value ? void(keys.insert(key)) : void(keys.erase(key));
+      EXPECT_TRUE(entry->value || key == "deleted") << "a later pass may leave out the put that follows";
     }
   }
   EXPECT_EQ(keys, (std::set<std::string>{"kept", "renewed"}));

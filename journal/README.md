@@ -210,6 +210,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Mended
 
+- [absent-machine-is-forgotten](bug-absent-machine-is-forgotten.md): An absent machine's disk and spools were forgotten.
 - [anothers-association-said-ended](bug-anothers-association-said-ended.md): Another worker's live association was said to have ended.
 - [answers-that-leave-messages-out](bug-answers-that-leave-messages-out.md): `export` and `status` left messages out without a word.
 - [arbiter-note-is-not-synced](bug-arbiter-note-is-not-synced.md): After a move of the arbiter, a power cut kept the primary from resuming.
@@ -398,6 +399,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
+- [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [replaced-machine-takes-the-addresses](bug-replaced-machine-takes-the-addresses.md): A replaced machine took its side's addresses from the living holder.
 - [replayed-heartbeat](bug-replayed-heartbeat.md): A replayed heartbeat made two primaries.
@@ -409,6 +411,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
+- [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.
 - [scarcity-aborts-the-gateway](bug-scarcity-aborts-the-gateway.md): A system call that failed for want of room ended the gateway.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [second-standby-is-not-told](bug-second-standby-is-not-told.md): A standby that joined after a WAL had been given up let messages be confirmed that no disk had.

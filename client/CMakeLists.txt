@@ -11,7 +11,7 @@ set_target_properties(hitless_client PROPERTIES OUTPUT_NAME hitless SOVERSION 2
                                                 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(hitless_client PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
 target_link_libraries(hitless_client PRIVATE hitless_client_core OpenSSL::SSL Threads::Threads)
-target_link_options(hitless_client PRIVATE LINKER:--as-needed
+target_link_options(hitless_client PRIVATE LINKER:--as-needed LINKER:-z,nodelete
                                            LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 # The Python package goes beside the library, where it finds it.

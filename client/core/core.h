@@ -85,6 +85,9 @@ class Core {
   void Bid(Lineage lineage, bool incumbent);
   Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
                 ByteView changes);
+  // The same, and tells the restoration.
+  Result RecordAndFollow(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                         std::optional<ByteView> checkpoint, ByteView changes);
   Session::Restoring restoring() const;
   Result AdmitChanges(ByteView changes) const;
   Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,

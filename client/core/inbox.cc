@@ -75,7 +75,8 @@ Accepted Inbox::NextAccepted() const {
   return {.ticket = gap == gaps_.end() ? to_report_ : std::min(gap->after, to_report_), .first = before + 1};
 }
 
-void Inbox::Take(std::vector<Event>& events, size_t limit) {
+void Inbox::Take(std::vector<Event>& events, size_t limit, bool resumes_apart) {
+  const OwnershipNumber ownership_before = ownership_;
   const size_t start = events.size();
   const auto has_room = [&] { return events.size() - start < limit; };
   const auto report_acceptance = [&] {
@@ -107,6 +108,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     if (entry.event.As<Resumed>() && events.size() > start) break;
     // A commit for an earlier event of the batch would consume it.
     if (tally_ && entry.event.As<Answered>() && taken_ != taken_before) break;
+    if (resumes_apart && ownership_ != ownership_before && entry.event.sequence != 0) break;
     NoteTaken(entry);
     events.push_back(std::move(entry.event));
     entries_.pop_front();

@@ -42,7 +42,8 @@ class Inbox {
   // The requests that are open, up to this one, were cut off by a deposition.
   void NoteDropped(Ticket ticket);
 
-  void Take(std::vector<Event>& events, size_t limit);
+  // With `resumes_apart`, the batch of a Resumed has no deliveries.
+  void Take(std::vector<Event>& events, size_t limit, bool resumes_apart = false);
   // Keeps the buffers of messages that the application has done with, so that a steady load allocates nothing.
   void Recycle(std::span<Event> events);
   std::vector<uint8_t> TakeRoom();

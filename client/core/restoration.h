@@ -10,6 +10,9 @@ namespace hitless::client {
 //
 // Those commits must not undo what another worker has written since that Resumed, so they are *conditional*. A program
 // that writes a busy key in each first batch would never get through, so only the first few tries are.
+//
+// A worker's commit that consumes events is no part of this. If it were cut off, its effects would be restored from the
+// worker's copy, and its events would come again. So a fresh Resumed comes with no deliveries.
 class Restoration {
  public:
   void OnReceiving() {
@@ -19,6 +22,7 @@ class Restoration {
     state_ = State::kDue;
     tries_ = 0;
   }
+  void OnWork() { state_ = state_ == State::kDue ? State::kDone : State::kCommitted; }  // while it takes commits
   void OnCommit(const Result& result);
   void OnResumed(Resumed& resumed, const Inbox& inbox);
   bool is_open() const { return state_ != State::kDone; }

@@ -19,8 +19,11 @@ ExitTasks* exit_tasks = nullptr;
 
 void RenewExitTasks() { exit_tasks = new ExitTasks; }
 
-void RunExitTasks() {
-  const std::lock_guard lock(exit_tasks->mutex);
+void RunExitTasks(int status, void* /*argument*/) {
+  if (status != EXIT_SUCCESS) return;
+  // A signal's handler may call `exit` while its own thread has the lock.
+  const std::unique_lock lock(exit_tasks->mutex, std::try_to_lock);
+  if (!lock) return;
   for (const auto& [owner, task] : exit_tasks->by_owner) task();
 }
 
@@ -31,7 +34,7 @@ AtExit::AtExit(std::function<void()> task) {
   std::call_once(once, [] {
     RenewExitTasks();
     pthread_atfork(nullptr, nullptr, RenewExitTasks);
-    std::atexit(RunExitTasks);
+    on_exit(RunExitTasks, nullptr);  // It cannot be taken back, so the library is linked never to be unloaded.
   });
   const std::lock_guard lock(exit_tasks->mutex);
   exit_tasks->by_owner[this] = std::move(task);

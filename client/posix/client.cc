@@ -270,14 +270,12 @@ class ThreadedClient : public Client {
     Sockets::Push(streams);
   }
 
-  // A signal's handler may call `exit` while its own thread has the lock, so this does not wait for long.
+  // The library's thread tells the gateway.
   void OnExit() {
-    std::unique_lock lock(mutex_, std::defer_lock);
-    for (const auto deadline = After(100ms); !lock.try_lock(); std::this_thread::yield()) {
-      if (SteadyClock::now() >= deadline) return;
-    }
-    core_.OnClosing();
-    Flush(lock);
+    exit_ = Exit::kBegun;
+    sockets_->Wake();
+    for (const auto deadline = After(200ms); exit_ != Exit::kTold && SteadyClock::now() < deadline;)
+      std::this_thread::sleep_for(100us);
   }
 
   void Decode() {
@@ -299,6 +297,8 @@ class ThreadedClient : public Client {
     pthread_setname_np(pthread_self(), "hitless-client");
     for (std::unique_lock lock(mutex_); !stopping_; lock.lock()) {
       Decode();
+      const bool exits = exit_ == Exit::kBegun;
+      if (exits) core_.OnClosing();
       const Instant deadline = wakes_at_ = FlushCore();
       const bool readable = core_.readable();
       const Sockets::Streams streams = sockets_->streams();
@@ -306,6 +306,7 @@ class ThreadedClient : public Client {
       if (readable) readable_.notify_one();
       progress_.notify_all();
       Sockets::Push(streams);
+      if (exits) exit_ = Exit::kTold;
       ReadUntilNeeded(streams, deadline);
     }
   }
@@ -344,6 +345,8 @@ class ThreadedClient : public Client {
   mutable Bell bell_;
   mutable std::atomic<bool> bell_shared_ = false;
   bool stopping_ = false;
+  enum class Exit : uint8_t { kNo, kBegun, kTold };
+  std::atomic<Exit> exit_ = Exit::kNo;
   std::thread thread_;
   AtExit at_exit_{[this] { OnExit(); }};
 };

@@ -19,7 +19,7 @@ while not messages:
     messages = [event for event in client.receive() if isinstance(event, hitless.Message)]
 os.write(1, messages[0].payload)
 client.finish()
-ctypes.CDLL(None).exit(0)
+ctypes.CDLL(None).exit(int(sys.argv[2]))
 """
 
 
@@ -76,7 +76,7 @@ def test_a_commit_overrides_a_change_that_is_not_taken(near, attach):
     assert list(batch) == [hitless.TableChanged({(0, b"one"): b"old"})]
 
 
-@pytest.mark.parametrize("end", ["finish", "exit after finish", "close", "error after finish"])
+@pytest.mark.parametrize("end", ["finish", "exit 0 after finish", "exit 1 after finish", "close", "error after finish"])
 def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach, end):
     listener = 'listener = [{ port = 7, application = "app" }]'
     dial = 'dial = [{ addresses = ["127.0.0.1"], port = 7, application = "app", redial_after_ms = 50 }]'
@@ -88,8 +88,9 @@ def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach
         peer.client.commit([Message(link, b"first"), Message(link, b"second")])
         payloads = []
         for _ in range(3):
-            if end == "exit after finish":
-                payloads.append(subprocess.check_output([sys.executable, "-c", _EXITS_UNCLOSED, near.socket]))
+            if end.startswith("exit"):
+                command = [sys.executable, "-c", _EXITS_UNCLOSED, near.socket, end.split()[1]]
+                payloads.append(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
                 continue
             instance = attach(near.socket, per_association=True)
             payloads.append((message := instance.next(Message)).payload)
@@ -99,4 +100,4 @@ def test_only_an_end_without_finish_counts_towards_max_deliveries(folder, attach
                     instance.client.finish(TIMEOUT_S)
                 if end == "error after finish":
                     raise KeyError
-    assert payloads == [b"first", b"first", b"first" if end in ("finish", "exit after finish") else b"second"]
+    assert payloads == [b"first", b"first", b"first" if end in ("finish", "exit 0 after finish") else b"second"]

@@ -124,6 +124,21 @@ TEST_F(TableCopies, RestorationThatWouldUndoAnothersLaterWriteIsDroppedAndAskedF
   EXPECT_EQ(second.application->core.Acceptance(stale.ticket), client::Status::kNotOwner);
 }
 
+TEST_F(TableCopies, CommitThatConsumesAnEventIsNoRestorationAndEndsIt) {
+  LoseTheStateAndLetTheFirstCommit();
+  for (int count = 0; count < 2; ++count) b().replica->Open();
+  Run(600ms);
+  ASSERT_TRUE(ResumesFresh(second));
+  ResumesFresh(first);
+  ASSERT_TRUE(first.Commit(Put({}, "shared", "first's")));
+  Run();
+  second.application->Drain();
+  const client::Result ordinary =
+      second.application->core.Commit({}, std::nullopt, Put({}, "shared", "second's").packed());
+  Run();
+  EXPECT_EQ(second.application->core.Acceptance(ordinary.ticket), client::Status::kOk);
+}
+
 using TwinsAfterLost = Site;
 
 TEST_F(TwinsAfterLost, FormerOwnerIsNotToldToReplaceWhatItsTwinHasCommitted) {

@@ -531,6 +531,23 @@ TEST_F(PlainWorker, ThatLeavesAnEventHoldsUpNoOtherShareWhileAnotherWorkerCanYie
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("once"));
 }
 
+TEST_F(Workers, TakeTheirTurnsAtEveryVacantSeatThoughEachHasAMessageThatIsLeft) {
+  Staff(4, 4);
+  for (const AssociationId each : ids) a().replica->Arrive(each, "left");
+  Run();
+  workers.front().application->Drain();
+  ASSERT_EQ(workers.front().application->Send(FirstOf(workers.front()), "plain"), Status::kOk);
+  while (workers.size() > 2) Fire(workers.back());
+  Run(3s);
+  std::set<client::Association> served;
+  for (const Instant end = now + 2s; now < end; Run()) {
+    for (const Event& event : workers.back().application->Take()) {
+      if (event.As<client::Message>() != nullptr) served.insert(event.association());
+    }
+  }
+  EXPECT_EQ(served.size(), 3);
+}
+
 // Fails with: the share of the worker that has gone waits
 TEST_F(PlainWorker, KnownBugThatLeavesAnEventHoldsUpOnlyThatAssociation) {
   const AssociationId orphan = FirstOf(workers.back());

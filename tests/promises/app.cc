@@ -2,17 +2,21 @@
 // With mode=twin all that it does goes through hitless_commit, and its schedule is in the checkpoint.
 // With mode=worker it goes through hitless_commit_progress, and each association has a checkpoint.
 // With relays=1 a worker also keeps a table (see relay.h), and sends on the other workers' associations.
-// In every mode it reads and releases spools, and logs each message's name.
+// In every mode it reads and releases spools, and logs each message's name. It receives only when the descriptor is
+// readable, and at SIGTERM it commits and finishes.
 //   app log= control= key= a= b= rate= seed= mode=plain|twin|worker [buffer=] [size=] [unordered=] [connects=PER_SECOND
 //   peers=]
 #include <hitless/hitless.h>
+#include <poll.h>
 
 #include <algorithm>
+#include <csignal>
 #include <deque>
 #include <map>
 #include <vector>
 
 #include "common.h"
+#include "event_rules.h"
 #ifdef HAS_TABLE  // An earlier version has none.
 #include "relay.h"
 #endif
@@ -29,6 +33,8 @@ struct Checkpoint {
 };
 
 Log* out;
+EventRules* rules;
+volatile sig_atomic_t stopping;
 Control* control;
 hitless_client* client;
 bool commits, worker, relays, owner, dirty, spool_open, spool_ended;
@@ -80,7 +86,7 @@ Record Described(const hitless_event& e, uint32_t conn) {
   const hitless_message& m = e.message;
   Record r = Describe(e.type == HITLESS_MESSAGE ? kReceive : kSendFailed, conn,
                       m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, m.payload, m.size);
-  r.flags = e.flags, r.name = NameOf(e.name);
+  r.flags = e.flags, r.name = e.type == HITLESS_MESSAGE ? NameOf(e.name) : NameOfSend(e);
   return r;
 }
 
@@ -163,21 +169,32 @@ hitless_status CommitWithTable(std::vector<hitless_progress>& all, const std::ve
     if (is_up) each.checkpoint = &state, each.checkpoint_size = sizeof state;
     TheRelay().Restamp({each.association, state.tenure, state.commit}, conns[each.association], is_up, packed);
   }
+  WriteSharedKeys({state.tenure, state.commit}, packed);
   const hitless_entries changes{packed.data(), packed.size()};
   const hitless_status status = hitless_commit_progress_changes(client, all.data(), all.size(), sends.data(),
                                                                 sends.size(), nullptr, 0, changes, 0, ticket);
   if (status == HITLESS_OK) TheRelay().Apply(changes);
   return status;
 }
+
+void NoteFullQueue() { rules->OnQueueFull(hitless_full_association()); }
 #else
+void NoteFullQueue() {}
 void FollowTable(const hitless_event&) { abort(); }
 void Redirect(Association&, uint16_t&) { abort(); }
 hitless_status CommitWithTable(auto&&...) { abort(); }
 #endif
 
+hitless_status Judged(hitless_status status) {
+  if (status == HITLESS_QUEUE_FULL) NoteFullQueue();
+  rules->Require(status != HITLESS_INVALID, kSoundRequestRefused, 0);
+  return status;
+}
+
 void Handle(const hitless_event& e) {
+  rules->OnEvent(e);
   if (IsHostile(e)) return;
-  if (relays) FollowTable(e);
+  if (relays && e.type != HITLESS_RESUMED) FollowTable(e);
   PrintNotice(e);
   Record r{.conn = conns[e.association], .flags = uint8_t(e.flags)};
   if (worker && e.sequence && e.association) progress[e.association] = e.sequence;
@@ -197,11 +214,12 @@ void Handle(const hitless_event& e) {
     case HITLESS_RESUMED:
       state = Read(e.checkpoint, e.checkpoint_size);
       if (Now() - state.due > 5e9) state.due = Now();  // after a long outage, do not make up for all of it at once
-      r.id = state.tenure, r.aux = state.commit, r.hash = e.generation, r.type = kResumed;
+      r.id = state.tenure, r.aux = state.commit, r.hash = e.generation, r.stream = SeatOf(e), r.type = kResumed;
       r.len = state.tenure = __atomic_add_fetch(&control->tenures, 1, __ATOMIC_SEQ_CST);
       state.commit = 0, next_id = (1000 + state.tenure) << 40, owner = true, dirty = false;
       up.clear(), unaccepted.clear(), progress.clear();
       out->Add(r);
+      if (relays) FollowTable(e);
       for (size_t i = 0; i < e.association_count; ++i) {
         Opened(e.associations[i]);
         if (!worker) continue;
@@ -272,10 +290,10 @@ void ReadSpool(size_t limit) {
     if (spool_ended) out->Add({.aux = status, .type = kSpoolEnd});
     spool_open = spool_ended || status == HITLESS_OK || status == HITLESS_TIMED_OUT;
   }
-  if (spool_ended)
-    spool_open = hitless_release_spool(client, 0) == HITLESS_TIMED_OUT;
-  else if (count && drand48() < .2)
-    hitless_release_spool(client, 0);
+  if (!spool_ended && !(count && drand48() < .2)) return;
+  const hitless_status status = hitless_release_spool(client, 0);
+  if (status == HITLESS_OK) out->Add({.type = kReleased});
+  if (spool_ended) spool_open = status == HITLESS_TIMED_OUT;
 }
 
 void Connect() {
@@ -306,7 +324,7 @@ void SendOne(hitless_message m, const Record& r) {
     return out->Add(r), out->Add(Describe(kSend, r.conn, r.stream, m.payload_protocol, later.data(), later.size()));
   }
   out->Add(r);  // first, in case this process is killed
-  if (hitless_send(client, &m, 0, &ticket) != HITLESS_OK) return out->Retract();  // refused, so never promised
+  if (Judged(hitless_send(client, &m, 0, &ticket)) != HITLESS_OK) return out->Retract();  // refused, so never promised
   unaccepted.push_back({ticket, r.id});
 }
 
@@ -329,7 +347,7 @@ bool Commit(const std::vector<hitless_message>& sends) {
   if (const hitless_status status =
           worker ? CommitProgress(sends, &ticket)
                  : hitless_commit(client, sends.data(), sends.size(), &state, sizeof state, 0, &ticket))
-    return out->Add({.aux = status, .type = kCommitRefused}), false;
+    return out->Add({.aux = Judged(status), .type = kCommitRefused}), false;
   unaccepted.push_back({ticket, state.commit});
   dirty = false, progress.clear();
   return true;
@@ -362,11 +380,21 @@ void Work(double rate) {
   Connect();
 }
 
+void Finish() {
+  constexpr int kTimeoutMs = 2000;
+  const bool has_committed =
+      commits ? Commit({}) : !hitless_commit(client, nullptr, 0, nullptr, 0, kTimeoutMs, nullptr);
+  if (has_committed && hitless_finish(client, kTimeoutMs) == HITLESS_OK)
+    out->Add({.id = commits ? state.commit : next_id, .type = kFinished});
+}
+
 }  // namespace
 
 int main(int, char** argv) {
   arguments = argv;
   out = new Log(Option("log"));
+  rules = new EventRules(*out);
+  signal(SIGTERM, [](int) { stopping = 1; });
   control = static_cast<Control*>(Map(Option("control"), 4096));
   commits = Option("mode") != "plain", worker = Option("mode") == "worker", relays = Number("relays");
   srand48(Number("seed"));
@@ -383,12 +411,16 @@ int main(int, char** argv) {
                                                                                          : 0))};
   char error[256];
   if (!(client = hitless_open(&options, error, sizeof error))) return fprintf(stderr, "%s\n", error), 2;
-  for (const double rate = Number("rate");;) {
+  for (const double rate = Number("rate"); !stopping;) {
     const size_t limit = control->app_slow_us ? 16 : 4096;
-    const size_t count = control->app_deaf ? 0 : hitless_receive(client, limit, 0);
+    pollfd readable{hitless_descriptor(client), POLLIN};
+    const size_t count = control->app_deaf || poll(&readable, 1, 0) < 1 ? 0 : hitless_receive(client, limit, 0);
     for (size_t i = 0; i < count; ++i) Handle(*hitless_event_at(client, i));
     if (owner) Work(rate);
     if (owner && spool_open && !control->app_deaf) ReadSpool(std::min<size_t>(limit, 512));
+    rules->OnTurn(!count && !control->load && !control->app_deaf && !control->peer_deaf && unaccepted.empty());
     if (count < 512) usleep(500 + control->app_slow_us);
   }
+  if (owner) Finish();
+  hitless_close(client);
 }

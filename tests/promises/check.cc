@@ -1,7 +1,7 @@
 // Compares the peers' logs, the application's and the capture. It knows nothing of the faults: run.py decides what is
 // excused.
 //   check DIR mode=plain|twin|worker|socket [style=]  prints "count NAME N", "finding NAME N TIME CONN DETAIL" and
-//                                                     "stall DIRECTION PEER TIME MS"
+//             [relays=1]                              "stall DIRECTION PEER TIME MS"
 //   check DIR dump=CONN                               prints every record of one association instead
 #include <algorithm>
 #include <charconv>
@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "common.h"
+#include "table_order.h"
 
 namespace {
 
@@ -28,7 +29,7 @@ struct Tenure {  // one spell of one process as the owner
   const Log* process = nullptr;
   std::vector<std::pair<uint64_t, const Record*>> committed;
   uint64_t accepted = 0, kept = 0, spooled = 0;
-  bool lost = false, deposed = false, last = false;
+  bool lost = false, deposed = false, finished = false, last = false;
   std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
   int lineage = 0;              // a worker's, counted from the start of the run
   std::pair<int, uint32_t> generation() const { return {lineage, resumed->hash}; }
@@ -42,7 +43,7 @@ struct Message {
   uint32_t position;  // among the association's sends in this direction
   bool accepted = false, on_wire = false, acked = false, cumulatively = false, never_sent = false;
   bool abandoned = false;  // never accepted, and its sender was killed or deposed
-  const Record* received = nullptr;
+  const Record *received = nullptr, *notice = nullptr;
   const Tenure *tenure = nullptr, *listed = nullptr;
 };
 struct Chunk {
@@ -87,6 +88,7 @@ std::map<uint16_t, const Record*> exact_spools;  // by lineage
 // of messages, which a gateway has listed, and is held to the same.
 std::set<std::pair<uint16_t, uint32_t>> listed_as_exact;
 std::unordered_set<const Record*> from_exact_spools;
+std::unordered_map<uint64_t, uint64_t> releases;  // when each message was first released from a spool
 std::vector<std::pair<uint64_t, const Record*>> names;
 
 // Findings of one kind are gathered by the peer, and by the tenth of a second.
@@ -120,11 +122,14 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
   const bool commits = mode != "plain";
   for (const Log& log : logs) {
     Tenure* tenure = nullptr;
-    std::vector<const Record*> open;
+    std::vector<const Record*> open, unreleased;
     bool reads_exact = false;
     for (const Record* r = log.begin(); r != log.end(); ++r) {
       const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
       if (r->type == kReceive && !(r->flags & kFromSpool)) tenure->tag = r->name >> 48;
+      if (r->type == kReceive && r->flags & kFromSpool) unreleased.push_back(r);
+      if (r->type == kSpooled) unreleased.clear();
+      if (r->type == kCommitSeen || r->type == kWriteSeen) continue;
       if (r->type == kResumed) {
         tenure = &tenures[r->len], tenure->resumed = r, tenure->process = &log, open.clear(), shown();
         if (r->flags & kFresh) losses.push_back(r->time);
@@ -140,6 +145,13 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
         if (r->aux != 8) Find("spool_damaged", *r);
       } else if (r->type == kTableWrong) {
         Find("table_wrong", *r, "commit " + std::to_string(r->aux));
+      } else if (r->type == kRuleBroken) {
+        Find(kRuleNames[r->aux], *r);
+      } else if (r->type == kReleased) {
+        for (const Record* read : std::exchange(unreleased, {})) releases.try_emplace(read->id, r->time);
+        counts["in_released"] = releases.size();
+      } else if (r->type == kFinished) {
+        tenure->accepted = r->id, tenure->finished = true, ++counts["finished"];
       } else if (r->type == kLost) {
         losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
       } else if (r->type == kDeposed) {
@@ -205,12 +217,18 @@ void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool comm
   const bool exact = r.flags & kExact || (from_exact_spools.contains(&r) && !m.tenure->lost);
   if (r.name != m.received->name)
     Find("name_changed", r);
+  else if (releases.contains(r.id) && releases[r.id] < tenure.resumed->time)
+    Find("in_duplicate_after_release", r);
+  else if (!spooled && !spooled_before && m.tenure->finished)
+    Find("in_duplicate_after_finish", r);
   else if (&tenure == m.tenure)
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r);
   else if (spooled && !spooled_before && tenure.process == m.tenure->process && (commits || m.tenure->lost))
     Find("in_duplicate_from_spool", r, "same process");
   else if (spooled && !spooled_before && commits && exact)
     Find("exact_spool_repeats_commit", r);
+  else if (spooled && !spooled_before && commits && m.tenure->process->end()[-1].time > r.time)
+    Find("spool_repeats_living_instance", r);
   else if (!(r.flags & kMaybeSeen) || (commits && !spooled))
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r, "flags " + std::to_string(r.flags));
   else
@@ -233,7 +251,7 @@ void Received(Direction d, const Record& r, const Tenure* tenure = nullptr, bool
   if (!(r.stream & kUnordered)) {
     uint32_t& last = associations[r.conn].flow[d].last_position[r.stream];
     if (m.position < last && spooled && r.flags & kLate)
-      ++counts["in_earlier_from_late_spool"];
+      Find("in_reordered_by_late_spool", r);
     else if (m.position < last)
       Find(kNames[d] + "_reordered", r, "flags " + std::to_string(r.flags));
     last = std::max(last, m.position);
@@ -350,7 +368,8 @@ void CheckLingering(const Log& log, bool of_peer, uint64_t drained) {
     if (found != associations.end() && found->second.dial && found->second.dial->time > drained) continue;
     if (of_peer && r.type == kDown)
       Find("down_seen_late_by_peer", r);
-    else if (r.type != kCommit && (r.type != kAccepted || Option("mode") == "plain"))  // twins commit each new Up
+    else if (r.type != kCommit && r.type != kCommitSeen && r.type != kWriteSeen &&
+             (r.type != kAccepted || Option("mode") == "plain"))  // twins commit each new Up
       Find("came_after_the_drain", r, "type " + std::to_string(r.type));
   }
 }
@@ -377,9 +396,25 @@ std::unordered_set<uint64_t> ReadSetAside(const std::filesystem::path& file) {
   return ids;
 }
 
-// A program that answers in turn leaves only the reads of its last few commits.
-// One that always owes answers leaves the 16,384 of docs/exec.md besides.
-constexpr int64_t kMostAsideAtDeath = 256, kMostAsideOfLateAnswers = 16384 + 1024;
+// Messages that a death may set aside though they were answered, as docs/exec.md says: one beside each that was not,
+// and three for each thread that has other effects. A planned restart may set aside none.
+void CheckAnsweredAside(const Log& life, bool died, const std::unordered_set<uint64_t>& answered,
+                        const std::unordered_set<uint64_t>& aside) {
+  constexpr int64_t kMostAtDeath = 256;
+  const int for_each_thread = Option("style") == "ledger" || Option("style") == "mapped" ? 3 : 0;
+  std::map<uint32_t, int> by_thread;
+  int64_t all = 0, excess = 0;
+  for (const Record& r : life) {
+    if (r.type != kReceive || !aside.contains(r.id)) continue;
+    all += answered.contains(r.id);
+    excess += answered.contains(r.id) ? ++by_thread[r.conn] > for_each_thread : -1;
+  }
+  for (excess = died ? std::max(excess, all - kMostAtDeath) : all; excess > 0; --excess)
+    Find("successor_set_aside_answered", life.end()[-1]);
+}
+
+// A thread may die before it has logged its read. If its effects cannot be seen, a whole batch is in doubt.
+constexpr uint64_t kMostUnreadAtDeath = 256;
 
 // One life of a socket program after another, held to what docs/exec.md promises. Each message is answered once, or is
 // set aside. A death undoes only reads and sends of which no peer can have learnt, and those reads are made again.
@@ -405,7 +440,7 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
   std::unordered_map<uint64_t, std::string> not_again;  // what has been read, with the finding if it comes again
   std::unordered_map<uint64_t, std::pair<const Record*, uint64_t>> last_reads;  // with how that life ended
   std::unordered_set<uint64_t> answered;
-  int64_t unread_allowed = 0;
+  uint64_t deaths = 0;
   for (const Log& life : lives) {
     const uint64_t ending = &life == &lives.back() ? kStopped : life.begin()->aux, ended = life.end()[-1].time;
     ++counts[ending == kStopped ? "lives_stopped" : ending == kCrashed ? "lives_crashed" : "lives_vanished"];
@@ -452,24 +487,35 @@ void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers, 
                                                : "";
       last_reads[r.id] = {&r, ending};
     }
-    // What a life has answered is set aside only if it dies.
-    int64_t allowed = ending == kStopped ? 0 : Option("style") == "loop" ? kMostAsideOfLateAnswers : kMostAsideAtDeath;
-    unread_allowed += ending == kStopped ? 0 : kMostAsideAtDeath;
-    for (const Record& r : life)
-      if (r.type == kReceive && answered.contains(r.id) && aside.contains(r.id) && --allowed < 0)
-        Find("successor_set_aside_answered", r);
+    CheckAnsweredAside(life, ending != kStopped, answered, aside);
+    deaths += ending != kStopped;
   }
   for (const auto& [id, last] : last_reads) {
     const auto [r, ending] = last;
     if (answered.contains(id) || aside.contains(id) || associations[r->conn].peer_down) continue;
     Find(ending == kStopped ? "successor_lacks_unanswered" : "successor_lacks_undone", *r);
   }
+  std::map<uint32_t, uint64_t> unread;  // by association
   for (const uint64_t id : aside) {
     Message& m = messages[kIn][id];
     if (m.received) continue;
-    m.received = m.sent, ++counts["in_being_read_when_killed"];
-    if (--unread_allowed < 0) Find("successor_set_aside_unread", *m.sent);
+    m.received = m.sent;
+    if (++counts["in_being_read_when_killed"] > deaths * kMostUnreadAtDeath ||
+        (!is_mapped && ++unread[m.sent->conn] > deaths))
+      Find("successor_set_aside_unread", *m.sent);
   }
+}
+
+void CheckWorkers(const std::vector<Log>& logs, const Log& wire) {
+  std::map<std::tuple<uint16_t, uint32_t, uint16_t>, const Log*> seats;
+  for (const auto& [number, t] : tenures)
+    if (t.tag && seats.try_emplace({*t.tag, t.resumed->hash, t.resumed->stream}, t.process).first->second != t.process)
+      Find("two_workers_in_one_seat", *t.resumed);
+  if (!Number("relays")) return;
+  TablePrecedence precedence(logs, wire);
+  for (const Log& log : logs)
+    for (const Record* message : precedence.MessagesAheadOfTable(log)) Find("table_behind_message", *message);
+  if (const Record* write = FirstWriteOutOfOrder(logs)) Find("table_order_differs", *write);
 }
 
 void Account() {
@@ -496,6 +542,8 @@ void Account() {
   for (auto& [id, m] : messages[kOut]) {
     const Association& a = associations[m.sent->conn];
     if (m.never_sent && (m.received || m.on_wire)) Find("out_never_sent_was_sent", *m.sent);
+    if (m.notice && m.accepted && a.peer_up && !a.peer_down && !a.app_down)
+      Find("out_failed_on_live_association", *m.notice);
     if (m.received || m.listed) continue;
     if (m.cumulatively && a.failed())
       ++counts["out_sacked_but_unread_when_association_failed"];
@@ -596,10 +644,14 @@ int main(int, char** argv) {
     if (r->type == kDown) a.app_down = a.app_down ? a.app_down : r, a.told |= r->flags;
     if (r->type != kSendFailed) continue;
     const auto found = messages[kOut].find(r->id);
-    if (found == messages[kOut].end() || found->second.sent->hash != r->hash)
+    if (found == messages[kOut].end() || found->second.sent->hash != r->hash || found->second.sent->stream != r->stream)
       Find("notice_for_unknown_send", *r);
+    else if (r->time < found->second.sent->time)
+      Find("notice_before_send", *r);
+    else if (found->second.notice && found->second.notice->name != r->name)
+      Find("name_of_send_changed", *r);
     else if (!found->second.listed)
-      found->second.listed = tenure, found->second.never_sent = r->flags & kNeverSent,
+      found->second.listed = tenure, found->second.notice = r, found->second.never_sent = r->flags & kNeverSent,
       ++counts[r->flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
     else if (found->second.listed == tenure || !(may_repeat || r->flags & kFromSpool))
       Find("send_listed_twice", *r, "flags " + std::to_string(r->flags));
@@ -609,6 +661,7 @@ int main(int, char** argv) {
       if (r.type == kReceive) Received(kOut, r);
   ReadWire(wire, reigns);
   Account();
+  if (mode == "worker") CheckWorkers(applications, wire);
   if (uint64_t drained; std::ifstream(folder / "drained.txt") >> drained) {
     for (const Log& log : peers) CheckLingering(log, true, drained);
     for (const Log& log : applications) CheckLingering(log, false, drained);

@@ -20,7 +20,8 @@ enum Type : uint8_t {
   kDown,        // aux = 0 if graceful, else why; flags are the library's
   kSendFailed,  // id; flags are the library's
   kAccepted,    // id = the last message accepted, or for twins the last commit
-  kResumed,     // len = the new tenure; id and aux = the tenure and commit of the checkpoint; hash = generation
+  kResumed,     // len = the new tenure; id and aux = the tenure and commit of the checkpoint; hash = generation;
+                // stream = seat
   kDeposed,
   kLost,
   kCommit,         // aux = its number; written before the call
@@ -36,7 +37,26 @@ enum Type : uint8_t {
   kOpening,        // an ASP Up or its answer has come
   kEffect,         // a socket program has written to a file; time = when it began to
   kTableWrong,     // a relay's copy of the table; id and aux = the tenure and commit of the stamp
+  kRuleBroken,     // aux = the Rule; id = the association
+  kReleased,       // all that was read of the spool
+  kFinished,       // its last commit is accepted, and the process exits
+  kCommitSeen,     // in the table; id and aux = its tenure and number
+  kWriteSeen,      // likewise, of the contested key `stream`
 };
+enum Rule : uint8_t {
+  kEventWithoutUp,
+  kSecondUp,
+  kSequenceGoesBack,
+  kGenerationGoesBack,
+  kAcceptedGoesBack,
+  kEventWhileNotOwner,
+  kEventOfAnotherShare,
+  kWritableNeverCame,
+  kSoundRequestRefused,
+};
+inline const char* const kRuleNames[] = {"up_missing_before_event", "up_twice_in_tenure",  "sequence_goes_back",
+                                         "generation_goes_back",    "accepted_goes_back",  "event_while_not_owner",
+                                         "event_of_another_share",  "writable_never_came", "sound_request_refused"};
 enum Ending { kVanished, kCrashed, kStopped };  // of a socket program
 // The flags of its kSend, whose name is what it answers, and whose aux is when it returned.
 enum SendResult { kSendAccepted = 1, kSendRefused = 2 };

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common.h"
+#include "shared_keys.h"
 
 struct Stamp {
   uint64_t association, tenure, commit;
@@ -30,6 +31,10 @@ class Relay {
 
   void Apply(hitless_entries entries) {
     for (hitless_entry entry{}; hitless_take_entry(&entries, &entry) != 0;) {
+      if (entry.key_size == sizeof(SharedKey)) {
+        LogSharedKey(entry, log_);
+        continue;
+      }
       Row row{};
       memcpy(&row.stamp, entry.key, std::min(entry.key_size, sizeof row.stamp));
       const Name name{entry.association, row.stamp.association};
@@ -76,11 +81,6 @@ class Relay {
   };
 
   static std::vector<Name> NamesOf(uint64_t id) { return {{0, id}, {id, id}}; }
-  static void Pack(const hitless_entry& entry, std::vector<uint8_t>& changes) {
-    const size_t size = hitless_pack_entry(nullptr, 0, &entry);
-    changes.resize(changes.size() + size);
-    hitless_pack_entry(&changes[changes.size() - size], size, &entry);
-  }
   void Complain(const Row& row) {
     log_.Add({.id = row.stamp.tenure, .aux = row.stamp.commit, .conn = row.conn, .type = kTableWrong});
   }

@@ -234,6 +234,14 @@ def forge_wire(path):
         f.write(RECORD.pack(*header))
 
 
+def unexcused_ms(fault, direction, peer, due, ms):
+    """A reader that is stopped excuses the wait of its own messages, until it reads again."""
+    way, who = fault.get("exempt", ("none", None))
+    if way not in (None, direction) or who not in (None, peer):
+        return ms
+    return ms - max(0, round((fault.get("exempt_until", fault["end"]) - due) * 1000))
+
+
 def judge(name, scenario, folder):
     """Lays each finding at the door of the latest fault, and prints the summary. Returns whether the promises held."""
     faults = [dict(name="(before any fault)", start=0, double=False)] + [
@@ -265,10 +273,8 @@ def judge(name, scenario, folder):
         else:
             peer, due, ms = int(rest[0]), float(rest[1]), int(rest[2])
             f = at(due + min(ms / 1000, 0.1))
-            if peer not in f.get("exposed", ()) and not any(
-                way in (None, what) and who in (None, peer)
-                for way, who in (g["exempt"] for g in (f, at(due)) if "exempt" in g)
-            ):
+            ms = min(unexcused_ms(each, what, peer, due, ms) for each in (f, at(due)))
+            if peer not in f.get("exposed", ()):
                 key = f"{what}/{profile(peer)}"
                 f["stalls"][key] = max(f["stalls"][key], ms)
     for when, process, code in watched["deaths"]:
@@ -379,7 +385,7 @@ def run(args, name, settings, cores):
     write_reigns(folder, scenario)
     subprocess.run(
         [*pinned, "prlimit", f"--data={8 << 30}", f"{args.out}/bin/check", folder]
-        + [f"mode={scenario.mode}", f"style={scenario.sockets}"],
+        + [f"mode={scenario.mode}", f"style={scenario.sockets}", f"relays={scenario.application == 'relays':d}"],
         stdout=open(f"{folder}/check.txt", "w"),
         check=True,
     )

@@ -27,7 +27,9 @@ class Check:
         self.findings = names(findings) or ["*"]
         self.only_single = "that is single" in where
         self.scenarios = set(SCENARIOS) if "every run" in where else set(names(where)) & set(SCENARIOS)
-        self.scenarios |= {f"{name}-{variant}" for name in self.scenarios for variant in ("memory", "shards")}
+        self.scenarios |= {
+            f"{name}-{variant}" for name in self.scenarios for variant in ("memory", "shards", "refusing")
+        }
         self.scenarios -= {"selftest"}
 
     def covers(self, run, fault):

@@ -16,6 +16,13 @@ class Clients:
         self.lasts(length)
         self.site.start(name)
 
+    def stop_application(self, length="0.05-1"):
+        """It commits and finishes, so its successor must get nothing again."""
+        name = self.rng.choice(self.site.applications())
+        self.site.kill([name], signal.SIGTERM)
+        self.lasts(length)
+        self.site.start(name)
+
     def end_program(self, how, length="0.02-0.3"):
         """A program under `hitless exec`: a planned restart, its own crash, or the death of its sidecar."""
         said = lambda name: open(f"{self.site.dir}/{name}.log").read().rpartition("== started")[2]
@@ -57,10 +64,12 @@ class Clients:
         self.then(*then)
         sleep(0.5)
         self.site.knob("app_slow_us", 0)
+        self.entry["exempt_until"] = now()
 
     def peer_reads(self, reads):
         self.entry["exempt"] = ["out", 1]
         self.site.knob("peer_deaf", int(reads == "no"))
+        self.entry["exempt_until"] = now()
 
     def deaf_peer(self, *then):
         """The busiest peer reads nothing; meanwhile another fault may strike."""
@@ -69,6 +78,7 @@ class Clients:
         self.lasts("1-4")
         self.then(*then)
         self.site.knob("peer_deaf", 0)
+        self.entry["exempt_until"] = now()
 
     def paused_peer(self, *then):
         self.entry["exempt"] = [None, 2]
@@ -76,6 +86,7 @@ class Clients:
         self.lasts("0.1-1")
         self.then(*then)
         self.site.send(["peer2"], signal.SIGCONT)
+        self.entry["exempt_until"] = now()
 
     def peer_aborts(self, *then):
         """With sends of the application's outstanding, which must come back in notices."""
@@ -118,6 +129,7 @@ class Clients:
         self.site.knob("app_deaf", 0)
         if pause_us == "0":
             self.wait_for("the reader", lambda: self.site.primary() and self.held() < 5, 30)
+        self.entry["exempt_until"] = now()
 
     def load(self, on):
         self.site.knob("load", int(on))
@@ -128,6 +140,7 @@ class Clients:
 
     def listen(self, _=None):
         self.site.knob("app_deaf", 0)
+        self.entry["exempt_until"] = now()
 
     def tells(self, times, *words):
         """Within 5 s the application has had this notice so often, since the fault began or the last `mark`."""

@@ -145,6 +145,9 @@ class Machines:
     def disk(self, node, how):
         """frozen and thawed; full and emptied; or broken, which only a power cut mends."""
         site, filler = self.site, f"{self.site.dir}/disk-{node}/filler"
+        if how in ("full", "emptied") and site.s.full_disk_refuses:
+            flag = "+i" if how == "full" else "-i"
+            subprocess.run(["find", site.state(node) + "/", "-type", "f", "-exec", "chattr", "-f", flag, "{}", "+"])
         if how == "full":
             self.filled.add(node)
             with open(filler, "ab") as f:

@@ -120,7 +120,8 @@ class Operators:
         site = self.site
         words = site.hitless(node), "history", "--json", "--config", f"{site.dir}/config/{node}/hitless.toml"
         said = subprocess.run([*site.entering("app", "app"), *words], capture_output=True, text=True).stdout
-        if max(map(int, re.findall(r'"epoch": ?(\d+)', said)), default=0) != site.epoch():
+        announced = re.findall(r"in epoch (\d+)", str(self.entry.get("said")))  # A poll may have missed the last.
+        if max(map(int, re.findall(r'"epoch": ?(\d+)', said)), default=0) != max([site.epoch(), *map(int, announced)]):
             self.wrong("history_wrong", said[-300:])
 
     def export(self):

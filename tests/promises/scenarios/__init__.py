@@ -33,6 +33,12 @@ SCENARIOS |= {
 ALSO_IN_MEMORY = """adoption twins spool spool-twins resume last-copy admitted chaos both-stop site-stop long-stop
     stop-and-fail just-protected slips rated""".split()
 SCENARIOS |= {f"{name}-memory": replace(SCENARIOS[name], wal=MEMORY) for name in ALSO_IN_MEMORY}
+# The WAL overwrites its own files, so a disk that is merely full may never fail it.
+SCENARIOS |= {
+    f"{name}-refusing": replace(scenario, full_disk_refuses=True)
+    for name, scenario in SCENARIOS.items()
+    if any(" full" in fault for fault in scenario.faults)
+}
 # A set's scenarios, each with what it changes.
 SETS = {
     "all": {name: [] for name in SCENARIOS},

@@ -41,6 +41,7 @@ SCENARIOS = {
         CORE
         + ["kill_application", "pause_application"] * 4
         + [
+            "stop_application",
             "kill_application 0.001-0.02; kill primary",
             "crash primary; kill_application; start primary",
             "stop worker-1; wait 0.1-0.3; power primary; cont worker-1",
@@ -52,6 +53,7 @@ SCENARIOS = {
     "restarts": Scenario(
         CORE
         + ["kill_application"] * 4
+        + ["stop_application"] * 2
         + ["crash app primary; wait 0.01-0.5; start app primary", "pause app 0.1-2", "cut app mgmt", "cut app mgmt rx"],
         seconds=70,
         gap=(0.5, 1),

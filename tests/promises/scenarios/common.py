@@ -43,6 +43,7 @@ class Scenario:
     process: str = ""  # for the top of the gateways' configuration
     config: str = ""  # and for its end
     disk_mb: int = 2000
+    full_disk_refuses: bool = False  # even to overwrite a file, as one that copies on write does
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
     standing_flaws: tuple = ()  # A pair that has no others is waited for, and judged, as if it were protected.

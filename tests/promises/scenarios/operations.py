@@ -65,9 +65,11 @@ SCENARIOS = {
                 "adoption true",
                 "fallback false",
                 "fallback true",
+                "ports.link 7432",
             )
         ],
         seconds=0,
+        process="ports.link = 7431",
         config="[failover]\nsuspect_after_ms = 20",
         profiles=("tuned",),
         churners=0,
@@ -121,19 +123,25 @@ SCENARIOS = {
         config=COLD,
         receive_buffer=SMALL,
     ),
-    "moved-arbiter": Scenario(
-        [
-            "inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; on standby; until protected - 8"
-        ],
-        seconds=0,
-        churners=0,
-        profiles=PATIENT,
-    ),
+    **{
+        name: Scenario(
+            [
+                f"inside primary sync -f $STATE; may_stall; disk primary full; move_arbiter; wait 3; disk primary emptied; until protected - 30; wait 2; off primary standby; on primary; {then}"
+            ],
+            seconds=0,
+            churners=0,
+            profiles=PATIENT,
+        )
+        for name, then in (
+            ("moved-arbiter", "on standby; until protected - 8"),
+            ("moved-arbiter-alone", "double; until leads primary; on standby"),
+        )
+    },
     "export": Scenario(
         [
-            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
-            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; until protected; wait 1; export; read; exported",
-            "switchover 2; until protected; double; crash primary standby; history primary; start primary standby",
+            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            "switchover 2; double; crash primary standby; history primary; start primary standby",
         ],
         seconds=0,
         config=COLD,
@@ -186,7 +194,7 @@ SCENARIOS = {
     "upgrade-resume": Scenario(
         [
             "double; deafen; wait 0.5; off primary; wait 0.03-0.08; off standby; on primary; on standby; wait 4; "
-            f"{ROLL[0]}; read"
+            f"{ROLL[0]}; read; until protected - 15"
         ],
         seconds=0,
         old=("a",),

@@ -20,7 +20,9 @@ groups:
           summary: "{{ $labels.pair }} would not survive the failure of its primary."
 
       - alert: HitlessUnfit
-        expr: max by (pair, flaw) (hitless_flaw) == 1
+        expr: |
+          max by (pair, flaw) (hitless_flaw) == 1
+            unless max by (pair, flaw) (hitless_flaw{flaw=~".*arbiter"} and on (pair) hitless_arbiter_reachable == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -180,7 +182,9 @@ groups:
           summary: "{{ $labels.application }} is far behind the messages of {{ $labels.pair }}."
 
       - alert: HitlessApplicationStalled
-        expr: max by (pair, application) (hitless_application_oldest_unconsumed_seconds) >= 10
+        expr: |
+          max by (pair, application) (hitless_application_oldest_unconsumed_seconds) >= 10
+            unless on (pair, application) ALERTS{alertname="HitlessApplicationDetached", alertstate="firing"}
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -99,6 +99,17 @@ def test_a_cold_start_counts_as_failing_associations(scrapes, tmp_path):
     _expect_firing(tmp_path, series, ["HitlessAssociationsFailing"])
 
 
+@pytest.mark.parametrize("reachable, alert", [(0, "HitlessArbiterUnreachable"), (1, "HitlessUnfit")])
+def test_a_flaw_of_the_arbiter_fires_one_alert(scrapes, tmp_path, reachable, alert):
+    trouble = {'. hitless_flaw.*arbiter"': later(0, 1), ". hitless_arbiter_reachable": later(1, reachable)}
+    _expect_firing(tmp_path, promtool.series_of(scrapes, trouble), [alert])
+
+
+def test_a_dead_application_is_not_also_called_stalled(scrapes, tmp_path):
+    trouble = _TROUBLES["HitlessApplicationDetached"] | _TROUBLES["HitlessApplicationStalled"]
+    _expect_firing(tmp_path, promtool.series_of(scrapes, trouble), ["HitlessApplicationDetached"])
+
+
 def test_one_idle_spare_is_enough(scrapes, tmp_path):
     series = promtool.series_of(scrapes, {". hitless_takes_spares": steady(1)})
     series += [{"series": f'hitless_spare_idle{{spare="{idle}"}}', "values": steady(idle)} for idle in (0, 1)]

@@ -51,7 +51,8 @@ def texts(ours, count):
     return [ours.receive()[0] for _ in range(count)]
 
 
-def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(linux, program):
+@pytest.mark.parametrize("mode", [(), ("--one-way",)], ids=["default", "one-way"])
+def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(linux, program, mode):
     first, port = program(), next(_ports)
     door = listen(first, port)
     peers = [visit(linux, port) for _ in range(3)]
@@ -67,7 +68,7 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     late = visit(linux, port)
     late.send(b"while nobody was there")
 
-    second = program("--one-way")
+    second = program(*mode)
     door = listen(second, port)
     accepted = [door.accept() for _ in range(4)]
     assert texts(accepted[0], 1) == ["three"]
@@ -78,7 +79,8 @@ def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(lin
     second.terminate()
     before, after = first.counters(), second.counters()
     assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
-    assert before["unread_handed_over"] <= 7 and after["messages_set_aside"] <= 2
+    unanswered = 0 if mode else after["messages_read"]
+    assert before["unread_handed_over"] <= 7 and unanswered <= after["messages_set_aside"] <= unanswered + 2
     assert (after["associations_inherited"], after["sudden_successions"], after["reads_maybe_repeated"]) == (3, 0, 0)
 
 

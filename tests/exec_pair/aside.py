@@ -34,12 +34,17 @@ class Aside:
         """A change of roles, which a busy machine may cause, refuses the export. No other failure is tried again."""
 
         def attempt():
+            changes = self._role_changes()
             try:
                 return [self.command("export", *options, stderr=subprocess.PIPE)]
             except subprocess.CalledProcessError as error:
                 assert "is not the primary" in error.stderr, error.stderr
+                eventually(lambda: self._role_changes() > changes)
 
         return [json.loads(line) for line in eventually(attempt)[0].splitlines()]
+
+    def _role_changes(self):
+        return sum(log.read_bytes().count(b"role_changed") for log in self.file.parent.glob("?.log"))
 
     def payloads(self, reason=None):
         return [bytes.fromhex(each["payload"]) for each in self.items() if reason in (None, each["reason"])]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import time
 
@@ -16,6 +17,7 @@ while message := ours.recv(2000):
     ours.send(message)
 """
 DIE = "os.kill(os.getpid(), signal.SIGKILL)"
+OUTPUT_WAITS_S = 0.1  # for a program that is running
 
 
 def run_until_it_dies(run, text, *options):
@@ -39,9 +41,13 @@ def test_no_peer_sees_the_output_of_a_step_that_the_program_does_not_finish(run,
     peer.listen(port)
     first = run("far = sctp(); far.setblocking(False)" + ECHO % f"{output}; {DIE}")
     association = peer.connect(port)
+    death, asked_at = os.pidfd_open(first.child()), time.monotonic()
     peer.send(association, b"request")
+    select.select([death], [], [], TIMEOUT_S)
+    was_held_up = time.monotonic() - asked_at >= OUTPUT_WAITS_S
+    os.close(death)
     first.wait(TIMEOUT_S)
-    if "doubtful_commits" in first.log():
+    if was_held_up and "doubtful_commits" in first.log():
         pytest.skip("the host held the program up for so long that its output could not wait")
     assert answers_of_a_successor(run, peer, association) == [b"request"]
     assert (len(peer.of(hitless.Up)), peer.of(hitless.Down), aside.payloads()) == (1, [], [])

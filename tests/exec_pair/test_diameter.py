@@ -327,3 +327,49 @@ ours.recv(100)
     peer.send(association, diameter(REQUEST, 1))
     assert start(DIAMETER_READER % "SOCK_STREAM").await_saying("read") == [diameter(REQUEST, 1).hex()]
     assert aside.await_payloads(1) == [diameter(REQUEST, 0)]
+
+
+@pytest.mark.parametrize(
+    "earlier, later, payload_protocols",
+    [
+        ("diameter", "none", [46, 46]),
+        ("diameter", "auto", [0, 0]),
+        ("auto", "none", [0, 46]),
+        ("auto", "diameter", [0, 46]),
+    ],
+)
+def test_each_answer_is_read_once_though_the_successor_replays_otherwise(
+    run, peer, port, earlier, later, payload_protocols
+):
+    replay = lambda protocol: [] if protocol == "auto" else ["--replay", protocol]
+    first = run(DIAMETER_READER % "SOCK_STREAM", *replay(earlier), "--finish-within", 100)
+    association = peer.connect(port)
+    peer.send(association, diameter(REQUEST, 0), payload_protocol=46)
+    first.await_saying("read")
+    begin_handover(first)
+    sent = [diameter(REQUEST, 1), diameter(ANSWER, 1), diameter(ANSWER, 2), diameter(REQUEST, 2)]
+    for message, payload_protocol in zip(sent, [46, *payload_protocols, 46]):
+        peer.send(association, message, payload_protocol=payload_protocol)
+    eventually(lambda: sent[2].hex() in first.said("read"))
+    first.crash()
+    second = run(DIAMETER_READER % "SOCK_STREAM", *replay(later))
+    eventually(lambda: sent[3].hex() in second.said("read"))
+    still_open = [diameter(REPEATED_REQUEST, number) for number in (0, 1)]
+    assert first.said("read")[1:] + second.said("read") == [each.hex() for each in (*sent[:3], *still_open, sent[3])]
+
+
+@pytest.mark.parametrize("replay", ["none", "diameter"])
+def test_no_answer_is_read_again_that_version_1_had_given_early(lab, name, run, peer, port, replay):
+    idle, association = run("door = listening(); time.sleep(100)"), peer.connect(port)
+    idle.stop()
+    sent = [diameter(REQUEST, 1), diameter(ANSWER, 1), diameter(REQUEST, 2), diameter(ANSWER, 2)]
+    for message in sent:
+        peer.send(association, message, payload_protocol=46)
+    with hitless.Client(name, [lab.endpoint(node) for node in "ab"], auto_commit=False, per_association=True) as old:
+        is_first_answer = lambda event: isinstance(event, hitless.Message) and event.payload == sent[1]
+        (early,) = eventually(lambda: list(filter(is_first_answer, old.receive(0.01))))
+        checkpoint = struct.pack("<9xQ14x", early.sequence)  # as d15bcc54 writes it
+        old.await_acceptance(old.commit_progress([hitless.Progress(early.association, 0, checkpoint)]))
+    successor = run(DIAMETER_READER % "SOCK_STREAM", "--replay", replay)
+    eventually(lambda: sent[3].hex() in successor.said("read"))
+    assert successor.said("read") == [each.hex() for each in (sent[0], *sent[2:])]

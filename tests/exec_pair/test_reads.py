@@ -436,9 +436,8 @@ def test_a_handover_gives_all_up_to_the_last_answer_in_order_and_leaves_the_rest
     eventually(lambda: diameter(0xC0, 501).hex() in last.said("read"))
     repeats = [bytes.fromhex(each) for each in last.said("read")[:-1]]
     assert repeats == sorted(set(repeats)) and all(each[4] == 0xD0 for each in repeats)
-    if end != "close":  # Otherwise they can no longer be answered.
-        listed = aside.payloads()
-        assert all(diameter(0xD0, each) in repeats or diameter(0xC0, each) in listed for each in range(501))
+    listed = aside.await_payloads(501 - len(repeats))
+    assert all(repeats.count(diameter(0xD0, each)) + listed.count(diameter(0xC0, each)) == 1 for each in range(501))
 
 
 def test_a_backlog_does_not_use_up_the_time_that_a_successor_has_to_connect(run, peer, port):

@@ -25,6 +25,18 @@ class ForgetfulDisks : public TwoDisks {
   mailbox::DeliveryNumber seen;
 };
 
+// Fails with: a log that lacks SACKed messages is served
+TEST_F(TwoDisks, KnownBugThatWereBothPutBackAreNotResumedAfterAPowerCut) {
+  pair.RunFor(2s);
+  const std::array earlier = {pair.wal(Side::kA), pair.wal(Side::kB)};
+  pair.arbiter_away = true;
+  ASSERT_TRUE(IsSackedWithin(30ms));
+  KillBoth();
+  for (const Side side : kSides) pair.wal(side) = earlier[Index(side)];
+  StartBoth(20s);
+  EXPECT_EQ(reason(), pair::Reason::kColdStart) << "a log that lacks SACKed messages is served";
+}
+
 TEST_F(ForgetfulDisks, LeaveNoExactSpool) {
   pair.PowerOff(Side::kB);
   pair.wal(Side::kB).clear();

@@ -58,5 +58,30 @@ TEST_F(FrozenDisk, OutageThatLastsIsNotHidden) {
   EXPECT_EQ(heard_[ChunkType::kCookieAck] + heard_[ChunkType::kHeartbeatAck], 0);
 }
 
+// The standby is awaited for up to 1 s, which is longer than a carrier's peer bears silence.
+TEST(LargeCommit, LeavesNoPeerUnansweredFor550Ms) {
+  fuzz::SmallPair pair;
+  pair.configure = [](pair::Config& config) {
+    config.slow_standby = 2s;  // This link cannot show that it is carrying the commit.
+    config.link_fallback = false;
+  };
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  Duration silence{};
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    EXPECT_FALSE(packet.Has(ChunkType::kSack));
+    if (packet.Has(ChunkType::kCookieAck)) silence = 0s;
+  };
+  constexpr Duration kPeersTimeout = 120ms;
+  for (Duration held{}; held < 1020ms; held += kPeersTimeout) {
+    ASSERT_LT(silence += kPeersTimeout, 550ms);
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 10));
+    pair.RunFor(kPeersTimeout);
+  }
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+}
+
 }  // namespace
 }  // namespace hitless::node

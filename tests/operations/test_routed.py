@@ -117,6 +117,16 @@ def test_repeated_trials_keep_the_pair_protected_until_the_router_refuses_a_rout
         eventually(lambda: gateway.status()["flaws"] == ["primary-route"])
 
 
+@pytest.mark.xfail(shows="the refusal goes unseen")
+def test_pair_is_not_protected_once_the_router_begins_to_refuse_a_route(make_site):
+    site = start_with_router(make_site, ROUTER)
+    await_protection(site.a, site.b)
+    (site.folder / "bird.conf").write_text(ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1))
+    site.office.shell("birdc -s bird.ctl configure")
+    time.sleep(2)
+    assert any("route" in flaw for flaw in site.a.status()["flaws"]), "the refusal goes unseen"
+
+
 def test_drain_tries_the_route_again_and_the_status_gives_the_age_of_its_proof(make_site):
     site = start_with_router(make_site, ROUTER)
     await_protection(site.a, site.b)

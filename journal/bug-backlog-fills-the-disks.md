@@ -24,5 +24,6 @@ The estimate of a snapshot also left out checkpoints and releases, so a WAL whos
 So the WAL now allocates three times what is held, in files that it does not write beforehand (`host::BacklogReserve`). It keeps them through a restart, and gives them up as the backlog drains.
 In `tests/disks/full_disk_behind_a_backlog.py`, 2.0.0 answers 11,489 of 44,800 messages and then stands still. Now all are answered. `WalOnAFullDisk.HasTakenTheRoom*` is the quick test.
 One large file that shrinks on demand would have been simpler, but whatever fills the disk would take each piece first.
+The outside test of this fix found that the reserve left tables out, and that a spool wanted the same room free once more, so that a half-empty disk refused it. Both are mended.
 
-**What is left.** Allocated room means nothing to a file system that copies on write. The reserve does not cover tables, nor unconfirmed answers that outgrow their backlog. It also counts as taken when a spool looks for room.
+**What is left.** Allocated room means nothing to a file system that copies on write. The reserve does not cover unconfirmed answers that outgrow their backlog.

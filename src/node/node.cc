@@ -114,6 +114,10 @@ void Node::OnWalSynced(Instant now, uint64_t ticket) {
   if (wal()) wal()->OnSynced(ticket);
 }
 
+void Node::OnWalLost(uint64_t segment) {
+  if (wal()) wal()->OnLost(segment);
+}
+
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
   if (wal()) wal()->OnFailed(segment, why);

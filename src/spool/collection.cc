@@ -191,8 +191,10 @@ Folder::Error Collection::WriteStep(Index& index, Spool::Draft& draft, uint64_t 
       Append(frames, frame);
     }
   }
-  const uint64_t needed = draft.size - std::min(draft.size, index.file_size) + (draft.takes_room ? wal_room : 0);
-  if (const std::optional<uint64_t> room = folder_.Room(); room && *room < needed) {
+  uint64_t needed = draft.size - std::min(draft.size, index.file_size) + (draft.takes_room ? wal_room : 0);
+  const std::optional<uint64_t> room = folder_.Room();
+  if (room && *room < needed && draft.takes_room) needed -= std::min(wal_room, folder_.RoomOfWal());
+  if (room && *room < needed) {
     return fmt::format("the disk has {} MiB free, and the spool and the WAL need {}", *room / kMiB, needed / kMiB + 1);
   }
   auto next = index.blocks.upper_bound(draft.written);

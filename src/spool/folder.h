@@ -22,6 +22,7 @@ class Folder {
   virtual Error Rename(const std::string& from, const std::string& to) = 0;
   virtual Error Remove(const std::string& name) = 0;  // one that is not there is no error
   virtual std::optional<uint64_t> Room() = 0;         // the bytes that are free on its disk, if that is known
+  virtual uint64_t RoomOfWal() { return 0; }          // that it has taken already, used or not
 };
 
 }  // namespace hitless::spool

@@ -225,6 +225,14 @@ TEST_F(LargeSpoolCopy, IsFetchedAnewIntoMemoryIfTheDiskFillsMeanwhile) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
+TEST_F(SpoolCopies, NeedNotLeaveTheWalWhatItHasTakenAlready) {
+  b().wal_room = b().folder.room_of_wal = 8 * kMiB;
+  b().folder.capacity = kMiB;
+  Run();
+  SpoolOnPrimary(wal, /*exact=*/true);
+  EXPECT_EQ(b().spools().at(0).state, spool::State::kOnDisk);
+}
+
 TEST_F(SpoolCopies, SpoolThatWouldTakeTheWalsRoomIsReadFromMemory) {
   b().wal_room = kMiB;
   b().folder.capacity = kMiB + 100'000;

@@ -65,6 +65,21 @@ class StoppingAndReturning : public Stopping, public ::testing::WithParamInterfa
 INSTANTIATE_TEST_SUITE_P(, StoppingAndReturning, ::testing::Bool(),
                          [](const auto& each) { return each.param ? "WithItsMate" : "Alone"; });
 
+TEST_F(Stopping, LonePrimaryWhoseWalWasRemovedStaysUntilItHasAnother) {
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);
+  const uint64_t segment = std::exchange(pair.wal(Side::kA), {}).rbegin()->first;
+  const_cast<Node&>(pair.node(Side::kA)).OnWalLost(segment);  // NOLINT(*-const-cast): as a host would
+  pair.disk_full = true;
+  Send();
+  pair.RunFor(100ms);
+  pair.Stop(Side::kA);
+  EXPECT_FALSE(AwaitExit(Side::kA));
+  pair.disk_full = false;
+  ASSERT_TRUE(AwaitExit(Side::kA));
+  ExpectToResume(Side::kA);
+}
+
 TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
   for (const Side side : kSides) pair.Kill(side);
   pair.wal_always = true;

@@ -47,7 +47,8 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
             .failed =
                 [this](uint64_t segment, std::string why) {
                   loop_.Post([this, segment, why] { node_.OnWalFailed(Now(), segment, why); });
-                }}),
+                },
+            .lost = [this](uint64_t segment) { loop_.Post([this, segment] { node_.OnWalLost(segment); }); }}),
       spools_(
           SpoolPath(config.state_dir), log,
           [this](spool::Report report) { loop_.Post([this, report = std::move(report)] { OnSpoolReport(report); }); }),

@@ -6,6 +6,7 @@
 #include "host/system/durable_file.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
+#include "host/wal/wal_folder.h"
 
 namespace hitless::host {
 namespace {
@@ -75,5 +76,7 @@ std::optional<uint64_t> DiskFolder::Room() {
   const uint64_t available = std::filesystem::space(there, error).available;
   return error ? std::nullopt : std::optional(available);
 }
+
+uint64_t DiskFolder::RoomOfWal() { return WalBytesIn(path_.parent_path()); }
 
 }  // namespace hitless::host

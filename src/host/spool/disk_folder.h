@@ -19,6 +19,7 @@ class DiskFolder final : public spool::Folder {
   Error Rename(const std::string& from, const std::string& to) override;
   Error Remove(const std::string& name) override;
   std::optional<uint64_t> Room() override;
+  uint64_t RoomOfWal() override;
 
  private:
   std::filesystem::path path_;

@@ -58,4 +58,6 @@ spool::Folder::Error TimedFolder::Remove(const std::string& name) {
 
 std::optional<uint64_t> TimedFolder::Room() { return Run<std::optional<uint64_t>>({}, &spool::Folder::Room); }
 
+uint64_t TimedFolder::RoomOfWal() { return Run<uint64_t>(0, &spool::Folder::RoomOfWal); }
+
 }  // namespace hitless::host

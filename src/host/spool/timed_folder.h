@@ -25,6 +25,7 @@ class TimedFolder final : public spool::Folder {
   Error Rename(const std::string& from, const std::string& to) override;
   Error Remove(const std::string& name) override;
   std::optional<uint64_t> Room() override;
+  uint64_t RoomOfWal() override;
 
  private:
   using Job = std::packaged_task<void()>;

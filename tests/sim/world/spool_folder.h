@@ -44,8 +44,10 @@ class SpoolFolder final : public spool::Folder {
     for (const auto& [name, bytes] : files) used += bytes.size();
     return *capacity - std::min(*capacity, used);
   }
+  uint64_t RoomOfWal() override { return room_of_wal; }
 
   std::map<std::string, Bytes> files;
+  uint64_t room_of_wal = 0;
   std::optional<uint64_t> capacity;  // It is only reported.
   std::function<void(const std::string&)> before_removal;
   bool full = false;

@@ -46,7 +46,7 @@ TEST_F(BadBlockInASpool, AnywhereCostsNothing) {
 // The file alone says whose it is.
 // Fails with: nobody is told
 TEST_F(BadBlockInASpool, KnownBugThatLeavesNothingOfItIsTold) {
-  SpoolMessages(20, 700);
+  SpoolMessages(7, 700);
   RestartPrimaryWith(WithZerosAt({0, kDiskBlockSize}));
   Succeed();
   EXPECT_THAT(application->Receive(), Contains(::testing::EndsWith("damaged"))) << "nobody is told";

@@ -17,7 +17,7 @@ hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nloh
               PkgConfig::toml spdlog::spdlog Threads::Threads)
 target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite
                       prometheus-cpp::core)
-target_compile_definitions(hitless_host PUBLIC HITLESS_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(host/version.cc PROPERTIES COMPILE_DEFINITIONS HITLESS_VERSION="${PROJECT_VERSION}")
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 
 hitless_layer(cli hitless_host hitless_aside CLI11::CLI11 PkgConfig::pcap)

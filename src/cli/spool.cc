@@ -55,13 +55,12 @@ void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, SpoolExpo
   }
 }
 
-// Returns whether all of it could be read.
-bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& exporter) {
-  const spool::Index index = spool::ReadIndex(folder, id);
+// Returns false if anything is missing, from it or from the WAL that it stems from.
+bool ExportSpool(spool::Folder& folder, const spool::Index& index, SpoolExporter& exporter) {
   exporter.Begin(index);
-  bool sound = !index.is_damaged();
+  bool sound = !index.shows_loss();
   for (auto entry = index.blocks.lower_bound(index.cursor.before.block); entry != index.blocks.end(); ++entry) {
-    const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, id, entry->second.offset);
+    const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, index.label.id, entry->second.offset);
     sound = sound && block;
     if (block) ExportBlock(*block, index.cursor.before, exporter);
   }
@@ -69,39 +68,64 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
   return sound;
 }
 
-// Likewise.
-absl::StatusOr<bool> ExportFromGateway(const host::Config& config, spool::SpoolId id, SpoolExporter& exporter) {
-  spool::Index index;
+absl::StatusOr<spool::Excerpt> ExcerptFromGateway(const host::Config& config, spool::SpoolId id, spool::exchange::Want want) {
+  const Json asked = {{"id", id.value}, {"from", want.from}};
+  const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/excerpt", asked.dump());
+  if (spool::Excerpt excerpt; reply.ok() && DecodeFields(AsBytes(*reply), excerpt)) return excerpt;
+  return absl::UnavailableError(
+      fmt::format("The export is incomplete: spool {} is only in the gateway's memory, which did not give it. {}",
+                  spool::ToString(id), std::string(reply.status().message())));
+}
+
+absl::StatusOr<spool::Index> IndexFromGateway(const host::Config& config, spool::SpoolId id) {
+  const absl::StatusOr<spool::Excerpt> excerpt = ExcerptFromGateway(config, id, {});
+  if (!excerpt.ok()) return excerpt.status();
+  spool::Index index = {.label = excerpt->label, .head = excerpt->piece.head, .cursor = excerpt->piece.cursor};
+  for (const auto& [number, count] : excerpt->contents) index.blocks[number] = {count};
+  return index;
+}
+
+// As ExportSpool does.
+absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::Index& index, SpoolExporter& exporter) {
+  exporter.Begin(index);
   for (std::optional<spool::exchange::Want> next = spool::exchange::Want{}; next;) {
-    const Json asked = {{"id", id.value}, {"from", next->from}};
-    const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/excerpt", asked.dump());
-    spool::Excerpt excerpt;
-    if (!reply.ok() || !DecodeFields(AsBytes(*reply), excerpt)) {
-      return absl::UnavailableError(
-          fmt::format("The export is incomplete: spool {} is only in the gateway's memory, which did not give it. {}",
-                      spool::ToString(id), std::string(reply.status().message())));
-    }
-    if (next->from == 0) {
-      index = {.label = excerpt.label, .head = excerpt.piece.head, .cursor = excerpt.piece.cursor};
-      for (const auto& [number, count] : excerpt.contents) index.blocks[number] = {count};
-      exporter.Begin(index);
-    }
-    for (const mailbox::SpoolBlock& block : excerpt.piece.blocks) ExportBlock(block, index.cursor.before, exporter);
-    next = excerpt.piece.next;
+    const absl::StatusOr<spool::Excerpt> excerpt = ExcerptFromGateway(config, index.label.id, *next);
+    if (!excerpt.ok()) return excerpt.status();
+    for (const mailbox::SpoolBlock& block : excerpt->piece.blocks) ExportBlock(block, index.cursor.before, exporter);
+    next = excerpt->piece.next;
   }
   exporter.End();
-  return !index.is_damaged();
+  return !index.shows_loss();
+}
+
+// Less for the spool whose messages come first. A copy that lacks the oldest messages follows one that has them.
+auto SeniorityOf(const spool::Index& index) {
+  const spool::Head head = index.head.value_or(spool::Head());
+  return std::tuple(spool::RankOf(index.label.lineage), head.is_salvaged || head.is_partial, index.label.epoch, head.index, head.summary.last, index.label.id);
+}
+
+// What goes into `mailbox import` in this order is fed back in the order of its streams.
+absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config, spool::Folder& folder, const std::vector<std::string>& wanted, const std::set<std::string>& in_memory = {}) {
+  const auto ids = FindSpools(folder, wanted, in_memory);
+  if (!ids.ok()) return ids.status();
+  std::vector<spool::Index> spools;
+  for (const spool::SpoolId id : *ids) {
+    absl::StatusOr<spool::Index> index = in_memory.contains(spool::FileName(id)) ? IndexFromGateway(config, id) : spool::ReadIndex(folder, id);
+    if (!index.ok()) return index.status();
+    spools.push_back(*std::move(index));
+  }
+  std::ranges::sort(spools, {}, SeniorityOf);
+  return spools;
 }
 
 }  // namespace
 
 Outcome SpoolList(const host::Config& config, Format format) {
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
-  const auto ids = FindSpools(folder, {});
-  if (!ids.ok()) return ids.status();
+  const auto on_disk = OldestFirst(config, folder, {});
+  if (!on_disk.ok()) return on_disk.status();
   Json spools = Json::array();
-  for (const spool::SpoolId id : *ids) {
-    const spool::Index index = spool::ReadIndex(folder, id);
+  for (const spool::Index& index : *on_disk) {
     if (!index.is_leftover() && !index.is_spent())
       spools.push_back(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
   }
@@ -129,8 +153,8 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   host::DiskFolder folder(host::SpoolPath(config.state_dir));
   std::set<std::string> in_memory;
   for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
-  const auto ids = FindSpools(folder, options.ids, in_memory);
-  if (!ids.ok()) return ids.status();
+  const auto spools = OldestFirst(config, folder, options.ids, in_memory);
+  if (!spools.ok()) return spools.status();
   std::error_code not_a_file;
   if (options.file != "-" && std::filesystem::file_size(options.file, not_a_file) > 0 && !not_a_file) {
     return absl::FailedPreconditionError(options.file +
@@ -142,10 +166,11 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   if (!file) return absl::UnavailableError(host::SystemError("create " + options.file).message());
   const auto exporter = options.format == "pcap" ? ExportAsPcap(file.get(), config) : ExportAsJsonLines(file.get());
   std::string damaged;
-  for (const spool::SpoolId id : *ids) {
+  for (const spool::Index& index : *spools) {
+    const spool::SpoolId id = index.label.id;
     const absl::StatusOr<bool> is_sound = in_memory.contains(spool::FileName(id))
-                                              ? ExportFromGateway(config, id, *exporter)
-                                              : ExportSpool(folder, id, *exporter);
+                                              ? ExportFromGateway(config, index, *exporter)
+                                              : ExportSpool(folder, index, *exporter);
     if (!is_sound.ok()) return is_sound.status();
     if (!*is_sound) damaged += " " + spool::ToString(id);
   }

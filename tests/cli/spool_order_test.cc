@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "../host/scratch_folder.h"
+#include "aside/lines.h"
+#include "cli/command.h"
+#include "host/spool/disk_folder.h"
+#include "spool/file.h"
+
+namespace hitless::cli {
+namespace {
+
+class SeveralSpools : public testing::Test {
+ protected:
+  // Each has a lower id than the one before.
+  void Add(Epoch first_epoch, const spool::Head& head, std::string_view text) {
+    const spool::Label label{.id = {--last_id_}, .application = "echo", .lineage = {1, first_epoch}, .epoch = first_epoch, .blocks = 1};
+    Bytes file = spool::FramesOf(label, head).front();
+    spool::AppendFrame(file, label, {.number = 1, .sends = {{.message = {Payload(AsBytes(text))}}}});
+    ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), file));
+  }
+
+  absl::Status Export() { return SpoolExport({.state_dir = folder_.path(), .run_dir = folder_.path()}, {.file = file_}).status(); }
+
+  std::string Exported() const {
+    std::ifstream lines(file_);
+    const std::vector<aside::Item> items = aside::Import(lines).value();
+    std::string text;
+    for (const aside::Item& item : items) text.append(item.payload.begin(), item.payload.end());
+    return text;
+  }
+
+ private:
+  const host::ScratchFolder folder_;
+  const std::filesystem::path file_ = folder_.path() / "export";
+  uint64_t last_id_ = 100;
+};
+
+TEST_F(SeveralSpools, AreExportedOldestFirst) {
+  Add({1}, {.index = 7}, "a");
+  Add({1}, {.index = 9}, "b");
+  Add({5}, {.index = 2}, "c");
+  EXPECT_EQ(Export(), absl::OkStatus());
+  EXPECT_EQ(Exported(), "abc");
+}
+
+TEST_F(SeveralSpools, OfADamagedWalAreExportedInOrderAndTheLossIsTold) {
+  Add({1}, {}, "before ");
+  Add({1}, {.is_salvaged = true}, "after");
+  EXPECT_TRUE(absl::IsDataLoss(Export()));
+  EXPECT_EQ(Exported(), "before after");
+}
+
+}  // namespace
+}  // namespace hitless::cli

@@ -16,6 +16,7 @@ import pytest
 HITLESS = Path(os.environ["HITLESS_BIN"]) / "hitless"
 NETWORK = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+REFUSAL = 33  # the type of that frame
 
 CONFIGURATION = """
 pair = "test"
@@ -79,7 +80,8 @@ class Pair:
         with context.wrap_socket(socket.create_connection((f"{NETWORK}.5", 7411)), server_hostname="gateway") as tls:
             tls.settimeout(0.5)
             try:
-                return tls.recv(1) != b""
+                self.refusal = tls.recv(1000)  # Nothing else comes before the Hello.
+                return False
             except TimeoutError:
                 return True
             except OSError:
@@ -238,6 +240,16 @@ def test_certificate_must_be_the_authoritys_and_name_an_application(pair):
     assert pair.attach("echo")
     pair.certify("other")
     assert not pair.attach("other")
+    assert pair.refusal[4] == REFUSAL and b'its certificate is for "other"' in pair.refusal
     until(lambda: 'its certificate is for "other"' in pair.log("a"))
     pair.certify("echo", authority=None)
     assert not pair.attach("echo")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_local_user_who_is_not_listed_is_told_so(pair):
+    stranger = ["setpriv", "--reuid=54321", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    command = [*stranger, HITLESS.with_name("hitless-echo"), "echo", "pair.key", pair.folder / "a/run/application.sock"]
+    with open(pair.folder / "echo.log", "w") as log:
+        pair.processes["echo"] = subprocess.Popen(command, cwd=pair.folder, stderr=log)
+    until(lambda: "the local user 54321 is no application's `user`" in pair.log("echo"))

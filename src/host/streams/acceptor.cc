@@ -70,6 +70,13 @@ absl::StatusOr<FileDescriptor> BindUnixSocket(const std::filesystem::path& path)
 
 }  // namespace
 
+void TellRefusal(Stream& application, const std::string& why) {
+  Bytes frame;
+  AppendRecord(frame, mailbox::frame::Refusal{mailbox::frame::Fault::kApplication, why});
+  application.Send(ByteView(frame));
+  application.Write(TlsSession::kMaxRecordSize);
+}
+
 Acceptor::~Acceptor() {
   loop_.Post([this] { stopping_ = true; });
   if (thread_.joinable()) thread_.join();
@@ -164,7 +171,8 @@ void Acceptor::AcceptLocal(FileDescriptor socket) {
     return handler_(
         {Party::kApplication, {}, std::make_shared<Stream>(std::move(socket), nullptr), *identity, caller.uid});
   }
-  const GuardedSocket refused(std::move(socket));
+  Stream refused(std::move(socket), nullptr);
+  TellRefusal(refused, fmt::format("the local user {} is no application's `user`", caller.uid));
   log_.Write(Severity::kWarning, "application_refused",
              fmt::format("Refused the local user {}, who is no application's `user`.", caller.uid));
 }
@@ -231,7 +239,11 @@ void Acceptor::Advance(Handshakes::iterator handshake) {
   if (progress == TlsSession::Progress::kFailed) return Fail(handshake, handshake->session->failure());
   const std::string identity = handshake->session->identity();
   if (!handshake->context->Knows(identity)) {
-    return Fail(handshake, fmt::format("its certificate is for \"{}\", which is no [[application]]", identity));
+    const std::string why = fmt::format("its certificate is for \"{}\", which is no [[application]]", identity);
+    handshake->watch.reset();
+    Stream refused(std::move(handshake->socket), std::move(handshake->session));
+    TellRefusal(refused, why);
+    return Fail(handshake, why);
   }
   handshake->watch.reset();  // Before the socket, which its next owner may close at once.
   absl::StatusOr<std::unique_ptr<Carrier>> carrier = CarrierFor(*handshake);

@@ -16,6 +16,9 @@ namespace hitless::host {
 
 enum class Party { kMate, kApplication };
 
+// Gives the application a Refused event, on a new connection that is about to be closed.
+void TellRefusal(Stream& application, const std::string& why);
+
 // Accepts, dials and authenticates connections on a thread of its own, so that no stranger, however many handshakes it
 // begins, takes any time from the state machine.
 class Acceptor {

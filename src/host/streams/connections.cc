@@ -206,6 +206,9 @@ void Connections::Adopt(Acceptor::Arrival arrival) {
     if (found == connections_.end() || found->second.closed) return;
     if (!arrival.stream) return Drop(*arrival.dialled);
   } else if (const auto why = arrival.party == Party::kApplication ? WhyRefuse(arrival) : std::nullopt) {
+    // One whose credential has just been replaced should come again at once, with its new one.
+    if (credentials_->Admits(arrival.identity, arrival.proof))
+      TellRefusal(*arrival.stream, "the gateway has too many connections");
     return log_.Write(Severity::kWarning, "application_refused", fmt::format("Refused an application: {}.", *why));
   }
   const ConnectionId id = arrival.dialled ? *arrival.dialled : (last_id_ = last_id_.next());

@@ -12,10 +12,7 @@
 namespace hitless::cli {
 namespace {
 
-// A record is written by its pair, and its words end up in the command of a roll. So they are held to their shapes.
-bool IsSafeName(const std::string& name) { return host::IsName(name) && !name.starts_with('-'); }
-
-absl::Status AddNode(const host::arbiter::Machine& machine, const host::AdminKey& key, FleetMember& member) {
+absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member) {
   const auto admin = ParseAdmin(machine.admin);
   if (!IsSafeName(member.name) || !IsSafeName(machine.name) || !admin) {
     return absl::DataLossError("its record has a malformed name or address");
@@ -23,11 +20,13 @@ absl::Status AddNode(const host::arbiter::Machine& machine, const host::AdminKey
   member.addresses.push_back(admin->first);
   member.endpoints.push_back(machine.admin);
   member.pair.nodes.push_back(
-      {machine.name, {admin->first.ToString(), admin->second, key, member.name + "/" + machine.name}});
+      {machine.name, {admin->first.ToString(), admin->second, member.key, member.name + "/" + machine.name}});
   return absl::OkStatus();
 }
 
 }  // namespace
+
+bool IsSafeName(const std::string& name) { return host::IsName(name) && !name.starts_with('-'); }
 
 std::optional<std::pair<IpAddress, uint16_t>> ParseAdmin(const std::string& text) {
   const size_t colon = text.rfind(':');
@@ -57,14 +56,13 @@ absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options) 
     if (fnmatch(options.pairs.c_str(), name.c_str(), 0) != 0) continue;
     FleetMember& member = fleet.emplace_back(FleetMember{name, record.status()});
     if (!record.ok()) continue;
-    host::AdminKey key;
     if (!options.key_dir.empty() && IsSafeName(name)) {
       const absl::StatusOr<Bytes> read =
           host::ReadDerivedKey(options.key_dir / (name + ".key"), host::AdminKey::kPurpose);
       if (!read.ok()) return absl::InvalidArgumentError(read.status().message());
-      std::ranges::copy(*read, key.derived.bytes.begin());
+      std::ranges::copy(*read, member.key.derived.bytes.begin());
     }
-    for (const host::arbiter::Machine& machine : record->machines) member.record.Update(AddNode(machine, key, member));
+    for (const host::arbiter::Machine& machine : record->machines) member.record.Update(AddNode(machine, member));
     if (!member.record.ok()) member.pair = {};
   }
   if (fleet.empty()) return absl::NotFoundError("this etcd has no pair that matches " + options.pairs);

@@ -4,11 +4,14 @@
 #include <set>
 
 #include "cli/pair.h"
+#include "host/config/settings.h"
 
 namespace hitless::cli {
 
 inline constexpr size_t kAskedAtOnce = 100;  // each dead machine takes a second
 
+// What etcd has is written by the machines, and its words end up in the command of a roll. So they are held to their shapes.
+bool IsSafeName(const std::string& name);
 // Reads "host:port".
 std::optional<std::pair<IpAddress, uint16_t>> ParseAdmin(const std::string& text);
 
@@ -19,6 +22,8 @@ struct FleetMember {
   Pair pair;
   std::vector<IpAddress> addresses;    // of the nodes, on the management network
   std::vector<std::string> endpoints;  // the same with their admin ports
+  host::AdminKey key;
+  host::Settings settings;  // of its files, once a reload has been rehearsed
 
   void Refresh();
   // Fails, with the reason, unless both nodes say that they are protected.
@@ -30,15 +35,6 @@ struct FleetMember {
 // In the order of their names. None has been asked yet.
 absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options);
 
-// Changes one pair, and says what it did.
-using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
-Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
-                   Format format);
-absl::Status Explain(const std::string& what, const absl::Status& why);
-
-// One pair's part of `fleet roll`.
-absl::Status RollPair(FleetMember& member, const ProcedureOptions& options);
-
 // A machine that has enlisted as a spare for some of the pairs, and what it said when asked.
 struct FleetSpare {
   std::string name;
@@ -46,7 +42,22 @@ struct FleetSpare {
   std::string state = "down";
   std::string serves;
   std::set<std::string> pairs;
+  Json started;  // when its process did; a spare of version 2.0.0 does not say
+
+  void Refresh();
+  bool waits_for_side() const { return state == "idle" || state == "no-arbiter"; }
 };
+
+// Changes one pair, and says what it did.
+using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
+// Likewise for a spare that serves none, once every pair is done.
+using SpareProcedure = std::function<absl::StatusOr<std::string>(FleetSpare&, const std::vector<FleetMember>&)>;
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure, const SpareProcedure& for_spares,
+                   Format format);
+absl::Status Explain(const std::string& what, const absl::Status& why);
+
+// One pair's part of `fleet roll`.
+absl::Status RollPair(FleetMember& member, const ProcedureOptions& options);
 
 // The first asks none of them, and includes the machines that hold their own sides.
 absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options,

@@ -9,15 +9,16 @@ namespace hitless::cli {
 namespace {
 
 // Returns what would change on either machine, if both would take their files and then be alike.
-absl::StatusOr<std::set<std::string>> RehearseReload(const Pair& pair) {
+absl::StatusOr<std::set<std::string>> RehearseReload(FleetMember& member) {
   std::set<std::string> changed;
   std::vector<host::Settings> settings;
-  for (const Node& node : pair.nodes) {
+  for (const Node& node : member.pair.nodes) {
     const absl::StatusOr<Json> reply = ParseReply(node.client.Command("/reload/dry-run"));
     if (!reply.ok()) return Explain(node.name, reply.status());
     changed.merge(reply->at("changed").get<std::set<std::string>>());
     settings.push_back(reply->at("settings").get<host::Settings>());
   }
+  member.settings = settings.front();
   std::vector<std::string> unlike = host::Differences(settings.front(), settings.back());
   std::erase_if(unlike, std::not_fn(host::MustMatchMate));
   if (unlike.empty()) return changed;
@@ -28,7 +29,7 @@ absl::StatusOr<std::string> ReloadPair(FleetMember& member, const ProcedureOptio
   member.Refresh();
   // The reload may be what mends a flaw, as after one that was cut short.
   const absl::Status ready = member.Protection(/*bears_flaws=*/true);
-  const auto changed = ready.ok() ? RehearseReload(member.pair) : ready;
+  const auto changed = ready.ok() ? RehearseReload(member) : ready;
   if (!changed.ok()) return Explain("it was not touched", changed.status());
   const std::string parts = changed->empty() ? "nothing" : fmt::to_string(fmt::join(*changed, ", "));
   if (options.dry_run) return "would change " + parts;
@@ -41,6 +42,19 @@ absl::StatusOr<std::string> ReloadPair(FleetMember& member, const ProcedureOptio
   const absl::Status back = member.AwaitSteady(options, [&] { return member.Protection(options.force); });
   if (!back.ok()) return Explain("it was reloaded, and is not protected", back);
   return "changed " + parts;
+}
+
+absl::StatusOr<std::string> ReloadSpare(bool dry_run, const FleetSpare& spare, const std::vector<FleetMember>& fleet) {
+  const auto [address, port] = ParseAdmin(spare.address).value();  // It has answered there.
+  for (const FleetMember& member : fleet) {
+    if (!spare.pairs.contains(member.name)) continue;
+    const host::AdminClient client(address.ToString(), port, member.key, "/" + spare.name);
+    const bool is_last = member.name == *spare.pairs.rbegin();  // It reads all its files at once.
+    const Json request = {{"pair", member.name}, {"settings", member.settings}, {"dry_run", dry_run || !is_last}};
+    const absl::Status taken = client.Command("/reload", request.dump()).status();
+    if (!taken.ok()) return Explain(fmt::format("it did not reload {}, so see to its files and its version, or restart it", member.name), taken);
+  }
+  return dry_run ? "would reload" : "reloaded";
 }
 
 absl::StatusOr<std::string> LeaveSite(FleetMember& member, std::span<const IpNetwork> site,
@@ -76,7 +90,7 @@ absl::StatusOr<std::string> LeaveSite(FleetMember& member, std::span<const IpNet
 
 Outcome FleetReload(const FleetOptions& fleet, const ProcedureOptions& options, Format format) {
   return TreatFleet(
-      fleet, options, [&](FleetMember& member) { return ReloadPair(member, options); }, format);
+      fleet, options, [&](FleetMember& member) { return ReloadPair(member, options); }, std::bind_front(ReloadSpare, options.dry_run), format);
 }
 
 Outcome FleetSwitchover(const FleetOptions& fleet, const std::vector<std::string>& off, const ProcedureOptions& options,
@@ -89,7 +103,7 @@ Outcome FleetSwitchover(const FleetOptions& fleet, const std::vector<std::string
     site.push_back(*network);
   }
   return TreatFleet(
-      fleet, options, [&](FleetMember& member) { return LeaveSite(member, site, options); }, format);
+      fleet, options, [&](FleetMember& member) { return LeaveSite(member, site, options); }, /*for_spares=*/nullptr, format);
 }
 
 }  // namespace hitless::cli

@@ -45,6 +45,27 @@ absl::StatusOr<std::string> Treat(FleetMember& member, const Procedure& procedur
   return absl::DataLossError(fmt::format("a gateway's answer makes no sense: {}", error.what()));
 }
 
+// One that is down reads its files when it starts. One that serves has been treated with its pair.
+void TreatSpares(const FleetOptions& fleet_options, const std::vector<FleetMember>& fleet, bool dry_run,
+                 const SpareProcedure& procedure, Json& report) {
+  absl::StatusOr<std::vector<FleetSpare>> spares = ListSpares(fleet_options, fleet);
+  if (!spares.ok()) {  // The user of a fleet that has none may not be allowed to look.
+    return fmt::print(stderr, "Any idle spares are passed over: {}\n", std::string(spares.status().message()));
+  }
+  for (FleetSpare& spare : *spares) {
+    spare.Refresh();
+    if (spare.state == "down") fmt::print(stderr, "spare {}: passed over, since it is down\n", spare.name);
+    if (!spare.waits_for_side()) continue;
+    const absl::StatusOr<std::string> result = procedure(spare, fleet);
+    const std::string text = result.value_or(std::string(result.status().message()));
+    fmt::print(stderr, "spare {}: {}\n", spare.name, text);
+    report["spares"][spare.name] = text;
+    if (result.ok()) continue;
+    report["failed"].push_back({{"pair", *spare.pairs.begin()}, {"spare", spare.name}, {"why", text}});
+    if (!dry_run) return;
+  }
+}
+
 }  // namespace
 
 absl::Status Explain(const std::string& what, const absl::Status& why) {
@@ -78,8 +99,7 @@ absl::Status FleetMember::AwaitSteady(const ProcedureOptions& options, const std
   }
 }
 
-Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
-                   Format format) {
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure, const SpareProcedure& for_spares, Format format) {
   if (options.settle_s >= options.timeout_s) return absl::InvalidArgumentError("--settle must be less than --timeout");
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(fleet_options);
   if (!fleet.ok()) return fleet.status();
@@ -109,6 +129,7 @@ Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& op
       json["failed"].push_back({{"pair", name}, {"why", std::string(result->status().message())}});
     }
   }
+  if (for_spares && json["failed"].empty()) TreatSpares(fleet_options, *fleet, options.dry_run, for_spares, json);
   format == Format::kJson
       ? PrintJson(json)
       : fmt::print("{} {}, {} failed, {} untouched.\n", json["done"].size(), options.dry_run ? "checked" : "done",

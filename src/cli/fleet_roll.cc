@@ -1,11 +1,33 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "cli/fleet.h"
+#include "host/system/clock.h"
 #include "host/system/command.h"
 
 namespace hitless::cli {
 namespace {
+
+absl::Status RunRollsCommand(const ProcedureOptions& options, const std::string& pair, const std::string& node, const IpAddress& address) {
+  const std::string command = absl::StrReplaceAll(options.command, {{"{pair}", pair}, {"{node}", node}, {"{address}", address.ToString()}});
+  return host::RunCommand({"sh", "-c", command}, FromSeconds(options.timeout_s));
+}
+
+absl::StatusOr<std::string> RollSpare(const ProcedureOptions& options, FleetSpare& spare, const std::vector<FleetMember>&) {
+  if (!IsSafeName(spare.name)) return absl::DataLossError("its name is malformed");
+  const Json old_start = spare.started;
+  const absl::Status ran = RunRollsCommand(options, *spare.pairs.begin(), spare.name, ParseAdmin(spare.address).value().first);
+  if (!ran.ok()) return Explain("the command failed", ran);
+  for (const Instant give_up = host::Now() + FromSeconds(options.timeout_s); host::Now() < give_up;) {
+    spare.Refresh();
+    const bool is_new = spare.started != old_start || old_start.is_null();
+    if (is_new && spare.state != "down" && spare.state != "no-arbiter") return "done";
+    std::this_thread::sleep_for(100ms);
+  }
+  return absl::DeadlineExceededError("no new process watches its pairs");
+}
 
 // Restarts one pair's machines, the standby first, and never one while the other could not carry on alone.
 class PairRoll {
@@ -54,10 +76,7 @@ class PairRoll {
     if (!safe.ok()) return Explain(node.name + " was not stopped (see --force)", safe);
 
     const Json old_start = node.status->at("started_ms");
-    const std::string command = absl::StrReplaceAll(
-        options_.command,
-        {{"{pair}", member_.name}, {"{node}", node.name}, {"{address}", member_.addresses[index].ToString()}});
-    const absl::Status ran = host::RunCommand({"sh", "-c", command}, FromSeconds(options_.timeout_s));
+    const absl::Status ran = RunRollsCommand(options_, member_.name, node.name, member_.addresses[index]);
     if (!ran.ok()) return Explain("the command failed for " + node.name, ran);
     const absl::Status back = member_.AwaitSteady(options_, [&] {
       const absl::Status status = Protection();
@@ -82,7 +101,7 @@ Outcome FleetRoll(const FleetOptions& fleet, const ProcedureOptions& options, Fo
     if (absl::Status status = RollPair(member, options); !status.ok()) return status;
     return "done";
   };
-  return TreatFleet(fleet, options, roll, format);
+  return TreatFleet(fleet, options, roll, std::bind_front(RollSpare, options), format);
 }
 
 }  // namespace hitless::cli

@@ -6,6 +6,17 @@
 
 namespace hitless::cli {
 
+void FleetSpare::Refresh() {
+  *this = {.name = name, .address = address, .pairs = pairs};
+  const auto admin = ParseAdmin(address);
+  if (!admin) return;
+  const Json status = ParseReply(host::AdminClient::ForQueries(admin->first, admin->second).Query("/status")).value_or(Json::object());
+  if (!status.is_object() || status.value("spare", Json()) != name) return;
+  state = Text(status.value("state", Json()));
+  started = status.value("started_ms", Json());
+  if (status.contains("pair")) serves = Text(status["pair"]) + "/" + Text(status.value("node", Json()));
+}
+
 absl::StatusOr<std::vector<FleetSpare>> ListEnlisted(const FleetOptions& options,
                                                      const std::vector<FleetMember>& fleet) {
   const auto enlisted = host::arbiter::ListSpares(host::ArbiterPart({.arbiter = options.etcd}));
@@ -26,14 +37,7 @@ absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, 
   if (!enlisted.ok()) return enlisted;
   std::vector<FleetSpare>& spares = *enlisted;
   InParallel(spares.size(), kAskedAtOnce, [&](size_t index) {
-    FleetSpare& spare = spares[index];
-    const auto address = ParseAdmin(spare.address);
-    if (!address) return true;
-    const Json status = ParseReply(host::AdminClient::ForQueries(address->first, address->second).Query("/status"))
-                            .value_or(Json::object());
-    if (!status.is_object() || status.value("spare", Json()) != spare.name) return true;
-    spare.state = Text(status.value("state", Json()));
-    if (status.contains("pair")) spare.serves = Text(status["pair"]) + "/" + Text(status.value("node", Json()));
+    spares[index].Refresh();
     return true;
   });
   std::erase_if(spares, [](const FleetSpare& each) { return each.state == "own-side"; });

@@ -10,6 +10,7 @@
 
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
+#include "host/config/settings.h"
 #include "host/daemon/ownership.h"
 #include "host/spare/service_note.h"
 #include "host/system/channel.h"
@@ -29,14 +30,17 @@ class Arbiters {
     absl::StatusOr<pair::Reading> reading;
   };
 
+  // In place of the clients that it has, unless it fails. What those were asked counts as unanswered.
   absl::Status Connect(const std::vector<Config>& pairs) {
+    std::vector<std::unique_ptr<arbiter::Arbiter>> clients;
     for (const Config& config : pairs) {
       arbiter::Config part = ArbiterPart(config);
       part.keeps_warm = false;  // That would be six connections for each pair, and a claim can wait for a handshake.
       auto client = arbiter::Connect(part);
       if (!client.ok()) return client.status();
-      clients_.push_back(*std::move(client));
+      clients.push_back(*std::move(client));
     }
+    clients_ = std::move(clients);
     enlisted_in_.resize(pairs.size());
     return absl::OkStatus();
   }
@@ -53,14 +57,14 @@ class Arbiters {
     if (std::exchange(enlisted_in_[answer.pair], store) != store) clients_[answer.pair]->Enlist(spare);
   }
 
-  // Returns false if it is time to stop.
-  bool Wait(Instant until, int signals, std::vector<Answer>& answers) {
+  // Returns the signal that has come, if any.
+  std::optional<uint32_t> Wait(Instant until, int signals, std::vector<Answer>& answers) {
     std::array<pollfd, 2> watched = {{{signals, POLLIN}, {answers_.descriptor(), POLLIN}}};
     poll(watched.data(), watched.size(), static_cast<int>(std::clamp<Duration>(until - Now() + 1ms, 0s, 1s) / 1ms));
     answers.clear();
     if (watched[1].revents != 0) answers_.Take(answers);
     signalfd_siginfo signal;
-    return read(signals, &signal, sizeof signal) <= 0 || signal.ssi_signo == SIGHUP;
+    return read(signals, &signal, sizeof signal) > 0 ? std::optional(signal.ssi_signo) : std::nullopt;
   }
 
  private:
@@ -80,14 +84,51 @@ Lookout::Lookout(const Repertoire& repertoire, EventLog& log)
   admin_.AddQuery("/metrics", [this](const AdminRequest&) {
     return AdminReply{200, Metrics() + SpoolMetrics(), "text/plain; version=0.0.4"};
   });
+  admin_.AddCommand("/reload", [this](const AdminRequest& request) { return Reload(request.body); });
 }
 
-absl::Status Lookout::Start() { return admin_.Start(repertoire_.AdminConfig()); }
+absl::Status Lookout::Start() {
+  Config own = repertoire_.AdminConfig();
+  own.pair = "";  // so that it takes no command that was meant for a gateway
+  own.machines[Index(own.node.pair.side)].name = repertoire_.name();
+  return admin_.Start(own);
+}
+
+std::vector<Config> Lookout::ReadFiles() {
+  std::vector<Config> pairs = repertoire_.PairsAsTheyAre();
+  std::vector<Key> keys;
+  for (const Config& config : pairs) std::ranges::copy(config.accepted_keys(), std::back_inserter(keys));
+  admin_.SetKeys(std::move(keys));
+  OnReloaded(pairs.front());
+  return pairs;
+}
+
+// The body is {"pair": NAME, "settings": those of its machines, "dry_run": BOOL}. Any of our pairs may have signed
+// it, so one that does not know that pair's key learns nothing else.
+AdminReply Lookout::Reload(const std::string& body) try {
+  const auto request = nlohmann::json::parse(body);
+  const auto expected = request.at("settings").get<Settings>();
+  for (const Config& known : repertoire_.pairs()) {
+    if (request.at("pair") != known.pair) continue;
+    const absl::StatusOr<Config> config = LoadConfig(known.file);
+    if (!config.ok()) return AdminReply::Error(409, std::string(config.status().message()));
+    const Settings own = SettingsOf(*config);
+    std::vector<std::string> unlike = Differences(own, expected);
+    std::erase_if(unlike, std::not_fn(MustMatchMate));
+    if (request.at("settings").at("key_file") != own.at("key_file")) unlike = {"key_file"};
+    if (unlike.empty()) continue;
+    return AdminReply::Error(409, fmt::format("{} differs from the pair's files in: {}", known.file.string(), fmt::join(unlike, ", ")));
+  }
+  if (request.at("dry_run") == false) must_reload_ = true;
+  return {.body = "{}"};
+} catch (const nlohmann::json::exception& error) {
+  return AdminReply::Error(400, error.what());
+}
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
   dispatch_.SetServed(std::nullopt);
   Arbiters arbiters;
-  if (absl::Status status = arbiters.Connect(repertoire_.PairsAsTheyAre()); !status.ok()) return status;
+  if (absl::Status status = arbiters.Connect(ReadFiles()); !status.ok()) return status;
   const Config own = repertoire_.AdminConfig();
   const arbiter::Machine self = {repertoire_.name(), SocketAddress(own.self().management, own.ports.admin).ToString()};
   log_.Write(Severity::kInfo, "spare_idle",
@@ -99,7 +140,13 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
     while (const auto request = spare.PollRequest(Now())) arbiters.Ask(*request);
     spare.is_claiming() ? claim_lock_.Take().IgnoreError()
                         : claim_lock_.Release();  // A former process may have claimed.
-    if (!arbiters.Wait(spare.deadline(), signals, answers)) return std::nullopt;
+    const std::optional<uint32_t> signal = arbiters.Wait(spare.deadline(), signals, answers);
+    if (signal && *signal != SIGHUP) return std::nullopt;
+    if (must_reload_.exchange(false) || signal) {
+      const absl::Status status = arbiters.Connect(ReadFiles());
+      status.ok() ? log_.Write(Severity::kInfo, "reloaded", "Read the configurations again.")
+                  : log_.Write(Severity::kAlarm, "reload_refused", std::string(status.message()));
+    }
     for (const Arbiters::Answer& answer : answers) {
       spare.OnReply(Now(), answer.pair,
                     {answer.id, answer.reading.ok() ? std::optional(*answer.reading) : std::nullopt});
@@ -143,7 +190,7 @@ void Lookout::OnSpoolsWhileDisplaced(std::span<const spool::Status> spools) {
   spools_in_memory_ = std::ranges::count(spools, spool::State::kInMemory, &spool::Status::state);
 }
 
-// The machine's own port has the readers of its first pair. It takes no command, so its key is never used.
+// The machine's own port has the readers of its first pair.
 void Lookout::OnReloaded(const Config& config) {
   if (config.pair == repertoire_.pairs().front().pair) admin_.SetReaders(repertoire_.AdminConfig(config));
 }
@@ -152,6 +199,7 @@ std::string Lookout::StatusJson() const {
   const std::lock_guard lock(mutex_);
   nlohmann::ordered_json json = {{"spare", repertoire_.name()},
                                  {"version", Version()},
+{"started_ms", started_.time_since_epoch() / 1ms},
                                  {"state", pairs_in_sight_ > 0 ? "idle" : "no-arbiter"},
                                  {"pairs", repertoire_.pairs().size()},
                                  {"pairs_in_sight", pairs_in_sight_.load()}};

@@ -16,24 +16,28 @@ class Lookout {
   Lookout(const Repertoire& repertoire, EventLog& log);
 
   absl::Status Start();
-  // Returns nothing once the descriptor from CatchSignals has any but SIGHUP.
+  // Returns nothing once the descriptor from CatchSignals has any but SIGHUP, which reloads.
   absl::StatusOr<std::optional<pair::Spare::Place>> AwaitSide(int signals);
   void SetServing(std::optional<pair::Spare::Place> place);
   void OnReloaded(const Config& config);                               // by the gateway that the machine runs
   void OnSpoolsWhileDisplaced(std::span<const spool::Status> spools);  // likewise
 
  private:
+  std::vector<Config> ReadFiles();  // and gives the admin port their keys and readers
+  AdminReply Reload(const std::string& body);
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;
   std::string Metrics() const;
   std::string SpoolMetrics() const;
 
+  const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   const Repertoire& repertoire_;
   EventLog& log_;
   mutable Mutex mutex_;
   std::optional<pair::Spare::Place> serving_;
   UnservedSpools spools_;
   std::atomic<size_t> pairs_in_sight_ = 0;
+  std::atomic<bool> must_reload_ = false;
   // Of a displaced gateway, which stays until its disk has taken the first kind.
   std::atomic<size_t> spools_in_memory_ = 0;
   std::atomic<size_t> damaged_spools_ = 0;

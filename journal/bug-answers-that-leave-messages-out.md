@@ -13,6 +13,8 @@ Found by the outside test of the operator's work. Status: mended.
 
 **Tests.** `EveryWaitingMessageIsListedHoweverManyThereAre`, the tests of imports in `tests/aside`, and `tests/operations/test_kept_messages.py`.
 
-**Cost.** The first lines of an export, as `head` gives them, count as cut off. The manual's wait after an upgrade takes exit status 4 too.
+**Cost.** The first lines of an export, as `head` gives them, count as cut off.
+
+**What the first fix broke.** `status` exited with 4 as soon as a spool waited, so 2.0.0's `until hitless status` after a restart never ended. A spool now counts once the pair has been protected for 10 s, which that loop never sees. The price is that `status` is silent on a spool for those 10 s; it lists it all the same.
 
 **What the outside test of the fix found.** The export of a spool of retained reads had no line numbers, so `import` took 800 of its 1,000 lines. It has them now: `OfRetainedReadsIsImportedOnlyIfItIsWhole`.

@@ -179,6 +179,8 @@ std::optional<std::string> Pair::AbsentReaderOfSpool() const {
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return std::nullopt;
   const Json& status = *(*primary)->status;
+  constexpr Duration kTimeToCollect = 10s;
+  if (status.value("protected_for_ms", int64_t{0}) * 1ms < kTimeToCollect) return std::nullopt;
   for (const Node& node : nodes) {
     for (const Json& spool : node.status.ok() ? node.status->value("spools", Json::array()) : Json::array()) {
       const auto reads_it = [&](const Json& each) {

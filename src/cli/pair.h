@@ -43,6 +43,7 @@ struct Pair {
   absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
   // The application of a spool whose messages nobody is attached to read, if there is one. Nobody ever is for those
   // that were set aside.
+  // None is missed in the first seconds of protection, so a script that waits for that after a restart goes on.
   std::optional<std::string> AbsentReaderOfSpool() const;
   absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 

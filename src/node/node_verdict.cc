@@ -112,8 +112,10 @@ void Node::TellOfHealth(pair::NodeStatus& status) {
 void Node::CountUnprotectedTime() {
   const AwakeTime awake = context_.watch.awake();
   const Duration passed = awake - std::exchange(protection_counted_at_, awake);
-  if (primary() && !context_.config.pair.single && !context_.verdict.is_protected())
-    context_.counters.unprotected += passed;
+  const bool is_protected = context_.config.pair.single || context_.verdict.is_protected();
+  Counters& counters = context_.counters;
+  if (primary() && !is_protected) counters.unprotected += passed;
+  counters.protected_for = primary() && is_protected ? counters.protected_for + passed : 0s;
 }
 
 }  // namespace hitless::node

@@ -1,6 +1,18 @@
 """The commands for messages that are set aside or spooled touch only what they name, and say what is so."""
 
+import json
+
 from commands import Operator, line
+from rig import eventually
+
+
+def _has_missed_the_reader(site):
+    """`until hitless status` ends after a restart, since a spool counts only after 10 s of protection."""
+    result = site.a.host.run("hitless", "status", site.a.config, "--json")
+    status = json.loads(result.stdout)
+    is_overdue = max(status["protected_for_ms"], status["mate"]["protected_for_ms"]) >= 10_000
+    assert result.returncode == (3 if not status["protected"] else 4 if is_overdue else 0)
+    return result.returncode == 4
 
 
 def test_a_value_that_is_false_empty_or_odd_never_widens_a_command(make_site):
@@ -30,7 +42,7 @@ def test_a_spool_is_reported_can_be_restored_and_is_gone_when_remove_says_so(mak
     operator = Operator(make_site())
     name = operator.make_wait("one")
     operator.end_lineage()
-    operator.run("status", expect=4)
+    eventually(lambda: _has_missed_the_reader(operator.site), 30)
     operator.mailbox("import", stdin=operator.run("spool", "export"))
     assert [(each["name"], each["reason"]) for each in operator.messages()] == [(name, "state_lost")]
 

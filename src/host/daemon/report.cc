@@ -153,6 +153,7 @@ std::string Report::ToJson() const {
       {"verdict", status.verdict.Word()},
       {"caveats", CaveatsOf(status.verdict)},
       {"protected", status.is_protected},
+      {"protected_for_ms", counters.protected_for / 1ms},
       {"why_unprotected", status.why_unprotected},
       {"flaws", status.verdict.in_sync() ? status.verdict.FlawNames() : std::vector<std::string>()},
       {"all_flaws", status.verdict.FlawNames()},

@@ -29,16 +29,20 @@ Outcome ReportMaintenance(const std::string& name, const std::optional<std::stri
   return Exit::kDone;
 }
 
-// An idle spare has no gateway to tell. Its next one reads the file.
-Outcome MaintainSpare(const host::Config& file, const std::optional<std::string>& reason, Format format) {
+absl::StatusOr<std::string> NameOfIdleSpare(const host::Config& file) {
   const absl::StatusOr<Json> spare = AskSpare(file);
   if (!spare.ok()) return spare.status();
-  if (spare->contains("pair")) {
-    return absl::FailedPreconditionError(
-        fmt::format("This machine serves {} now. Give that pair's file.", Text(spare->at("pair"))));
-  }
+  if (!spare->contains("pair")) return Text(spare->at("spare"));
+  return absl::FailedPreconditionError(
+      fmt::format("This machine serves {} now. Give that pair's file.", Text(spare->at("pair"))));
+}
+
+// An idle spare has no gateway to tell. Its next one reads the file, unless that has started meanwhile.
+Outcome MaintainSpare(const host::Config& file, const std::optional<std::string>& reason, Format format) {
+  if (const absl::StatusOr<std::string> before = NameOfIdleSpare(file); !before.ok()) return before.status();
   if (absl::Status written = host::WriteMaintenance(file.state_dir, reason); !written.ok()) return written;
-  return ReportMaintenance(Text(spare->at("spare")), reason, format);
+  const absl::StatusOr<std::string> name = NameOfIdleSpare(file);
+  return name.ok() ? ReportMaintenance(*name, reason, format) : name.status();
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "host/system/durable_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <tuple>
 
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
@@ -14,7 +17,10 @@ absl::Status SyncFolder(const std::filesystem::path& path) {
 
 absl::Status ReplaceFile(const std::filesystem::path& path, std::string_view text) {
   const std::string draft = path.string() + ".new";
-  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
+  unlink(draft.c_str());  // It may be another user's, or a link to anywhere.
+  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640));
+  if (struct stat folder; file.valid() && stat(path.parent_path().c_str(), &folder) == 0)
+    std::ignore = fchown(file.get(), folder.st_uid, folder.st_gid);
   const bool written = file.valid() && write(file.get(), text.data(), text.size()) == std::ssize(text) &&
                        fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0;
   return written ? SyncFolder(path.parent_path()) : SystemError("write " + path.string());

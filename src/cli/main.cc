@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/pair.h"
+#include "host/daemon/role_hook.h"
 #include "host/version.h"
 
 namespace hitless::cli {
@@ -520,6 +521,10 @@ int BecomeSidecar(char** arguments) {
 
 int main(int count, char** arguments) {
   if (count > 1 && std::string_view(arguments[1]) == "exec") return hitless::cli::BecomeSidecar(arguments + 1);
+  if (count == 1 && arguments[0] == hitless::host::RoleHook::kRunnersName) {
+    hitless::host::RoleHook::BeRunner();
+    return 0;
+  }
   // A gateway must outlive whoever reads its log, and a WAL that reaches a size limit.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

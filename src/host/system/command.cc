@@ -14,10 +14,8 @@
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host {
-namespace {
 
-// In a process group of its own, with none of our signal settings and none of our sockets.
-absl::Status Spawn(std::vector<std::string>& command, pid_t& child) {
+absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input, pid_t& child) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
@@ -34,17 +32,15 @@ absl::Status Spawn(std::vector<std::string>& command, pid_t& child) {
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETPGROUP);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  input ? posix_spawn_file_actions_adddup2(&files, *input, STDIN_FILENO) : posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 
-  const int error = posix_spawnp(&child, arguments[0], &files, &attributes, arguments.data(), environ);
+  const int error = posix_spawnp(&child, program.c_str(), &files, &attributes, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&files);
   posix_spawnattr_destroy(&attributes);
   return error == 0 ? absl::OkStatus() : SystemError("run " + command[0], error);
 }
-
-}  // namespace
 
 absl::Status RunCommand(std::vector<std::string> command, Duration limit) {
   return RunCommand(std::move(command), [limit] { return limit; });
@@ -53,7 +49,7 @@ absl::Status RunCommand(std::vector<std::string> command, Duration limit) {
 absl::Status RunCommand(std::vector<std::string> command, const std::function<Duration()>& limit) {
   constexpr int kLookAgainMs = 50;
   pid_t child = 0;
-  if (absl::Status status = Spawn(command, child); !status.ok()) return status;
+  if (absl::Status status = Spawn(command[0], command, std::nullopt, child); !status.ok()) return status;
 
   const FileDescriptor ended(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
   pollfd watched = {ended.get(), POLLIN};

@@ -203,7 +203,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
 - [two-primaries](bug-two-primaries.md): A cut-off primary went on beside its successor.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
-- [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
@@ -231,6 +230,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [command-aborts-at-a-closed-pipe](bug-command-aborts-at-a-closed-pipe.md): A command aborts when its reader has gone.
 - [commands-answer-early](bug-commands-answer-early.md): Commands said "done" before their change was safe.
 - [commands-destroy-a-spool](bug-commands-destroy-a-spool.md): Two commands could destroy the last copy of a spool.
+- [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
 - [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
@@ -321,6 +321,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
 - [finish-before-the-news](bug-finish-before-the-news.md): `Finish` said yes for commits that no gateway had.
 - [finish-consumes](bug-finish-consumes.md): `Finish` consumed events that the application was keeping.
+- [fleet-passes-over-idle-spares](bug-fleet-passes-over-idle-spares.md): `fleet reload` and `fleet roll` passed over idle spares.
 - [flipped-bit-in-the-last-batch](bug-flipped-bit-in-the-last-batch.md): A flipped bit in the WAL's last batch passed for a torn write.
 - [flood-keeps-the-standby-out](bug-flood-keeps-the-standby-out.md): A stranger's flood kept the standby from joining.
 - [forbidden-wal-is-removed](bug-forbidden-wal-is-removed.md): A sound WAL that the gateway might not open was removed.
@@ -356,6 +357,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [lowered-limit-spends-the-reserve](bug-lowered-limit-spends-the-reserve.md): A lowered receive limit made peers abort.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [maintenance-lost-as-a-spare](bug-maintenance-lost-as-a-spare.md): A machine in maintenance could lead another pair.
+- [maintenance-unreadable](bug-maintenance-unreadable.md): Maintenance that root gave an idle spare had no effect.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
 - [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
@@ -392,6 +394,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [python-counts-items](bug-python-counts-items.md): Python stored a table value cut off, and overwrote another entry.
 - [record-written-again](bug-record-written-again.md): A record that was written again made every swap fail.
 - [refused-release-succeeds](bug-refused-release-succeeds.md): A spool's release succeeded though the gateway had refused it.
+- [refused-without-a-word](bug-refused-without-a-word.md): An application with an unknown certificate name or local user was hung up on without a word.
 - [rejoin-reuses-the-wrong-payload](bug-rejoin-reuses-the-wrong-payload.md): A rejoin reused the wrong payload if messages ended in their own CRC-32C.
 - [relayed-send-seems-to-overtake](bug-relayed-send-seems-to-overtake.md): The simulator's ledger ordered relayed sends across lineages.
 - [release-fails-though-it-held](bug-release-fails-though-it-held.md): A spool's release failed though it had taken effect.
@@ -409,6 +412,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [resumed-not-fresh](bug-resumed-not-fresh.md): After `Lost`, a late worker was not told to commit its table again.
 - [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
+- [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.
@@ -437,6 +441,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.
+- [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.
@@ -459,6 +464,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
 - [two-arbiters](bug-two-arbiters.md): Two machines that asked different arbiters said "protected", and could both become primary.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
+- [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [untaken-answer-consumed](bug-untaken-answer-consumed.md): A commit consumed an `Answered` that the program had not taken.
 - [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.

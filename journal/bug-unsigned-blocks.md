@@ -11,4 +11,6 @@ The same reading found that the admin port spun while it had no descriptor, and 
 
 **Tests.** `MatesBlocks.*`.
 
-**Cost.** Blocks that only a standby of 2.0.0 knows wait for its upgrade.
+**A standby of 2.0.0** cannot sign its answer, and its blocks were at first ignored. But its offer of them is a signed command, and its log is authenticated. So the primary switches over to it, once that is hitless, and it applies them itself. `tests/operations/test_unsigned_blocks.py` shows that.
+
+**Cost.** That switchover.

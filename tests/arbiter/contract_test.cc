@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "host/arbiter/store.h"
 #include "host/system/clock.h"
 #include "servers.h"
 
@@ -43,6 +44,22 @@ TEST_P(ArbiterTest, SwapLandsOnlyOnTheRevisionThatItExpects) {
   EXPECT_EQ(Swap(first, 2), second);
   EXPECT_EQ(Must(Client("pair")->Read()), second);
   EXPECT_FALSE(Must(Client("pair-2")->Read()).record);
+}
+
+TEST_P(ArbiterTest, BackupChangesOnlyAtTheRevisionThatIsExpectedAndTouchesNothingElse) {
+  const auto ask = [](Arbiter& arbiter, const BackupRequest& request) {
+    return Must(Await<Backup>([&](BackupDone done) { arbiter.AskForBackup(request, std::move(done)); }));
+  };
+  const pair::Reading reading = Swap(empty_, 1);
+  const BackupRequest first = {"record", Backup{0, "first"}};
+  const std::string large(40'000, 'x');
+  EXPECT_EQ(ask(*arbiter_, {"record", Backup{ask(*arbiter_, first).revision, large}}).text, large);
+  EXPECT_EQ(ask(*arbiter_, first).text, large);
+  EXPECT_EQ(ask(*Client("pair"), {"record"}).text, large);
+  EXPECT_EQ(ask(*arbiter_, {"other"}).revision, 0);
+  EXPECT_EQ(ask(*Client("pair-2"), {"record"}).revision, 0);
+  EXPECT_EQ(Must(arbiter_->Read()), reading);
+  EXPECT_EQ(Must(arbiter_->History()).size(), 1);
 }
 
 TEST_P(ArbiterTest, KeepsTheFormerLineage) {

@@ -17,6 +17,12 @@ def line(name):
     return json.dumps(dict(name=name, reason="skipped", time=0) | link | message) + "\n"
 
 
+def note_block(gateway, address):
+    """Gives the disk of a stopped gateway a block that nobody else knows of."""
+    block = dict(id=7, peer=address, peer_port=0, local_port=0, networks=[f"{address}/32"])
+    (gateway.config.parent / "state/blocks.json").write_text(json.dumps(dict(in_force=[block], lifted=[])))
+
+
 class Operator:
     """A protected pair with one idle association, and no application."""
 

@@ -132,9 +132,13 @@ def test_blocks_outlast_a_cold_start_by_a_machine_that_missed_commands(make_site
     eventually(lambda: "west" in "".join(note.read_text() for note in site.a.config.parent.glob("state/blocks.json")))
     site.a.kill()
     eventually(lambda: site.b.get("/primary")[0] == 200)
+    site.b.ask("reset", "--peer", "north")  # Its WAL is now one that the record names.
+    site.arbiter.kill()  # So the arbiter misses them too.
+    site.arbiter.wait()
     site.b.ask("unblock", "--peer", "west")
     site.b.ask("block", "--peer", "north")
     site.b.kill()
+    site.start_arbiter()
     site.a.config.write_text(site.a.config.read_text().replace("[failover]", "[failover]\ncold_start_after_ms = 2500"))
     site.a.start()
     eventually(lambda: site.a.get("/primary")[0] == 200)

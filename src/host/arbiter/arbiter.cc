@@ -41,6 +41,10 @@ class JsonArbiter : public Arbiter {
     }
   }
 
+  void AskForBackup(const BackupRequest& request, BackupDone done) override {
+    store_->AskForBackup(request, std::move(done));
+  }
+
   void Enlist(const Machine& spare) override { store_->Enlist(spare); }
 
   absl::StatusOr<std::vector<EpochStart>> History() override {

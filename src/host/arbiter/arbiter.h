@@ -19,6 +19,22 @@ struct EpochStart {
   pair::Record record;
 };
 
+// A text that the arbiter keeps for the pair under a name, beside the record. No role depends on one.
+struct Backup {
+  uint64_t revision = 0;  // zero while there is none
+  std::string text;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.revision, self.text); }
+};
+
+struct BackupRequest {
+  std::string name;
+  std::optional<Backup> replacement;  // It takes effect only if the present one has this revision.
+
+  static void Fields(auto& self, auto&& visit) { visit(self.name, self.replacement); }
+};
+using BackupDone = std::function<void(absl::StatusOr<Backup>)>;
+
 inline constexpr size_t kEpochsKept = 64;
 inline constexpr Duration kGiveUpAfter = pair::kLongestArbiterRequest;
 
@@ -32,6 +48,8 @@ class Arbiter {
   // Never blocks. `done` is called once, within kGiveUpAfter, on the arbiter's own thread (or at once, if too many
   // requests are waiting), unless the arbiter is destroyed first. A swap that failed may have landed, or may yet land.
   virtual void Ask(const pair::ArbiterRequest& request, Done done) = 0;
+  // Likewise. It gives the backup as that is afterwards.
+  virtual void AskForBackup(const BackupRequest& request, BackupDone done) = 0;
 
   // Notes, for the fleet's tools, that this spare watches the pair. It never blocks, and may fail unseen.
   virtual void Enlist(const Machine& spare) = 0;

@@ -23,6 +23,13 @@ class EmbeddedClient : public Store {
   void Read(Done done) override { Ask({}, std::move(done)); }
   void CompareAndSwap(Swap swap, Done done) override { Ask({.swap = std::move(swap)}, std::move(done)); }
 
+  void AskForBackup(const BackupRequest& request, BackupDone done) override {
+    Send({.backup = request}, [done = std::move(done)](absl::StatusOr<Answer> answer) {
+      if (answer.ok() && answer->backup) return done(*std::move(answer->backup));
+      done(answer.ok() ? absl::UnimplementedError("the arbiter is too old to keep it") : answer.status());
+    });
+  }
+
   absl::StatusOr<std::vector<std::string>> History() override {
     std::vector<std::string> entries;
     for (uint32_t slot = 0; slot < kEpochsKept; ++slot) {
@@ -34,15 +41,23 @@ class EmbeddedClient : public Store {
   }
 
  private:
+  using Answered = std::function<void(absl::StatusOr<Answer>)>;
+
   struct Waiting {
     Question question;
-    Done done;
+    Answered done;
     Instant give_up_at;
     Instant send_at = kLongAgo;
     Duration backoff = kFirstResend;
   };
 
   void Ask(Question question, Done done) {
+    Send(std::move(question), [done = std::move(done)](absl::StatusOr<Answer> answer) {
+      answer.ok() ? done(std::move(answer->stored)) : done(answer.status());
+    });
+  }
+
+  void Send(Question question, Answered done) {
     question.nonce = RandomNumber();
     question.pair = config_.pair;
     Waiting waiting{question, std::move(done), Now() + kGiveUpAfter};
@@ -62,7 +77,7 @@ class EmbeddedClient : public Store {
     waiting.backoff = std::min(2 * waiting.backoff, kSlowestResend);
   }
 
-  void Finish(uint64_t nonce, absl::StatusOr<Stored> result) {
+  void Finish(uint64_t nonce, absl::StatusOr<Answer> result) {
     std::unique_lock lock(mutex_);
     auto waiting = waiting_.extract(nonce);
     lock.unlock();
@@ -76,7 +91,7 @@ class EmbeddedClient : public Store {
     const ByteView datagram(buffer.data(), size);
     const auto signed_it = [&](const Bytes& key) { return IsSignedWith(datagram, key); };
     if (std::none_of(config_.keys.begin(), config_.keys.end(), signed_it)) return;
-    if (auto answer = Peek<Answer>(datagram)) Finish(answer->nonce, std::move(answer->stored));
+    if (const auto answer = Peek<Answer>(datagram)) Finish(answer->nonce, *answer);
   }
 
   Instant Step(Instant now) {

@@ -53,6 +53,7 @@ EmbeddedDatabase::EmbeddedDatabase(const std::filesystem::path& folder, bool new
   Execute("CREATE TABLE IF NOT EXISTS records (pair TEXT PRIMARY KEY, revision INTEGER, record TEXT)");
   Execute("CREATE TABLE IF NOT EXISTS history (pair TEXT, slot INTEGER, entry TEXT, PRIMARY KEY (pair, slot))");
   Execute("CREATE TABLE IF NOT EXISTS trial (only INTEGER PRIMARY KEY, number INTEGER)");
+  Execute("CREATE TABLE IF NOT EXISTS backups (pair TEXT, name TEXT, revision INTEGER, text TEXT, PRIMARY KEY (pair, name))");
   if (new_identity) Execute("DELETE FROM identity");
   identity_ = Execute("SELECT number, '' FROM identity").number;
   if (identity_ == 0) {
@@ -80,6 +81,14 @@ bool EmbeddedDatabase::CompareAndSwap(const std::string& pair, const Swap& swap)
     Execute("REPLACE INTO history VALUES (?, ?, ?)", {pair, swap.history->slot % kEpochsKept, swap.history->text});
   }
   return true;
+}
+
+Backup EmbeddedDatabase::ServeBackup(const std::string& pair, const BackupRequest& request) {
+  Row row = Execute("SELECT revision, text FROM backups WHERE pair = ? AND name = ?", {pair, request.name});
+  if (!request.replacement || request.replacement->revision != row.number) return {row.number, std::move(row.text)};
+  Backup next{row.number + 1, request.replacement->text};
+  Execute("REPLACE INTO backups VALUES (?, ?, ?, ?)", {pair, request.name, next.revision, next.text});
+  return next;
 }
 
 absl::Status EmbeddedDatabase::Commit() {

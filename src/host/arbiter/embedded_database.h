@@ -19,6 +19,7 @@ class EmbeddedDatabase {
   Stored Read(const std::string& pair);
   std::string ReadHistory(const std::string& pair, uint32_t slot);  // empty if the slot is
   bool CompareAndSwap(const std::string& pair, const Swap& swap);
+  Backup ServeBackup(const std::string& pair, const BackupRequest& request);
   absl::Status Commit();  // one sync for everything since the last
 
  private:

@@ -20,16 +20,18 @@ struct Question {
   std::string pair;
   std::optional<Swap> swap;
   std::optional<uint32_t> history_slot;  // asks for that entry in place of the record
+  std::optional<BackupRequest> backup;  // An arbiter of version 2.0.0 ignores it.
 
-  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.pair, self.swap, self.history_slot); }
+  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.pair, self.swap, self.history_slot, Appended(self.backup)); }
 };
 
 struct Answer {
   static constexpr uint8_t kType = 2;
   uint64_t nonce = 0;
   Stored stored;
+  std::optional<Backup> backup;
 
-  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.stored); }
+  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.stored, Appended(self.backup)); }
 };
 
 void AppendSignature(Bytes& datagram, ByteView key);

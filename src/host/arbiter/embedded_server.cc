@@ -79,8 +79,10 @@ class Server : public EmbeddedServer {
     const bool swapped = question.swap && database_.CompareAndSwap(question.pair, *question.swap);
     Stored stored = database_.Read(question.pair);
     if (question.history_slot) stored.record = database_.ReadHistory(question.pair, *question.history_slot);
+    std::optional<Backup> backup;
+    if (question.backup) backup = database_.ServeBackup(question.pair, *question.backup);
 
-    Reply reply{from, Seal(Answer{question.nonce, stored}, KeyOf(question.pair))};
+    Reply reply{from, Seal(Answer{question.nonce, stored, backup}, KeyOf(question.pair))};
     if (swapped && !OnlyRenews(before, question.swap->record)) {
       const Duration time = std::chrono::system_clock::now().time_since_epoch();
       reply.swap_line = fmt::format(R"({{"pair":"{}","time_ns":{},"revision":{},"record":{}}})", question.pair,

@@ -30,10 +30,12 @@ std::string Decoded(const Json& entry, const char* path) {
   return absl::Base64Unescape(TextAt(entry, path), &text) ? text : "";
 }
 
-Json GetAllUnder(const std::string& prefix) {
+Json Get(const std::string& key) { return {{"request_range", {{"key", Encode(key)}}}}; }
+
+Json GetAllUnder(const std::string& prefix, const std::string& from = "") {
   std::string end = prefix;
   ++end.back();
-  return {{"request_range", {{"key", Encode(prefix)}, {"range_end", Encode(end)}}}};
+  return {{"request_range", {{"key", Encode(prefix + from)}, {"range_end", Encode(end)}}}};
 }
 
 Json Put(const std::string& key, const std::string& value) {
@@ -48,10 +50,10 @@ Json HasValue(const std::string& key, const std::string& value) {
   return {{"key", Encode(key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", Encode(value)}};
 }
 
-// Does `writes` if all `conditions` hold, and in either case ends by reading what is under `prefix`.
-std::string Transaction(const std::string& prefix, Json conditions = Json::array(), Json writes = Json::array()) {
-  writes.push_back(GetAllUnder(prefix));
-  return Json{{"compare", conditions}, {"success", writes}, {"failure", Json::array({GetAllUnder(prefix)})}}.dump();
+// Does `writes` if all `conditions` hold, and in either case ends with `read`.
+std::string Transaction(const Json& read, Json conditions = Json::array(), Json writes = Json::array()) {
+  writes.push_back(read);
+  return Json{{"compare", conditions}, {"success", writes}, {"failure", Json::array({read})}}.dump();
 }
 
 struct Entry {
@@ -75,7 +77,7 @@ EtcdCluster::Attempt Plainly(std::string transaction) {
 }
 
 absl::StatusOr<std::map<std::string, Entry>> ReadAllUnder(EtcdCluster& cluster, const std::string& prefix) {
-  const auto response = Await<Json>([&](auto done) { cluster.Ask(kReadTimeout, Plainly(Transaction(prefix)), done); });
+  const auto response = Await<Json>([&](auto done) { cluster.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(prefix))), done); });
   if (!response.ok()) return response.status();
   return EntriesRead(*response);
 }
@@ -100,7 +102,7 @@ class EtcdStore : public Store {
       Json writes = Json::array({Put(record_key_, swap.record)});
       if (swap.history) writes.push_back(Put(history_prefix_ + std::to_string(swap.history->slot), swap.history->text));
       const std::string salt = std::to_string(swap.identity ^ cluster_id);
-      return Transaction(prefix_, Json::array({HasValue(salt_key_, salt), HasRevision(record_key_, swap.revision)}),
+      return Transaction(get_record_, Json::array({HasValue(salt_key_, salt), HasRevision(record_key_, swap.revision)}),
                          writes);
     };
     cluster_.Ask(
@@ -109,9 +111,20 @@ class EtcdStore : public Store {
         Conclude(std::move(done)));
   }
 
+  void AskForBackup(const BackupRequest& request, BackupDone done) override {
+    const std::string key = prefix_ + "backup-" + request.name;
+    const std::optional<Backup>& next = request.replacement;
+    const std::string transaction = next ? Transaction(Get(key), Json::array({HasRevision(key, next->revision)}), Json::array({Put(key, next->text)})) : Transaction(Get(key));
+    cluster_.Ask(kReadTimeout, Plainly(transaction), [key, done = std::move(done)](const absl::StatusOr<Json>& response) {
+      if (!response.ok()) return done(response.status());
+      Entry entry = EntriesRead(*response)[key];
+      done(Backup{entry.revision, std::move(entry.value)});
+    });
+  }
+
   void Enlist(const Machine& spare) override {
     const Json writes = Json::array({Put(spares_prefix_ + spare.name, spare.admin)});
-    cluster_.Ask(kReadTimeout, Plainly(Transaction(spares_prefix_, Json::array(), writes)), [](const auto&) {});
+    cluster_.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(spares_prefix_), Json::array(), writes)), [](const auto&) {});
   }
 
   absl::StatusOr<std::vector<std::string>> History() override {
@@ -132,7 +145,7 @@ class EtcdStore : public Store {
         return done(Stored{salt ^ NumberAt(*response, "/header/cluster_id"), record.revision, record.value});
       }
       if (!may_salt) return done(absl::DataLossError(salt_key_ + " is not a number; delete it"));
-      const std::string add_salt = Transaction(prefix_, Json::array({HasRevision(salt_key_, 0)}),
+      const std::string add_salt = Transaction(get_record_, Json::array({HasRevision(salt_key_, 0)}),
                                                Json::array({Put(salt_key_, std::to_string(RandomNumber()))}));
       cluster_.Ask(kReadTimeout, Plainly(add_salt), Conclude(done, false));
     };
@@ -143,7 +156,8 @@ class EtcdStore : public Store {
   const std::string spares_prefix_;
   const std::string record_key_ = prefix_ + "record";
   const std::string salt_key_ = prefix_ + "salt";
-  const std::string read_ = Transaction(prefix_);
+  const Json get_record_ = GetAllUnder(prefix_, "record");  // and the salt, but not the backups
+  const std::string read_ = Transaction(get_record_);
   EtcdCluster cluster_;
 };
 

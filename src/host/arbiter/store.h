@@ -46,6 +46,7 @@ class Store {
   virtual ~Store() = default;
   virtual void Read(Done done) = 0;
   virtual void CompareAndSwap(Swap swap, Done done) = 0;
+  virtual void AskForBackup(const BackupRequest& request, BackupDone done) = 0;
   virtual void Enlist(const Machine&) {}                           // Only etcd has a fleet.
   virtual absl::StatusOr<std::vector<std::string>> History() = 0;  // blocks; in any order
 };

@@ -3,8 +3,11 @@
 #include <future>
 
 #include "host/admin/server.h"
+#include "host/daemon/backups.h"
 #include "host/daemon/block_note.h"
+#include "host/daemon/role_hook.h"
 #include "host/daemon/gateway.h"
+#include "host/daemon/maintenance.h"
 #include "host/daemon/ownership.h"
 #include "host/log.h"
 #include "host/loop/duty_cycle.h"
@@ -47,6 +50,9 @@ class Daemon {
   Log& log() { return log_; }  // for any thread
   Archivist& archivist() { return archivist_; }
 
+  // For other threads. It gives up soon, since a command must work without the arbiter. The backup is then made later.
+  void AwaitBackups();
+
   // These are for the loop's thread.
   void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
   void SetMaintenance(std::optional<std::string> reason);
@@ -69,6 +75,8 @@ class Daemon {
   void SaveNote(std::function<absl::Status()> write);
   void HeedArbiterNote();
   void KeepBlocks(Instant now);
+  bool KeepBackups(Instant now);  // Returns false while it waits for the arbiter.
+  void ResumeMaintenance(const std::optional<std::string>& reason);
   void ReportRepairs();
   void KeepArbiterNote();
   absl::Status RefuseSide();
@@ -85,7 +93,8 @@ class Daemon {
   std::optional<DutyCycle> duty_cycle_;
   Instant asked_for_time_at_ = kLongAgo;
   std::optional<std::string> maintenance_;  // its reason
-  std::string_view reported_role_ = "stopped";
+  bool knows_of_maintenance_ = KnowsOfMaintenance(MaintenanceFolder(config_));
+  Backups backups_{config_, loop_, log_};
   std::atomic<bool> exiting_ = false;
   bool noted_alone_ = false;
   bool noted_with_mate_ = false;
@@ -97,13 +106,14 @@ class Daemon {
   std::atomic<bool> offering_blocks_ = false;
   Archivist archivist_{config_, log_};
   AdminServer admin_;
-  // What must not hold up the loop, in order. The disk and the operator's hook must not wait for each other.
+  // What must not hold up the loop, in order. The disk and the network must not wait for each other.
   using Chore = std::function<void()>;
   static void DoAll(std::span<Chore> chores) {
     for (const Chore& chore : chores) chore();
   }
   Worker<Chore> notes_{"notes", DoAll};
-  Worker<Chore> chores_{"chores", DoAll};  // the hook, and reloads
+  Worker<Chore> chores_{"chores", DoAll};  // reloads, and offers of blocks
+  RoleHook role_hook_{log_};
 };
 
 }  // namespace hitless::host

@@ -148,6 +148,7 @@ class Routes {
       daemon.SetMaintenance(reason);
       return true;
     });
+    if (done) daemon_.AwaitBackups();
     return done ? AdminReply{.body = "{}"} : Unresponsive();
   }
 

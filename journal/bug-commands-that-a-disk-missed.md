@@ -1,0 +1,21 @@
+# A machine whose disk had missed a block, or was new, went on without the command
+
+Found by the tests of the known gaps. Status: mended.
+
+**How it showed.** A machine was away while a peer was blocked or unblocked. Its mate then died, and it made a cold start with its older blocks. A machine in maintenance left it when its disk was replaced.
+
+**Cause.** Only the two disks had the blocks, and only the machine's own had its maintenance.
+
+**Fix.** The arbiter keeps *backups* beside the record: named texts, each changed by compare-and-swap, so that a repeated request does no harm. `host::Backups` has the rules.
+A primary writes its blocks with its epoch, and a joining node merges them in only if that is the record's epoch. Each machine writes its maintenance, and reads it back only on a disk without the file `maintenance-known`.
+The commands wait up to 1 s for the arbiter. They succeed without it, since a hostile peer must be blockable in an outage; the gateway then logs `backup_not_saved`, and keeps trying.
+
+**Rejected.** A field of the record: up to 22 KB of lifted blocks would travel in every takeover's swap, and an earlier arbiter ignores so large a swap. Merging a backup of any epoch: it would revive a block that 1.0.0 has lifted since.
+Having the mate remember the maintenance: it forgets that when it restarts.
+
+**Tests.** `tests/operations/test_backups.py`, `ArbiterTest.BackupChangesOnly*` and `Maintenance.BackupYieldsToTheOperator`.
+
+**Cost.** One read of the arbiter at each start, four a second while a node joins, and one write in each epoch of a pair that has ever had a block. The embedded arbiter's question and answer each gain a field at their end, and its database a table.
+etcd gains the keys `/hitless/pairs/PAIR/backup-*`, which a mate of 2.0.0 fetches with each poll.
+
+**What no backup covers.** A command that the arbiter has missed or lost too. An embedded arbiter of 2.0.0, or more blocks than fit its 64 KB datagram. The maintenance of a spare that has not served that pair since it began.

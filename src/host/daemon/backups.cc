@@ -1,0 +1,89 @@
+#include "host/daemon/backups.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
+#include <fmt/core.h>
+
+#include "base/codec.h"
+
+namespace hitless::host {
+namespace {
+
+std::string NameOfMaintenanceBackup(const Config& config) {
+  const bool is_spare = config.seat && !config.seat->machine.empty();
+  return is_spare ? "maintenance-spare-" + config.seat->machine : "maintenance-node-" + config.self().name;
+}
+
+// The epoch that ends a lineage has no primary, so it stands for the one before.
+std::string HeadOfBlockBackup(const pair::Record& record) {
+  const uint32_t epoch = record.epoch.value - (record.reason == pair::Reason::kEnded ? 1 : 0);
+  return fmt::format("cluster {} epoch {}: ", record.lineage.cluster_id, epoch);
+}
+
+}  // namespace
+
+Backups::Backups(const Config& config, EventLoop& loop, EventLog& log)
+    : side_(config.node.pair.side),
+      log_(log),
+      blocks_{BackupSlot("blocks-0", loop), BackupSlot("blocks-1", loop)},
+      maintenance_(NameOfMaintenanceBackup(config), loop) {}
+
+void Backups::Look(Instant now, arbiter::Arbiter& arbiter, const pair::Reading& reading) {
+  now_ = now;
+  arbiter_ = &arbiter;
+  const pair::Reading before = std::exchange(reading_, reading);
+  const auto home = [](const pair::Reading& each) { return each.record ? each.record->home() : 0; };
+  if (before.arbiter == reading.arbiter && home(before) == home(reading)) return;
+  for (BackupSlot* slot : {&blocks_.front(), &blocks_.back(), &maintenance_}) slot->Forget();
+}
+
+bool Backups::KeepBlocks(const sctp::Blocks& blocks) {
+  if (blocks == sctp::Blocks{} || !reading_.record || reading_.record->primary.side != side_) return true;
+  Bytes bytes;
+  Encoder{bytes}(blocks);
+  const std::string text = absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
+  return Keep(blocks_[Index(side_)], HeadOfBlockBackup(*reading_.record) + text, "the blocks");
+}
+
+bool Backups::KeepMaintenance(const Reason& reason) {
+  return Keep(maintenance_, reason ? absl::Base64Escape(*reason + '\n') : "", "this machine's maintenance");
+}
+
+bool Backups::Keep(BackupSlot& slot, const std::string& text, std::string_view what) {
+  slot.Keep(now_, *arbiter_, text);
+  const absl::Status failure = slot.failure();
+  if (failure.ok()) return slot.text() != nullptr && *slot.text() == text;
+  if (std::exchange(failed_[what], text) != text) {
+    log_.Write(Severity::kWarning, "backup_not_saved",
+               fmt::format("The arbiter has no backup of {} yet: {}.", what, std::string(failure.message())));
+  }
+  return true;
+}
+
+sctp::Blocks Backups::RecallBlocks() {
+  sctp::Blocks recalled;
+  if (!reading_.record) return recalled;
+  for (BackupSlot& slot : blocks_) {
+    slot.Watch(now_, *arbiter_);
+    absl::string_view text = slot.text() != nullptr ? absl::string_view(*slot.text()) : "";
+    std::string bytes;
+    if (!absl::ConsumePrefix(&text, HeadOfBlockBackup(*reading_.record)) || !absl::Base64Unescape(text, &bytes)) continue;
+    sctp::Blocks blocks;
+    Decoder decoder(AsBytes(bytes));
+    decoder(blocks);
+    if (decoder.ok()) recalled.Merge(blocks);
+  }
+  return recalled;
+}
+
+std::optional<Backups::Reason> Backups::RecallMaintenance() {
+  if (maintenance_.text() == nullptr) {
+    maintenance_.Watch(now_, *arbiter_);
+    return std::nullopt;
+  }
+  std::string line;
+  if (!absl::Base64Unescape(*maintenance_.text(), &line) || line.empty()) return Reason();
+  return line.substr(0, line.find('\n'));
+}
+
+}  // namespace hitless::host

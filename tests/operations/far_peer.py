@@ -12,7 +12,6 @@ GUEST = Path(__file__).parents[2] / "tools/guest.sh"
 PORT = 2905
 ENTRY, RECORD = struct.Struct("<qQIIIHBB"), struct.Struct("<qqQIIIHBB")
 SEND, RECEIVED, ENDINGS = 1, 20, (34, 35, 36, 37)
-EVERY_NS = 50_000_000
 
 
 def load_rules(host, rules):
@@ -37,14 +36,14 @@ def cut_power(site, name):
 
 
 class FarPeer:
-    """Sends a message every 50 ms on one association, for `seconds`, and the application echoes them."""
+    """Sends `rate` messages a second on its associations in turn, for `seconds`, and the application echoes them."""
 
-    def __init__(self, site, router, stack, *options, number=10, dials="192.0.2.1", seconds=3, size=100):
+    def __init__(self, site, router, stack, *options, number=10, dials="192.0.2.1", seconds=3, size=100, rate=20, links=1):
         self.folder = site.folder / f"peer{number}"
         self.folder.mkdir()
-        self.count = seconds * 10**9 // EVERY_NS
-        (self.folder / "table").write_text(f"0 {PORT} {PORT} {dials} dial\n")
-        entries = (ENTRY.pack(each * EVERY_NS, each + 1, 0, size, 18, 0, SEND, 0) for each in range(self.count))
+        self.count, self.links = seconds * rate, links
+        (self.folder / "table").write_text("".join(f"{each} {PORT + each} {PORT} {dials} dial\n" for each in range(links)))
+        entries = (ENTRY.pack(each * 10**9 // rate, each + 1, each % links, size, 18, 0, SEND, 0) for each in range(self.count))
         (self.folder / "schedule").write_bytes(b"".join(entries))
 
         host = Host(site.folder, beside=site.office)
@@ -80,7 +79,8 @@ class FarPeer:
 
     def expect_every_echo(self):
         self.await_echoes(self.count)
-        assert self._ids(RECEIVED) == list(range(1, self.count + 1))
+        echoed, sent = (sorted(ids, key=lambda each: each % self.links) for ids in (self._ids(RECEIVED), range(1, self.count + 1)))
+        assert echoed == sent
 
     def close(self):
         """A guest outlives a script that is killed."""

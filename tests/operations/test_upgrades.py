@@ -1,6 +1,7 @@
 """Blocks, spools, waiting and set-aside messages, and calls come through an upgrade, a return and a second upgrade.
 
-HITLESS_EARLIER has the `hitless` programs of earlier releases, with colons between them.
+HITLESS_EARLIER has the `hitless` programs of earlier releases, with colons between them. HITLESS_RATE is the
+number of messages a second, each way.
 """
 
 import os
@@ -10,11 +11,12 @@ import time
 from pathlib import Path
 
 import pytest
-from commands import Operator, line
+from commands import Operator, line, note_block
 from far_peer import FarPeer, add_router
 from rig import BIN, eventually
 
 EARLIER = [each for each in os.environ.get("HITLESS_EARLIER", "").split(":") if each]
+RATE, SECONDS = int(os.environ.get("HITLESS_RATE", 10_000)), 40
 LIVE = """
 [[application]]
 name = "live"
@@ -57,7 +59,10 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
     router = add_router(site)
     operator = Operator(site, earlier, router)
     site.start_application("live", "site/application/echo.key")
-    calls = FarPeer(site, router, "usrsctp", seconds=20)
+    calls = FarPeer(site, router, "usrsctp", seconds=SECONDS, rate=RATE, links=200)
+    ends_at = time.monotonic() + SECONDS
+    calls.await_echoes(RATE)
+    site.await_associations(1 + calls.links, probed=False)
     has_mailbox = "mailbox" in subprocess.check_output([earlier, "help"], text=True)
 
     def store(name, *verbs):
@@ -83,7 +88,8 @@ def test_what_was_stored_is_there_and_what_was_lifted_is_not(make_site, earlier)
     assert [each["id"] for each in site.a.ask("associations")] == associations
     assert operator.count("aside") == operator.count("waiting", "--waiting") == has_mailbox
     assert operator.spools("a") == operator.spools("b") == [spool]
-    calls.await_echoes(calls.count // 2)
+    assert time.monotonic() < ends_at, "the load did not last through the upgrade"
+    time.sleep(ends_at - time.monotonic())
     calls.expect_every_echo()
 
 
@@ -95,3 +101,15 @@ def test_a_block_outlasts_a_power_cut_between_the_installation_and_the_restarts(
     operator.programs = dict.fromkeys("ab", "hitless")
     operator.boot("a", "b")
     assert operator.blocks("192.0.2.201") == 1
+
+
+@pytest.mark.parametrize("earlier", EARLIER)
+def test_a_block_that_only_an_earlier_standby_has_noted_takes_effect(make_site, earlier):
+    if subprocess.check_output([earlier, "version"], text=True).startswith("1."):
+        pytest.skip("that version notes no blocks")
+    operator = Operator(make_site())
+    operator.cut_power("b")
+    note_block(operator.site.b, "192.0.2.201")
+    operator.programs["b"] = earlier
+    operator.boot("b")
+    eventually(lambda: "192.0.2.201" in operator.run("peers", expect=None), 20)

@@ -20,24 +20,28 @@ size_t TakeLength(ByteView message, size_t& at) {
   return length;
 }
 
-// The lists of TNL associations to add, remove and update replace nothing, but change one common list. So each has that
-// list's key, and one made of its own bytes.
-std::vector<uint32_t> KeysOfUpdate(ByteView message) {
-  constexpr uint32_t kListChanges[] = {6, 7, 8, 167}, kBeyondIdentifiers = 1U << 31;
+// `visit` is given each information element's identifier, and all its bytes.
+void EachElement(ByteView message, auto&& visit) {
   size_t at = kNgapLengthAt;
   TakeLength(message, at);
   size_t left = NumberAt(message, at + 1, 2);
-  std::vector<uint32_t> keys;
   for (at += 3; left > 0 && at + 4 <= message.size(); --left) {
     const size_t begin = std::exchange(at, at + 3);
     const size_t length = TakeLength(message, at);
     at = std::min(at + length, message.size());
-    if (const uint32_t identifier = NumberAt(message, begin, 2); std::ranges::count(kListChanges, identifier) == 0) {
-      keys.push_back(identifier);
-    } else {
-      keys.insert(keys.end(), {kListChanges[0], kBeyondIdentifiers | Crc32c(message.subspan(begin, at - begin))});
-    }
+    visit(NumberAt(message, begin, 2), message.subspan(begin, at - begin));
   }
+}
+
+// The lists of TNL associations to add, remove and update replace nothing, but change one common list. So each has that
+// list's key, and one made of its own bytes.
+std::vector<uint32_t> KeysOfUpdate(ByteView message) {
+  constexpr uint32_t kListChanges[] = {6, 7, 8, 167}, kBeyondIdentifiers = 1U << 31;
+  std::vector<uint32_t> keys;
+  EachElement(message, [&](uint32_t identifier, ByteView element) {
+    if (std::ranges::count(kListChanges, identifier) == 0) return keys.push_back(identifier);
+    keys.insert(keys.end(), {kListChanges[0], kBeyondIdentifiers | Crc32c(element)});
+  });
   return keys;
 }
 
@@ -47,6 +51,15 @@ size_t StatedSizeOfNgap(ByteView message) {
   size_t at = kNgapLengthAt;
   const size_t length = TakeLength(message, at);
   return at + length;
+}
+
+ByteView RanNodeOf(ByteView message) {
+  constexpr uint32_t kGlobalRanNodeId = 27;
+  ByteView node;
+  EachElement(message, [&](uint32_t identifier, ByteView element) {
+    if (identifier == kGlobalRanNodeId) node = element.subspan(3);  // Its criticality differs between procedures.
+  });
+  return node;
 }
 
 Move ClassifyNgap(ByteView message) {

@@ -76,6 +76,7 @@ Move ClassifyM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);
 Move ClassifyNgap(ByteView message);
 size_t StatedSizeOfNgap(ByteView message);
+ByteView RanNodeOf(ByteView message);  // its Global RAN Node ID, or nothing
 void ReaddressDiameter(ByteView request, Bytes& answer);
 // A request that is about more than the link, and that a successor may so be given again (RFC 6733, 5.5.4).
 bool IsRepeatableRequest(Protocol protocol, ByteView message);

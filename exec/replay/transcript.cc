@@ -65,6 +65,24 @@ bool Transcript::TakeMarksOf(const Transcript& other) {
   return before != std::pair(link_, dialled_);
 }
 
+// 3GPP TS 38.413, 8.7.2: the first update on a node's further association names that node.
+bool Transcript::TakeSessionOf(const Transcript& opener) {
+  const auto node_of = [](const Transcript& transcript) {
+    for (const Step& step : transcript.steps_) {
+      const bool may_name_it = transcript.protocol_ == Protocol::kNgap && step.asker == Party::kPeer && step.answered;
+      if (const ByteView node = may_name_it ? RanNodeOf(step.from_peer.front().payload) : ByteView(); !node.empty())
+        return node;
+    }
+    return ByteView();
+  };
+  if (opens_session() || node_of(*this).empty() || !std::ranges::equal(node_of(*this), node_of(opener))) return false;
+  Transcript joined = *this;
+  std::ranges::copy_if(opener.steps_, std::inserter(joined.steps_, joined.steps_.begin()), &Step::answered);
+  if (EncodedSize(joined) > kMaxSizeUnmarked) return false;
+  *this = std::move(joined);
+  return true;
+}
+
 // A quarter of the room is left for the mark.
 void Transcript::SetForwarded(std::vector<Forwarded> forwarded) {
   const size_t room = kMaxSizeUnmarked - std::min(EncodedSize(*this), kMaxSizeUnmarked);

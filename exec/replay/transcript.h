@@ -91,6 +91,8 @@ class Transcript {
   bool ForgetOpenRequestsOfPeer() {
     return std::erase_if(steps_, [](const Step& step) { return !step.answered && step.asker == Party::kPeer; }) != 0;
   }
+  // If this association has joined the session that the other has opened, it gets those steps. Returns whether it has.
+  bool TakeSessionOf(const Transcript& opener);
   void Part(Parting parting) { parting_ = parting; }
   void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
   void SetForwarded(std::vector<Forwarded> forwarded);  // as many as there is room for
@@ -104,6 +106,7 @@ class Transcript {
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
   const std::vector<Step>& steps() const { return steps_; }
+  bool opens_session() const { return std::ranges::count(steps_, Move::Effect::kOpen, &Step::effect) != 0; }
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }
   // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.

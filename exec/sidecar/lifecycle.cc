@@ -97,6 +97,7 @@ void Lifecycle::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
 // A replay that has begun goes on in any case, or its answers would reach the peer's next association.
 void Lifecycle::OnDown(Association& association) {
   association.down = true;
+  context_.replays.OnDown(association);
   if (association.socket) context_.commons.SlotOf(association.id).peer = {};  // The address may soon mean another.
   if (!association.has_messages() && !association.is_replaying()) association.replay.reset();
   context_.associations.awaited.erase(&association);

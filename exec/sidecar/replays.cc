@@ -10,10 +10,6 @@ constexpr Duration kQuickestReply = 1ms, kSlowestReply = 20ms;
 constexpr Duration kForSlowReplies = 250ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
 
-bool OpensSession(const Association& association) {
-  return std::ranges::count(association.transcript.steps(), Move::Effect::kOpen, &Step::effect) != 0;
-}
-
 }  // namespace
 
 void Replays::OnResumed() {
@@ -40,21 +36,38 @@ void Replays::Begin(Association& association) {
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
     association.deadline = context_.now + context_.settings.claim_within;
-    if (!OpensSession(association)) return joiners_.push_back(association.shared_from_this());
+    if (!association.transcript.opens_session()) return joiners_.push_back(association.shared_from_this());
   }
   Step(association);
+}
+
+// A session outlasts the association that has opened it, so one that has joined it must replay the opening from now on.
+void Replays::OnDown(const Association& association) {
+  if (association.transcript.protocol() != Protocol::kNgap || !association.transcript.opens_session()) return;
+  std::map<client::Association, AssociationRef> joiners;
+  for (const auto& [id, each] : context_.associations.all) {
+    if (each->is_up() && !each->transcript.opens_session()) joiners.emplace(id, each);
+  }
+  for (const auto& [id, each] : joiners) {
+    if (!each->transcript.TakeSessionOf(association.transcript)) continue;
+    if (std::ranges::count(joiners_, each) != 0) each->replay.emplace(each->transcript);
+    each->dues.transcript_changed = true;
+    if (context_.succession.is_owner()) context_.uplink->Note(*each);
+    return;
+  }
 }
 
 // An exchange with no opening joins a session that an older association has opened, as in 3GPP TS 38.412, 7.
 void Replays::BeginJoiners() {
   if (joiners_.empty()) return;
+  const auto opens = [](const Association* each) { return each->up.context == 0 && each->transcript.opens_session(); };
   client::Association oldest_opening = UINT64_MAX;
   for (const Association* const each : context_.associations.awaited) {
-    if (each->up.context == 0 && OpensSession(*each)) oldest_opening = std::min(oldest_opening, each->up.association);
+    if (opens(each)) oldest_opening = std::min(oldest_opening, each->up.association);
   }
   for (AssociationRef& each : std::exchange(joiners_, {})) {
     if (!each->socket || !each->is_replaying()) continue;
-    each->up.association < oldest_opening ? Step(*each) : joiners_.push_back(std::move(each));
+    each->up.association <= oldest_opening ? Step(*each) : joiners_.push_back(std::move(each));
   }
 }
 

@@ -20,6 +20,7 @@ class Replays {
   // exchange that the peer has seen.
   bool Swallow(Association& association, Write& write);
   void BeforeDelivery(const Association& association, const client::Event& event);
+  void OnDown(const Association& association);
   void OnDeadline(Association& association);
 
   Instant Turn();

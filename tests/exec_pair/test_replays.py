@@ -151,3 +151,30 @@ def test_a_nodes_second_ngap_association_is_replayed_after_the_setup_on_its_firs
     run(AMF.replace("while True:", "while not time.sleep(0.1):"), "--replay", "ngap")
     eventually(lambda: len(peer.got()) == 3 or peer.of(hitless.Down))
     assert not peer.of(hitless.Down)
+
+
+@pytest.mark.parametrize("when", ["before the restart", "during it"])
+def test_a_nodes_second_ngap_association_outlasts_its_first_and_a_restart(run, peer, port, when):
+    def request(procedure):
+        return bytes([0, procedure, 0, 8, 0, 0, 1, 0, 27, 0, 1, 1])
+
+    first, associations = run(AMF, "--replay", "ngap"), [peer.connect(port), peer.connect(port)]
+    for count, (association, procedure) in enumerate(zip(associations, [21, 35]), 1):
+        peer.send(association, request(procedure))
+        peer.await_messages(count)
+    if when == "during it":
+        first.stop()
+    peer.client.shutdown(associations[0])
+    eventually(lambda: peer.of(hitless.Down))
+    first.stop()
+    peer.send(associations[1], request(46))
+    text = """
+ours, is_set_up = listening(kind=socket.SOCK_SEQPACKET), False
+while True:
+    message, sender = ours.recvfrom(100)
+    is_set_up |= message[1] == 21
+    ours.sendto(bytes([0x20 if is_set_up else 0x40, message[1], 0, 3, 0, 0, 0]), sender)
+"""
+    run(text, "--replay", "ngap")
+    eventually(lambda: len(peer.got()) == 3 or peer.of(hitless.Down, associations[1]))
+    assert not peer.of(hitless.Down, associations[1])

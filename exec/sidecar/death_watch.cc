@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "fence/held_output.h"
 
@@ -57,12 +58,15 @@ DeathWatch::DeathWatch(const FenceCommons& commons, const std::string& commons_n
   line_ = Descriptor(ends[0]);
   const Descriptor theirs(ends[1]);
   prctl(PR_SET_CHILD_SUBREAPER, 0);  // which outlasts an exec
-  const pid_t child = fork();
-  if (child == 0) {
-    if (fork() == 0) WatchForDeath(theirs.get(), commons, commons_name);
-    _exit(0);
-  }
-  if (child > 0) waitpid(child, nullptr, 0);
+  // Whoever looks for the program among our first thread's children must not find another process there.
+  std::thread([&] {
+    const pid_t child = fork();
+    if (child == 0) {
+      if (fork() == 0) WatchForDeath(theirs.get(), commons, commons_name);
+      _exit(0);
+    }
+    if (child > 0) waitpid(child, nullptr, 0);
+  }).join();
 }
 
 DeathWatch::~DeathWatch() { send(line_.get(), "", 1, MSG_NOSIGNAL); }

@@ -26,10 +26,10 @@ def lab(monkeypatch):
             disk = f"{folder}/{node}/state"
             subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", disk], check=True)
             mounts.callback(subprocess.run, ["umount", "--lazy", disk])
-        lab = labs.Lab(Path(folder))
-        yield lab
-        for name in lab.processes:
-            lab.kill(name)
+        own = labs.Lab(Path(folder))
+        yield own
+        for name in own.processes:
+            own.kill(name)
     subprocess.run("ip address flush dev lo scope global".split(), check=True)
 
 

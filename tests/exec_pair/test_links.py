@@ -32,7 +32,9 @@ LAST_FIRST = "links = {number: link(number) for number in (5, 0, 1, 2, 3, 4)}"
 
 
 def await_links(lab, port, count):
-    listing = lambda: json.loads(lab.command(lab.primary(), "associations", "--json") or "[]")
+    def listing():
+        return json.loads(lab.command(lab.primary(), "associations", "--json") or "[]")
+
     eventually(lambda: sum(each["peer_port"] == port for each in listing()) == count)
 
 

@@ -14,10 +14,10 @@ from test_commits import answers_of_a_successor
 def lab(monkeypatch):
     monkeypatch.setattr(labs, "_COMMON", labs._COMMON.replace("{ name =", "{ max_deliveries = 2, name ="))
     with tempfile.TemporaryDirectory(prefix="hitless-") as folder:
-        lab = labs.Lab(Path(folder))
-        yield lab
-        for name in lab.processes:
-            lab.kill(name)
+        own = labs.Lab(Path(folder))
+        yield own
+        for name in own.processes:
+            own.kill(name)
 
 
 def test_programs_that_exit_with_zero_have_no_message_set_aside_as_deadly(run, peer, port, aside):

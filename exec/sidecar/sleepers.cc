@@ -62,7 +62,8 @@ Sleepers::Finding Sleepers::LookAt(Instant now, Thread& thread, Moment moment) {
   std::array<char, 256> line{};
   const ssize_t size = pread(thread.call.get(), line.data(), line.size() - 1, 0);
   const std::optional<Wait> wait = Parse({line.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
-  if (std::string_view(line.data()).starts_with("running")) return Finding::kRunner;
+  // A thread that is blocked outside any call, as by a page fault, is not idle either.
+  if (std::string_view(line.data()).starts_with("running") || line.front() == '-') return Finding::kRunner;
   if (!wait || (moment == Moment::kStartUp && wait == Wait::kForInput)) return Finding::kIdle;
   const bool is_habit = thread.sleeps_since <= now - kBecomesHabitAfter && wait > thread.idle_in;
   if (moment < Moment::kAtRest || is_habit || (moment == Moment::kAtRest && wait < thread.idle_in)) {

@@ -259,6 +259,21 @@ void Unfinished::WriteOff(const Parked& parked) {
       "The program leaves more messages unanswered than can be kept, so they count as finished. See --one-way.");
 }
 
+bool Unfinished::SortOutCollector() {
+  const std::vector<AssociationRef> all = context_.associations.OldestFirst();
+  const auto has_offer = [](const AssociationRef& each) { return each->reads.has_offer(); };
+  if (!context_.settings.one_way || threads_ != 1 || hands_.has_helpers() || std::ranges::none_of(all, has_offer))
+    return false;
+  hands_.OnDeath();
+  for (const AssociationRef& each : all) {
+    NoteHands(*each);
+    each->reads.FinishThoseOutOfHand();
+    each->reads.TakeBackOffer();
+    context_.uplink->Note(*each);
+  }
+  return true;
+}
+
 bool Unfinished::CanExitFinish() const {
   size_t unfinished = parked_.size();
   for (const AssociationRef& association : context_.uplink->Unconsumed()) {

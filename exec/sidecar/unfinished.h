@@ -36,6 +36,9 @@ class Unfinished {
   // The program has lost its place. What is parked stays set aside.
   void Abandon();
 
+  // For a program that has died. Returns whether it was a collector that took its messages in turn, and had them marked
+  // before it read them. Of those, only the ones that it had in hand then stay in doubt.
+  bool SortOutCollector();
   // The program has exited, which speaks only for the thread that did so.
   bool CanExitFinish() const;
   void FinishAll();

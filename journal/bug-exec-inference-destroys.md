@@ -21,7 +21,7 @@ Each second the sidecar says which of its seconds may go. It counts only time in
 | Stop feeding at the bound. | An STP that has dropped one message owes an answer for ever, and two restarts at the rated load fill the bound with copies of finished work. Either would stop the service. |
 
 So at first the oldest copies went at the bound. They now [move to the disks](bug-exec-retained-reads-are-evicted.md).
-We deleted no heuristic: each still decides whether the operator is told of a message.
+We deleted no heuristic: each still decides whether the operator is told of a message. A second look, once no copy was evicted, found none that only guarded a last copy.
 
 ## What it costs
 

@@ -8,6 +8,8 @@
 | An ASP that had deregistered one of two keys was aborted. | Its replay named the freed context, which another ASP had by then. | A deregistered context is taken out of all earlier steps. |
 | An ASP that had sent a second ASP Up was aborted. | By RFC 4666 that ends its registrations, but osmo-stp keeps them. | They are kept apart, and count again once the program lets the ASP become active for them. |
 
+The same mistake was in NGAP. A gNB's second association was aborted if its first, which had the NG Setup, had ended. Those steps now pass to the oldest association that names the same node (`test_a_nodes_second_ngap_association_outlasts*`).
+
 To replay the second ASP Up itself would suit any program. But in the active state it also brings an Error, which would fail the replay's next step.
 
 **Tests.** `tests/exec_pair/test_registrations.py`, `Succession.ADeregisteredContext*` and `Succession.ARegistrationThatTheProgramHasKept*`.

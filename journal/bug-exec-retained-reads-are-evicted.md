@@ -26,6 +26,17 @@ So a sign prolongs 128 MiB of copies, and twice the program's memory. A queue be
 An end at the rated load leaves up to 550 MB on each disk for 72 hours. So 200 ends that are over a minute apart need a disk of 220 GB, or a drop. The surplus crosses the management network once, at up to 9 MB/s.
 A full disk now stops the service, where it used to destroy copies.
 
+## A wrong guess
+
+The files first had to leave the WAL three times what the node held. On disks of 400 MiB, the backlog behind the stopped program then kept the files at 27 MiB after a drop. A parcel that moves lowers that need by more than it takes, so the rule is gone.
+
 ## Tests
+
+With disks of 2 GiB, osmo-stp bore 20 restarts and 3 power cuts, and the export had all 1,149,093 messages. With 400 MiB it was stopped, went on after each drop, and lost nothing.
+Other work had most of the cores, so neither run kept up with the load that was offered.
+
+```sh
+python3 drill/exec_bench/bench.py build/bin guide --room 2G --option=--retain-for=3600 restart:30000:20 power:30000:3 retained
+```
 
 `tests/exec_pair/test_archive.py`, `tests/host/archive_test.cc` and `tests/mailbox/retained_test.cc`.

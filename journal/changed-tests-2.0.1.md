@@ -31,4 +31,7 @@ The second reading was independent of the changes. It built nothing and ran no t
 | Mutants in `libraries.toml`, `relays.toml`, `wal_files.toml`, `exec_sidecar.toml` | Six follow their lines. `exec-discards-with-a-dead-process` went with its line, and `exec-discards-at-a-close` replaces it. | As strict. Each of the 377 mutants matches its file once. None was planted for this check. | a second reading; a search of the sources |
 | `operations/test_stale_primary.py` | Its fixture also cuts off the mate's broadcasts. | No assertion changed. A primary that hears them now stops before it could dial, so the test no longer reached its case. As strict. | a third reading |
 | `operations/test_firewalls.py`, `test_nats.py` | Their sites' folders are in memory. | No assertion or time changed. One run failed when a sync of the disk that all tests share took 115 ms, and the pair rightly said `primary-disk`. | none yet |
+| `exec_pair/test_links.py`, one case of `test_addresses.py`, two of `test_reads.py` | Unbound links to one peer must be opened anew, and their unread messages set aside. The two bind their ports. | Stricter about swaps, with no expected failure. Only bound links must still be kept. | none yet |
+| `exec_pair/test_known_bugs_of_ends.py`, a send that outlasts the sidecar | It is in `test_killed_sidecar.py`, and learns of the send from the log. | It no longer demands a send of which nobody outside can know ([why](bug-exec-killed-sidecar-leaves-things.md)). | none yet |
+| `mailbox/retained_test.cc`, `exec/replay_test.cc` | `TheOldestMakeRoom` has become its opposite, and the run at work does not expire. A helper answers registrations. | Stricter. | none yet |
 | `tests/model`, `tests/drills`, `exec_pair/test_runtimes.py`, `docs/promises.md`, `tests/promises/promises.md`, `docs/threat-model.md` | Nothing. | They are as at c1eee994, so no line has left a list of promises or the threat model. | a comparison of the trees |

@@ -82,3 +82,14 @@ def test_a_route_that_has_outlasted_its_asps_session_outlasts_a_restart(start, p
     program.stop()
     start()
     source.reach(target)
+
+
+def test_an_stp_has_only_what_it_could_not_route_set_aside(start, peer, port, aside):
+    program, source, target = start(), Asp(peer, port).register(1).activate(), Asp(peer, port).register(11).activate()
+    for number in range(1000):
+        source.send(DATA, source.context + part(0x0210, 1, 99 if number % 100 == 50 else 11, 5 << 24, number))
+    eventually(lambda: len(target.got(DATA)) == 990)
+    program.stop()
+    start()
+    source.reach(target)
+    assert sorted(int.from_bytes(each[-4:], "big") for each in aside.await_payloads(10)) == list(range(50, 1000, 100))

@@ -75,6 +75,12 @@ absl::Status Archive::CheckRoom(const File& file, size_t wal_room) {
       fmt::format("they take {} MiB of the disk, and only {} MiB are free", bytes_ / kMiB, free / kMiB));
 }
 
+bool Archive::IsFilling() {
+  const size_t free = folder_.Room().value_or(SIZE_MAX);
+  const std::lock_guard lock(mutex_);
+  return bytes_ > free / 3;
+}
+
 absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
   const std::string draft = fmt::format("{}{}", kArchiveDraft, RandomNumber());
   spool::Folder::Error error = folder_.Append(draft, contents);

@@ -64,6 +64,7 @@ class Archive {
   bool Open(Instant now);  // Nothing may be added or removed before that has succeeded.
   // The files may take half of what the other files leave, and must leave `wal_room` free.
   absl::Status CheckRoom(const File& file, size_t wal_room);
+  bool IsFilling();  // They have half of that half.
   absl::Status Add(Instant now, const File& file, ByteView contents);
   std::optional<Bytes> Read(const File& file);
 

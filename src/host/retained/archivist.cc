@@ -15,8 +15,7 @@ constexpr Duration kArchiveStep = 20ms;
 constexpr Duration kIdleArchiveStep = 1s;
 constexpr Duration kArchiveIsBusyFor = 10s;  // after a change
 constexpr Duration kWarnOfArchiveEvery = 1min;
-constexpr size_t kMostUnshared = 256;      // Older parcels leave the state when it needs their room.
-constexpr size_t kWalRoomForEachByte = 3;  // as the check of the disk demands
+constexpr size_t kMostUnshared = 256;  // Older parcels leave the state when it needs their room.
 
 std::vector<Archive::Run> RunsOf(std::span<const Archive::Release> releases) {
   std::vector<Archive::Run> runs;
@@ -43,10 +42,8 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
   if (now < step_at_ || node.stopping()) return;
   step_at_ = now + kArchiveStep;
   const node::Replica& copy = *node.copies().front();
-  const size_t held =
-      copy.associations.inbound_bytes() + copy.associations.outbound_bytes() + copy.mailboxes.table_bytes();
   const bool is_retaining = !RetainedReads::ApplicationsIn(copy.mailboxes).empty();
-  Sight sight{config.accepted_keys(), {}, kWalRoomForEachByte * held + config.node.wal_slack};
+  Sight sight{config.accepted_keys(), {}, config.node.wal_slack};
 
   std::unique_lock lock(mutex_);
   const std::vector<Saved> saved = std::exchange(saved_, {});
@@ -123,6 +120,11 @@ void Archivist::Tidy() {
   Warn(archive_.Apply(Now(), at_work));
   archive_.Expire(Now());
   has_files_ = !archive_.empty();
+  if (archive_.IsFilling() && Now() >= warned_of_filling_at_ + 1h) {
+    warned_of_filling_at_ = Now();
+    log_.Write(Severity::kWarning, "retained_reads_filling",
+               "The retained reads have half of their room on this disk. When that is full, the program is not fed.");
+  }
   NoteShared([&](const Archive::File& file) { return !archive_.Has(file); });
 }
 

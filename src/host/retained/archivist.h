@@ -30,7 +30,7 @@ class Archivist {
   struct Sight {
     std::vector<Key> accepted_keys;
     std::vector<Archive::Release> at_work;
-    size_t wal_room = 0;
+    size_t wal_room = 0;  // Only its slack, since a parcel that leaves the state lowers its need by more than it takes.
   };
   struct Saved {
     std::string application;
@@ -71,7 +71,8 @@ class Archivist {
   std::vector<Saved> saved_;                    // news for the loop
   std::map<Archive::File, uint64_t> unshared_;  // the parcels that only this disk is known to have
 
-  Archive::Inventory mates_;  // for the follower's thread
+  Instant warned_of_filling_at_ = kLongAgo;  // for the writer's thread
+  Archive::Inventory mates_;                 // for the follower's thread
   Worker<Chore> writer_{"retained", DoAll};
   Worker<Chore> follower_{"retained-mate", DoAll};
 };

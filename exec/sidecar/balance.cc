@@ -21,9 +21,15 @@ constexpr Duration kTrialLasts = 1s;
 
 }  // namespace
 
-Balance::Ordinal Balance::OnRead(uint64_t serial) {
+Balance::Ordinal Balance::OnRead(uint64_t serial, uint64_t content) {
+  relayed_.OnRead(content);
   turns_.OnRead(++reads_, serial);
   return reads_;
+}
+
+void Balance::OnWritten(uint64_t content) {
+  ++writes_;
+  if (content != 0) relayed_.OnWritten(content);
 }
 
 void Balance::CountWrites(Instant now, uint64_t reads) {
@@ -51,6 +57,7 @@ bool Balance::Close(Instant now, Rest rest) {
   CountWrites(now, reads_ + 1 - first);
   HITLESS_ASSERT(owed() <= reads_);
   turns_.Close();
+  relayed_.Close(owed_.empty() ? first : owed_.front().first);
   if (owed() == 0) turns_.ForgetReads();
   if (owed() != owed_before) steady_since_ = reads_;
   if (owed() < owed_before && prompt_from_ != UINT64_MAX) prompt_from_ = reads_ + kSteadyReads;
@@ -150,9 +157,10 @@ Balance::Standing Balance::Of(Ordinal read, size_t threads, bool is_answered_by_
   if (read == 0) return Standing::kAnswered;
   const auto batch = std::ranges::lower_bound(owed_, read, {}, &Batch::last);
   if (read > closed_through_) return Standing::kOwed;
-  if (batch != owed_.end() && batch->first <= read &&
-      !((is_answered_by_its_link || IsAnsweredInTurn(read, read)) && is_one_for_one() && batch->least_owed != 0)) {
-    return Standing::kOwed;
+  if (batch != owed_.end() && batch->first <= read) {
+    const bool has_own_write =
+        relayed_.Has(read) || ((is_answered_by_its_link || IsAnsweredInTurn(read, read)) && is_one_for_one());
+    if (!has_own_write || batch->least_owed == 0) return Standing::kOwed;
   }
   return is_one_for_one() && read + threads <= closed_through_ - owed() ? Standing::kFinished : Standing::kAnswered;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "sidecar/relayed_reads.h"
 #include "sidecar/turns.h"
 
 namespace hitless::exec {
@@ -24,7 +25,7 @@ namespace hitless::exec {
 // must also be 30 s or 16,384 reads old, and is then only *presumed* answered.
 //
 // In a program that answers in turn (see Turns), a read needs only its own write, and to be answered in the first
-// order.
+// order. One that a write has passed on (see RelayedReads) needs nothing more.
 class Balance {
  public:
   using Ordinal = uint64_t;  // of a read, from 1; zero for a message that needs no answer
@@ -42,8 +43,8 @@ class Balance {
   // A `one_way` program owes no answers.
   explicit Balance(bool one_way = false) : habit_(one_way ? Habit::kOneWay : Habit::kAnswers) {}
 
-  Ordinal OnRead(uint64_t serial = 0);
-  void OnWritten() { ++writes_; }
+  Ordinal OnRead(uint64_t serial = 0, uint64_t content = 0);
+  void OnWritten(uint64_t content = 0);
   void OnTurnEnded(const Turn& turn, bool is_relayed = false) { turns_.OnWritten(turn, is_relayed); }
   void OnSleeper(Instant now) { sleeper_at_ = now; }
   void OnIdle() { rested_through_ = closed_through_; }  // The sleepers have gone, and it rests.
@@ -99,6 +100,7 @@ class Balance {
 
   Habit habit_;
   Turns turns_;
+  RelayedReads relayed_;
   std::deque<Batch> owed_;
   Ordinal reads_ = 0;
   Ordinal closed_through_ = 0;

@@ -298,9 +298,10 @@ void Inflow::OnMessageRead(Record& record) {
       errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
   if (is_request) context_.forwards.OnRequestRead(record.payload);
-  const Balance::Ordinal ordinal = is_unanswerable || IsOpaqueTraffic(protocol, record.payload)
-                                       ? context_.unfinished.OnRead(association, record.header.serial)
-                                       : 0;
+  const Balance::Ordinal ordinal =
+      is_unanswerable || IsOpaqueTraffic(protocol, record.payload)
+          ? context_.unfinished.OnRead(association, record.header.serial, ContentOf(protocol, record.payload))
+          : 0;
   association.reads.OnRead(context_.now, record.sequence, record.TakeMessage(), is_request, ordinal,
                            context_.unfinished.hands().OnRead(record.header.serial));
   // Its request stays open until this has been relayed, and would bring another answer.

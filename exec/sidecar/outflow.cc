@@ -180,7 +180,7 @@ void Outflow::Queue(Association& association, Write write) {
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);
     if (IsOpaqueTraffic(protocol, write.payload) && !write.is_sidecars)
-      context_.unfinished.OnWritten(association, write);
+      context_.unfinished.OnWritten(association, write, ContentOf(protocol, write.payload));
   }
   association.unanswered.OnWritten(errand);
   if (errand == Errand::kAnswer) context_.unfinished.OnDiameterAnswer(association, write);

@@ -22,14 +22,14 @@ void Unfinished::BeforeTraffic() {
                  may_be_calling ? Sleepers::Moment::kStartUp : Sleepers::Moment::kIdle);
 }
 
-Balance::Ordinal Unfinished::OnRead(Association& association, uint64_t serial) {
+Balance::Ordinal Unfinished::OnRead(Association& association, uint64_t serial, uint64_t content) {
   if (!std::exchange(association.is_read_since_rest, true)) read_since_rest_.push_back(association.shared_from_this());
-  return balance_.OnRead(serial);
+  return balance_.OnRead(serial, content);
 }
 
 // A thread that takes its messages in turn has read the next before we learn of its answer to the last.
-void Unfinished::OnWritten(Association& association, const Write& write) {
-  balance_.OnWritten();
+void Unfinished::OnWritten(Association& association, const Write& write, uint64_t content) {
+  balance_.OnWritten(content);
   balance_.OnTurnEnded(write.turn, /*is_relayed=*/write.turn.association != association.id);
   if (!answers_by_link_) return;
   Socket* const socket = association.socket;

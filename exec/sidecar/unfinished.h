@@ -19,9 +19,9 @@ class Unfinished {
 
   void BeforeTraffic();  // It is about to be given a message that may need an answer.
   bool has_had_traffic() const { return has_had_traffic_; }
-  Balance::Ordinal OnRead(Association& association, uint64_t serial);
+  Balance::Ordinal OnRead(Association& association, uint64_t serial, uint64_t content = 0);
   void OnWritten() { balance_.OnWritten(); }  // too late for its association
-  void OnWritten(Association& association, const Write& write);
+  void OnWritten(Association& association, const Write& write, uint64_t content);
   void OnFailedAnswer(const Turn& turn) { balance_.OnTurnEnded(turn); }
   void OnDiameterAnswer(Association& association, const Write& answer);
   bool OnUnanswerable(Association& association);  // Returns whether the next commit has more to say.

@@ -36,7 +36,10 @@ The outside test of the clients then found three more.
 | --- | --- | --- |
 | A message that killed after over 1 s of work ended ten instances in a row. | The library's pings acquitted it, though the application had not come back from it. | Only the time since it has come back counts. A library of 2.0.0 cannot say, and is judged as before. |
 | With a limit of 2, one kill with 1,000 messages in hand held the other peers up for over 40 s. | Each was a suspect, and went alone. | That ends after a second, and the instance is watched. |
-| A C program that returned from `main` after `hitless_finish` had crashed. | It had not closed the client. | The library takes `exit` for a close. |
+| A C program that returned from `main` after `hitless_finish` had crashed. | It had not closed the client. | The library takes `exit(0)` for a close. |
+
+The outside test of those fixes found that `exit(1)` hid a crash, and that `exit` in a signal's handler could deadlock, so the library's own thread now sends the word. It also found a fruitless search repeated at each restart, with stalls of 12 s.
+Such a search now ends, and an instance is held for only one new half. The price of the bounded trial stays: the 750th of 1,000 messages took eight crashes at a limit of two.
 
 **What is left.** A message that its instance outlives for over 2 s, while it goes on receiving, is not held to have killed it.
 An older library cannot say that it leaves in order. A process that a signal kills looks like one that has crashed.

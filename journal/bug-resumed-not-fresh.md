@@ -19,6 +19,7 @@ That fix let a worker that was seated late put back an entry that another had re
 
 The outside test of the clients then showed a late worker overwrite 2,400 newer values. The others' changes waited behind a backlog of messages, so its table seemed to lack them.
 To fold all waiting changes into `Resumed` would leave those that are still on their way. So a restoring commit names the version that it is based on, and one that would undo a later write deposes its sender, which resumes fresh again.
+At first any first commit was such a one, and the outside test of the fix had a message counted twice: its commit was dropped, and its effect restored. A commit that consumes an event now ends the restoration.
 
 A gateway of 2.0.0 ignores the marks, so they are lost if it is the only holder of the table.
 

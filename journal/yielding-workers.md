@@ -55,6 +55,7 @@ The gateway logs `worker_holds_up_change`. A design that moved single associatio
 
 The others need not wait with it. `Resumed` promises a worker the associations that leave one remainder, and programs compute with that. So no worker can hold two seats, and the number of seats cannot change under one that has not yielded.
 The workers that can yield therefore take turns at a vacant seat (`Relief`), by two `SeatPassed` facts, which a mate of 2.0.0 reads. Each turn lasts 0.5 s, and costs one worker a `Deposed` and a `Resumed`. None is taken while no message waits there.
+The seat with the oldest message first had the turn. With a stuck peer in every share that starved the other seats, so they now go round.
 
 If no worker can yield, the vacant share still waits. To give it to one as `Up` events would hide its checkpoints from a program that takes `Up` for a new association, and would break that promise. `KnownBugThatLeavesAnEvent*` is the test.
 The library of 1.0.0 cannot yield, and is deposed as before.

@@ -47,7 +47,8 @@ Trial::Limit Trial::Look(Instant now, const Mailbox& mailbox, Share share, const
 }
 
 // A search holds traffic up for seconds. So its first instance is given everything, and must confirm the crash. Each
-// later one begins with what its predecessor outlived, since a message may kill slowly.
+// later one begins with what its predecessor outlived, since a message may kill slowly. Once it has outlived one more
+// half, it too is given everything.
 Trial::Limit Trial::NextHalf(const Mailbox& mailbox, Share share) {
   const auto is_left = [&](DeliveryNumber number, AssociationId id) {
     return number > outlived_ && share.Has(id) && crash_->share.Has(id);
@@ -56,11 +57,11 @@ Trial::Limit Trial::NextHalf(const Mailbox& mailbox, Share share) {
   first_ = awaited_ = alone_ = std::nullopt;
   if (first.outcome == OldestMessage::Outcome::kNone) {
     stage_ = Stage::kOver;
-    return {};
+    return {.ends_search = tried_.has_value()};
   }
   if (!first.is_found()) return {outlived_, /*is_unfinished=*/true};
   first_ = first.number;
-  if (crash_->stage == Stage::kWatched) {
+  if (crash_->stage == Stage::kWatched || (outlived_ > crash_->outlived && first.number < crash_->through)) {
     tried_ = crash_->through;
     return {};
   }

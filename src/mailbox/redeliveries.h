@@ -47,6 +47,9 @@ class Redeliveries {
   uint32_t CrashesWith(DeliveryNumber number, AssociationId id) const;
   // The latest crash, if it calls for a search.
   const InHand* FindUnexplained() const;
+  void EndSearch() {
+    if (!crashes_.empty()) crashes_.back().in_hand.stage = Stage::kOver;
+  }
   DeliveryNumber last_blamed() const { return last_blamed_; }
 
  private:
@@ -67,6 +70,7 @@ class Trial {
   struct Limit {
     DeliveryNumber through{UINT64_MAX};  // the last delivery that may be made now
     bool is_unfinished = false;          // so the next call may allow more
+    bool ends_search = false;            // The instance has outlived all that it was to try.
   };
 
   Limit Look(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
@@ -78,7 +82,8 @@ class Trial {
   bool watches() const { return awaited_ || first_ || stage_ == Stage::kWatched; }
   std::optional<DeliveryNumber> awaited() const { return awaited_; }
   InHand InHandAt(Share share, DeliveryNumber delivered) const {
-    return {share, delivered, alone_ == delivered ? alone_ : std::nullopt, stage_, outlived_};
+    return {share, std::min(delivered, tried_.value_or(delivered)), alone_ == delivered ? alone_ : std::nullopt, stage_,
+            outlived_};
   }
 
  private:

@@ -42,6 +42,7 @@ bool Server::DeliverTo(Connection& connection) {
   const Trial::Limit limit =
       attachment.trial().Look(connection.last_heard, mailbox, attachment.share(), counted->second,
                               config_.max_deliveries.at(connection.application));
+  if (limit.ends_search) counted->second.EndSearch();
   const bool more = attachment.Deliver(limit.through);
   const DeliveryNumber last_blamed = counted->second.last_blamed();
   if (attachment.delivered() >= std::min(limit.through, last_blamed) &&

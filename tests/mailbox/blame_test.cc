@@ -281,6 +281,26 @@ TEST_F(BesideAStuckPeer, NeitherLateKillsNorTwoQuickOnesBeginASearch) {
   EXPECT_THAT(worker.Drain(), IsSupersetOf({"new"}));
 }
 
+TEST_F(BesideAStuckPeer, SearchThatFindsNothingHoldsTrafficUpOnce) {
+  for (int count = 0; count < 100; ++count) a().replica->Arrive(even, "put by");
+  for (int count = 0; count < 3; ++count) {
+    a().replica->Arrive(odd, "consumed");
+    Live(1500ms);
+  }
+  for (const Duration life : {3500ms, 1500ms}) {
+    a().replica->Arrive(odd, "new");
+    Application& worker = Start({.worker = true});
+    Lines lines;
+    for (const Instant end = now + life; now < end; Run()) std::ranges::move(worker.Drain(), std::back_inserter(lines));
+    EXPECT_THAT(lines, IsSupersetOf({"new"}));
+    Hold(4s);
+    worker.core.OnFinished();
+    worker.core.OnClosing();
+    Run(1ms);
+    Kill(worker);
+  }
+}
+
 TEST_F(Blame, AThousandOrderlyChangesUnderLoadSetNothingAsideAndCallNobodyStuck) {
   a().config.stuck_after = {{"app", 200ms}};
   SeededRandom random(1);

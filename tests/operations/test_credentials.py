@@ -118,6 +118,8 @@ def test_an_expired_authority_lets_no_invalid_certificate_in_at_a_reload(certifi
     certified.start()
     _redate(certified, -1)
     assert "gateway.pem" in certified.a.ask("reload", expect=1)["error"]
+    _certify(certified, "gateway", "-addext extendedKeyUsage=clientAuth")
+    assert "needs serverAuth" in certified.a.ask("reload", expect=1)["error"]
 
 
 def test_check_warns_of_a_change_that_reload_would_refuse(make_site):

@@ -94,31 +94,29 @@ absl::Status Validity::At(WallTime now) const {
                      : Unusable(file, fmt::format("it expired at {} ({})", DateText(until), first_to_expire));
 }
 
-void Certificates::Inspect() {
+void Certificates::Inspect(Use use) {
   for (const std::filesystem::path* file : {&ca_file, &certificate_file, &private_key_file}) {
     if (file->empty()) continue;
     digest = Crc32c(Key::Read(*file).value_or(Key{}).Derive("digest").bytes, digest);
     if (file == &private_key_file) continue;
     const std::vector<Certificate> certificates = CertificatesIn(*file);
-    if (!certificates.empty()) validities.push_back(ValidityOf(*file, certificates, file == &ca_file));
-  }
-}
-
-std::vector<absl::Status> Certificates::Try(Use use, WallTime now) const {
-  std::vector<absl::Status> outcomes;
-  for (const std::filesystem::path* file : {&ca_file, &certificate_file}) {
-    if (file->empty()) continue;
-    const std::vector<Certificate> certificates = CertificatesIn(*file);
     if (certificates.empty()) {
       outcomes.push_back(Unusable(*file, "it holds no certificate in PEM, as plain text with LF or CRLF line ends"));
-    } else if (certificates.size() < CountBeginnings(*file)) {
+      continue;
+    }
+    validities.push_back(ValidityOf(*file, certificates, file == &ca_file));
+    if (certificates.size() < CountBeginnings(*file)) {
       outcomes.push_back(Unusable(*file, "a certificate in it cannot be read; each must begin on a line of its own"));
     } else if (file == &certificate_file) {
       outcomes.push_back(TryOwn(*this, certificates.front().get(), use));
     }
   }
-  for (const Validity& validity : validities) outcomes.push_back(validity.At(now));
-  return outcomes;
+}
+
+std::vector<absl::Status> Certificates::Try(WallTime now) const {
+  std::vector<absl::Status> all = outcomes;
+  for (const Validity& validity : validities) all.push_back(validity.At(now));
+  return all;
 }
 
 }  // namespace hitless::host

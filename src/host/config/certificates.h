@@ -26,9 +26,9 @@ struct Certificates {
   enum class Use { kServer, kClient };
 
   // Fills in what the files hold now.
-  void Inspect();
-  // Whether TLS would work with them at that time.
-  std::vector<absl::Status> Try(Use use, WallTime now) const;  // one for each check, so that no flaw hides another
+  void Inspect(Use use);
+  // Whether TLS would work with what they held, at that time.
+  std::vector<absl::Status> Try(WallTime now) const;  // one for each check, so that no flaw hides another
 
   friend bool operator==(const Certificates&, const Certificates&) = default;
 
@@ -39,6 +39,7 @@ struct Certificates {
   uint32_t digest = 0;  // of their content
   // A chain is valid while all its certificates are, and a file of authorities while each has one that is.
   std::vector<Validity> validities;
+  std::vector<absl::Status> outcomes;  // of the checks that do not depend on the time
 };
 
 std::string DateText(WallTime time);

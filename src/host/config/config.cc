@@ -167,13 +167,13 @@ void ReadReadable(Section& section, std::string_view key, std::filesystem::path&
   }
 }
 
-void ReadCertificates(Section& section, Certificates& files) {
+void ReadCertificates(Section& section, Certificates& files, Certificates::Use use) {
   ReadReadable(section, "ca_file", files.ca_file);
   ReadReadable(section, "certificate_file", files.certificate_file);
   ReadReadable(section, "private_key_file", files.private_key_file);
   if (section.Has("certificate_file")) section.Require("private_key_file", R"("key.pem")");
   if (section.Has("private_key_file")) section.Require("certificate_file", R"("certificate.pem")");
-  files.Inspect();
+  files.Inspect(use);
 }
 
 void ReadArbiterPassword(Section& section, ArbiterConfig& arbiter) {
@@ -206,7 +206,7 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
       section.Reject("endpoints", R"(must list just one embedded arbiter; for a cluster, set `kind = "etcd"`)");
     }
   }
-  ReadCertificates(section, arbiter.certificates);
+  ReadCertificates(section, arbiter.certificates, Certificates::Use::kClient);
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
   ReadArbiterPassword(section, arbiter);
   section.Read("password_in_clear", arbiter.password_may_be_clear);
@@ -366,7 +366,7 @@ void ReadApplications(Section& file, Config& config) {
     config.applications.push_back(std::move(application));
   });
   file.Table("application_tls", [&](Section& section) {
-    ReadCertificates(section, config.application_tls);
+    ReadCertificates(section, config.application_tls, Certificates::Use::kServer);
     if (section.Has("certificate_file")) section.Require("ca_file", R"("ca.pem")");
     if (section.Has("ca_file")) section.Require("certificate_file", R"("certificate.pem")");
   });

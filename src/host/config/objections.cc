@@ -77,8 +77,8 @@ std::vector<std::string> ObjectionsTo(const Config& config, WallTime now) {
   const auto note = [&](const absl::Status& status) {
     if (!status.ok()) objections.emplace_back(status.message());
   };
-  std::ranges::for_each(config.application_tls.Try(Certificates::Use::kServer, now), note);
-  std::ranges::for_each(config.arbiter.certificates.Try(Certificates::Use::kClient, now), note);
+  std::ranges::for_each(config.application_tls.Try(now), note);
+  std::ranges::for_each(config.arbiter.certificates.Try(now), note);
   if (config.arbiter.kind == arbiter::Kind::kEmbedded &&
       (!config.arbiter.user.empty() || config.arbiter.certificates != Certificates{})) {
     objections.emplace_back(R"(the embedded arbiter uses no `user` or certificate; for etcd, set `kind = "etcd"`)");

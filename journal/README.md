@@ -15,6 +15,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [changed-tests](changed-tests.md): Tests that changed with the redesigns.
 - [changed-tests-2.0.1](changed-tests-2.0.1.md): Tests that changed between 2.0.0 and 2.0.1.
+- [restored-tests](restored-tests.md): The fault tests that were eased since 1.0.0, and what became of them.
 - [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox.
 - [client-library](client-library.md): The client library's threads.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
@@ -142,6 +143,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
+- [older-arbiter-and-a-failed-wal](bug-older-arbiter-and-a-failed-wal.md): An older arbiter leaves a pair unprotected for good.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
@@ -413,6 +415,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [returning-standby-drops-data](bug-returning-standby-drops-data.md): DATA that reached a returning standby was dropped.
 - [revoked-file-outlasts-a-downgrade](bug-revoked-file-outlasts-a-downgrade.md): A revoked segment that an earlier version left could be taken for a later one.
 - [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
+- [rig-excuses-too-much](bug-rig-excuses-too-much.md): The outside check excused too much, and checked too little.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.

@@ -120,6 +120,15 @@ class Clients:
         self.entry.update(held_mb=round(self.held()), protected_when_full=site.protected())
         self.double_if_unprotected()
 
+    def pulses(self, seconds):
+        """Every association sends one more message at the same moment, ten times a second."""
+        self.site.knob("burst_peer", 0)
+        for knob in "burst_size", "burst_bytes":
+            self.site.knob(knob, 250)
+        for _ in range(10 * int(seconds)):
+            self.site.knob("burst_count", self.site.knob("burst_count") + 1)
+            sleep(0.1)
+
     def flood(self, megabytes):
         """As `backlog`, but the second peer sends it all, in small messages."""
         self.backlog(megabytes, "250", peer=2)

@@ -12,7 +12,7 @@ from .health import Health
 
 # Steps that strike neither machine, and so give the roles no reason to move.
 PREPARATIONS = """wait nothing until mark double destroys may_stall load backlog holding deafen slow_reader deaf_peer
-    peer_reads paused_peer trust_exposed""".split()
+    peer_reads paused_peer pulses trust_exposed""".split()
 
 
 class Script:

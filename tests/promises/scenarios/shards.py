@@ -8,6 +8,22 @@ ALSO_WITH_SHARDS = """adoption plain shadowing twins workers relays flood large 
     multihomed hostile block spool resume at-once rated""".split()
 
 SCENARIOS = {
+    # With the pulses this is the rated load. Sixty peers lose and regain an address four times, each long enough for a notice.
+    **{
+        f"addresses-on-{count}": Scenario(
+            ["lose_address; pulses 27; unspoil; pulses 12"] * 4,
+            seconds=0,
+            multihomed="planes",
+            process=f"state_threads = {count}\nalways_parallel = true",
+            peers=60,
+            associations=2040,
+            rate=10000,
+            size=250,
+            churners=0,
+            big=True,
+        )
+        for count in (2, 4)
+    },
     "hung-shards": Scenario(
         either("hang * shards 1", "hang * shards 1", "hang * clients 1"),
         seconds=0,

@@ -20,11 +20,12 @@ Nor would a fairer share mend the rule. The peers' payload, its headers and the 
 
 **Cause.** A link that had failed by slowing down was treated as an overload, in which messages may wait for any time.
 
-**Fix.** `node::Choke` tells the two apart. A link is choked while it has a standing queue or loses 2%, carries under half of its best measured rate, and the peers are throttled. After 1.5 s of that the standby is dropped, and the pair says that it is unprotected.
+**Fix.** `node::Choke` tells the two apart. A link is choked while it has a standing queue or loses 2%, carries under half of its best measured rate, and the peers are throttled for it or commits take over 150 ms. After 1.5 s of that the standby is dropped, and the pair says that it is unprotected.
 Nothing then waits for the mate, so it returns only once the link carries the whole load. A load that outgrows a sound link still keeps its standby. So does a slowed link on which only the applications' sends wait, as in `slowed-link`.
 
 **What failed.** At first we did not build this, because `overloaded-link` slowed the link and then cut the primary's power. That is two failures. It now has a thin link from the start, and `choked-link-and-machine` keeps its former history.
 The drop alone still left waits of 4.6 s, since the mate kept its address, and SACKs queued behind its catch-up. The primary now adopts that address, and sends nothing through the mate. Our first form also never let the mate back.
+It took any sign of a queue for a full link, so in the simulator a storm on a thin link cost the standby in 2 runs of 60. The queue must now stand for most of the time, and exceed what the sound link would need for 32 KiB.
 
 **Cost.** A crash while the link is choked ends the associations. Their messages are on the primary's disk alone.
 

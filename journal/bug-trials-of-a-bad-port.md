@@ -45,3 +45,5 @@ Attacked: equal rate limits on both machines, and loss that both share, convicte
 The gentle probes were attacked with real gateways and an idle usrsctp peer: a limit of 70 packets a second on the primary or on both, and shared loss of 10%, convicted nobody. Loss of 45% moved the role in 0.9 s.
 
 **How it ended.** Quick probes now need four losses of gentle ones within a second, which mends the rate limit ([one verdict](one-verdict.md)). Probes can still be lucky.
+
+**A mended port could stay blamed for over 5 s,** in about one run of `verdicts` in a thousand. The primary had convicted the standby, whose own count fell just short. So it probed at the routine rate, and took 3 s over the 32 answers that clear it. A machine now also probes briskly whenever the verdict blames it.

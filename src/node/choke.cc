@@ -3,16 +3,26 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
+
 namespace hitless::node {
+
+// A queue that the sound link would have worked off at once may be no more than one batch of ours.
+bool Choke::IsFull(const transport::Quality& link) const {
+  constexpr double kLossOfAPolicer = 0.02;  // which has no queue
+  constexpr double kLeastQueue = 32 * kKiB;
+  const std::chrono::duration<double> wait = link.round_trip - link.least_round_trip;
+  return (wait > 1ms && wait.count() * best_capacity_ > kLeastQueue) || link.loss > kLossOfAPolicer;
+}
 
 void Choke::Note(AwakeTime awake, const transport::Quality& link, bool holds_peers_back, bool gating) {
   constexpr Duration kPeriod = 200ms;
-  constexpr double kLossOfAPolicer = 0.02;  // which has no queue
 
   if (state_ == State::kTooLong && !gating) state_ = State::kGivenUp;
   if (state_ == State::kGivenUp && gating) state_ = State::kBorne;
   best_capacity_ = std::max(best_capacity_, link.capacity);
-  period_.was_full |= link.queue_stands || link.loss > kLossOfAPolicer;
+  const AwakeTime before = std::exchange(noted_at_, awake);
+  if (IsFull(link) && awake < before + kPeriod) period_.full_for += awake - before;
   period_.held_peers_back |= holds_peers_back;
   if (awake < period_.began_at + kPeriod) return;
 
@@ -23,7 +33,7 @@ void Choke::Note(AwakeTime awake, const transport::Quality& link, bool holds_pee
   const Duration length = awake - period.began_at;
   const double could_carry = best_capacity_ * std::chrono::duration<double>(length).count();
   const bool has_slowed = static_cast<double>(link.carried_at_limit - period.carried_before) < could_carry / 2;
-  const bool is_choked = period.was_full && period.held_peers_back && has_slowed && is_borne();
+  const bool is_choked = period.full_for > length * 3 / 4 && period.held_peers_back && has_slowed && is_borne();
   choked_for_ = std::max<Duration>(choked_for_ + (is_choked ? length : -length), 0s);
   if (choked_for_ < kLongestWait) return;
   state_ = gating ? State::kTooLong : State::kGivenUp;

@@ -30,13 +30,16 @@ class Choke {
   struct Period {
     AwakeTime began_at = kLongAgoAwake;
     uint64_t carried_before = 0;
-    bool was_full = false;
+    Duration full_for{};
     bool held_peers_back = false;
   };
+
+  bool IsFull(const transport::Quality& link) const;
 
   State state_ = State::kBorne;
   double best_capacity_ = 0;
   Period period_;
+  AwakeTime noted_at_ = kLongAgoAwake;
   Duration choked_for_{};
 };
 

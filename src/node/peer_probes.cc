@@ -80,7 +80,9 @@ void PeerProbes::Step(const sctp::Store& store, State state) {
     table_.loss.Note(self(), told_.loss = counts_);
     table_.Step(/*knows_all_peers=*/pass_ > first_pass_);
   }
-  if (Peer* const peer = can_send() && table_.loss.PollProbe() ? NextInTurn(store, last_probed_) : nullptr)
+  const bool is_blamed =
+      context_.verdict.Fails(self(), pair::Check::kLoss) || context_.verdict.Fails(self(), pair::Check::kLightLoss);
+  if (Peer* const peer = can_send() && table_.loss.PollProbe(is_blamed) ? NextInTurn(store, last_probed_) : nullptr)
     Probe(store, *peer);
   AskAnybody(store);
 

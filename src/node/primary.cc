@@ -191,9 +191,7 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
   NoteCatchUp();
-  if (session())
-    choke_.Note(context_.watch.awake(), mate_->link(), engine_->throttles() && YieldsToMate(),
-                durability_.mate_gates());
+  if (session()) WatchForChoke();
   const bool released = Release();
   ReportLoad();
 
@@ -281,6 +279,15 @@ void Primary::NoteCatchUp() {
     catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
   }
   if (mate_) mate_->GuaranteeSnapshot(catch_up_.paces());
+}
+
+// On a very thin link even the least backlog makes commits slow, and the peers' congestion windows then hold them back.
+void Primary::WatchForChoke() {
+  const AwakeTime awake = context_.watch.awake();
+  const bool throttles_for_link = engine_->throttles() && mate_->back_pressure().IsHalfFull(mate_->backlog());
+  const bool commits_are_slow = mate_->follower().feed().Delay(awake) > context_.config.pair.slow_standby;
+  choke_.Note(awake, mate_->link(), YieldsToMate() && (throttles_for_link || commits_are_slow),
+              durability_.mate_gates());
 }
 
 void Primary::HandOverIfStarved() {

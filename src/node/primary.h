@@ -85,6 +85,7 @@ class Primary final : private sctp::PacketSink {
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
   void NoteCatchUp();
+  void WatchForChoke();
   bool YieldsToMate() const {
     return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved() && choke_.is_borne());
   }

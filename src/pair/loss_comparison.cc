@@ -92,10 +92,10 @@ void LossComparison::Judge(Machine& machine, const Machine& mate) {
 }
 
 // A limit allows a short burst after a quiet time. So the first sign of loss is followed by a few probes at once.
-bool LossComparison::PollProbe() {
+bool LossComparison::PollProbe(bool is_blamed) {
   const AwakeTime now = watch_.awake();
   if (now < probed_at_ + kQuickPause) return false;
-  const Duration pause = PauseBetweenProbes();
+  const Duration pause = std::min(PauseBetweenProbes(), is_blamed ? kPauseOnceLossy : kRoutinePause);
   if (now < probed_at_ + pause && (pause == kRoutinePause || now < gentle_at_)) return false;
   probed_at_ = now;
   gentle_at_ = std::clamp(gentle_at_, now - kGentleBurst * kGentlePause, now) + kGentlePause;

@@ -32,7 +32,8 @@ class LossComparison {
   // The former primary found it heavy, and this node may have heard of one loss less.
   void Inherit(Side side);
   // Whether this machine is to send another of the probes that measure loss.
-  bool PollProbe();
+  // `is_blamed` by the primary, whose count may be a loss ahead of ours. Only many answers can clear us there.
+  bool PollProbe(bool is_blamed);
 
   Loss of(Side side) const { return machines_[Index(side)].loss; }
   uint32_t scattered(Side side) const { return machines_[Index(side)].counts.value_or(LossCounts{}).scattered; }

@@ -10,8 +10,7 @@ namespace hitless::transport {
 struct Quality {
   Duration round_trip{};
   Duration least_round_trip{};
-  bool queue_stands = false;  // in the network, and not at either end
-  double loss = 0;            // the share of segments that had to be sent again
+  double loss = 0;  // the share of segments that had to be sent again
   double load = 0;
   double capacity = 0;  // zero until it has been measured
   // Bytes in all, that arrived while others waited for the link: for room, or for a repeat.

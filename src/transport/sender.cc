@@ -179,7 +179,6 @@ Quality Sender::quality(Instant now) const {
   tally.Fade(now);
   return {.round_trip = round_trip_.smoothed(),
           .least_round_trip = round_trip_.floor(),
-          .queue_stands = round_trip_.queue_stands(),
           .loss = tally.losses / std::max(tally.segments, kFewestToJudgeBy),
           .load = tally.bytes / (Tally::kMemory / 1s),
           .carried_at_limit = carried_at_limit_};

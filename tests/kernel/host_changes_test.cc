@@ -169,6 +169,23 @@ TEST(SteeringHook, ThatHasBrokenSinceItsLastRunIsReported) {
   EXPECT_TRUE(Site::Eventually([&] { return !hook.has_failed(); }));
 }
 
+// Fails with: goes unseen
+TEST(SteeringHook, KnownBugWhoseTakeAloneHasBrokenIsReported) {
+  const std::string broken = testing::TempDir() + "no-take-" + std::to_string(getpid());
+  Config config;
+  config.service = {{{*IpNetwork::Parse("192.0.2.1/24")}, {*IpNetwork::Parse("192.0.2.2/24")}}};
+  config.hook = {"sh", "-c", "[ $1 = release ] || test ! -e $0", broken};
+  Fence fence(config);
+  fence.Claim(Side::kA, true);
+  RecordedLog log;
+  const Hook hook(config, fence, log);
+  while (!hook.HasTaken(Side::kA)) std::this_thread::sleep_for(10ms);
+  std::filesystem::create_directory(broken);
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(hook.has_failed()) << "it goes unseen";
+  std::filesystem::remove(broken);
+}
+
 TEST(SteeringHook, TakeoverEndsATrialAndTakesTwice) {
   const std::string calls = testing::TempDir() + "tried-" + std::to_string(getpid());
   Config config;

@@ -26,7 +26,7 @@ class ChokedLink : public testing::Test {
   AwakeTime awake_{1000s};
   pair::Config config_;
   pair::Lateness lateness_{config_, awake_};
-  transport::Quality link_{.queue_stands = true, .capacity = kBestRate};
+  transport::Quality link_{.round_trip = 10ms, .capacity = kBestRate};
   Choke choke_;
   bool holds_peers_back_ = true;
   bool gating_ = true;
@@ -41,7 +41,7 @@ TEST_F(ChokedLink, CostsTheStandbyInTimeThoughItHasBeenMeasuredAgain) {
 TEST_F(ChokedLink, IsNotOneThatTheLoadHasOutgrown) { EXPECT_EQ(Carry(0.8 * kBestRate, 1min), 1min); }
 
 TEST_F(ChokedLink, IsNotOneThatTheMachinesAreTooBusyToFill) {
-  link_.queue_stands = false;
+  link_.round_trip = 500us;
   EXPECT_EQ(Carry(kBestRate / 10, 1min), 1min);
 }
 

@@ -33,6 +33,16 @@ TEST(PrimaryThatMissesAPeer, FaultThatStaysAfterFlappingIsFollowed) {
   }
 }
 
+// Fails with: fault 2 is not followed
+TEST(PrimaryThatMissesAPeer, KnownBugFaultThatStrikesEachMachineInTurnIsFollowed) {
+  ProbedPair site(2, /*adoption=*/true);
+  for (int fault = 0; fault < 3; ++fault) {
+    const Side broken = site.primary();
+    site.is_answered = [=](const Probe& probe) { return probe.peer != 0 || probe.from != broken; };
+    ASSERT_TRUE(site.Ever([&] { return site.primary() != broken; }, 10s)) << "fault " << fault << " is not followed";
+  }
+}
+
 // Each peer has one way, from one of two addresses of the primary's. Those on the first are silent to it.
 bool MissesNetworkOf(uint8_t peers_on_first, uint8_t answering_on_first) {
   pair::Watch watch(Instant{1000s}, 1s);

@@ -22,6 +22,8 @@ add_test(NAME sim.is_hitless_whenever_it_says_protected COMMAND hitless-sim --cl
          "verdict: crash behind a fault that it calls harmless" "verdict: crash of a sound pair")
 add_test(NAME sim.finds_a_latent_fault_unasked COMMAND hitless-sim --class unasked --seeds 20 --reach
          "verdict: crash behind a fault that it calls harmless")
+add_test(NAME sim.lets_nothing_hide_a_fault_from_the_verdict COMMAND hitless-sim --class guards --seeds 60 --reach
+         "application: bystander attached" "event: giving_way" "fault: arbiter refuses writes" "fault: reload of one machine")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
 add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 40
          --reach "fault: port loses half" "fault: struck a node that was standby" "event: unfit")
@@ -80,10 +82,10 @@ add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --c
          "load: packets waited" "event: starved" "event: overloaded")
 add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60
          --known-bug "packets go on waiting for longer than the peers' timers")
-add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
+add_test(NAME sim.meets_the_3_s_behind_a_choked_link COMMAND hitless-sim --class chokes --seeds 50)
 add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
-add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036
+add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036 --seeds 8
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")
 foreach(class rejoin rollback relays surges)

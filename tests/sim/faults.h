@@ -68,6 +68,9 @@ class Faults {
   void KillApplication(Machine& machine);
   void Starve(Machine& machine);
   void Overload(Machine& machine);
+  void LoseApplication(Machine& machine);
+  void RefuseWrites(Machine& machine);
+  void ReloadAlone(Machine& machine);
 
   void RollBackSite();
   void GiveTimeForProtection();

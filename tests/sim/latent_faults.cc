@@ -36,7 +36,25 @@ std::string WhyUnprotected(const Site& site) {
 
 }  // namespace
 
+void Faults::LoseApplication(Machine& machine) { CutWire(Wire::kManagement, machine.place, true, true, DrawLength()); }
+
+void Faults::RefuseWrites(Machine& machine) {
+  Announce("arbiter refuses writes", &machine);
+  site_.arbiter.RefuseWritesOf(machine.place);
+  MendLater([this] { site_.arbiter.RefuseWritesOf(std::nullopt); });
+}
+
+// Of the settings that only the host reads, the core sees just the digest.
+void Faults::ReloadAlone(Machine& machine) {
+  Announce("reload of one machine", &machine);
+  pair::Digests edited = machine.config.digests;
+  edited.others = edited.others.value_or(0) + 1;
+  machine.gateway()->Reload(machine.config.sctp, edited);
+  MendLater([&machine] { machine.gateway()->Reload(machine.config.sctp, machine.config.digests); });
+}
+
 void Faults::CrashBehindLatentFault() {
+  if (site_.plan.hides_fault) site_.StartBystanders();
   AwaitAssociations(site_);
   run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
 
@@ -44,6 +62,9 @@ void Faults::CrashBehindLatentFault() {
   const Instant ends = run_.now() + lasts;
   auto fault = dice_.OneOf<Fault>({nullptr, &Faults::Cut, &Faults::CutManagement, &Faults::HamperDisk,
                                    &Faults::CutPaths, &Faults::CutPaths, &Faults::ImpairPort});
+  if (site_.plan.hides_fault)
+    fault = dice_.OneOf<Fault>(
+        {nullptr, &Faults::LoseApplication, &Faults::LoseApplication, &Faults::RefuseWrites, &Faults::ReloadAlone});
   Machine* machine = site_.machines[dice_.Below(2)];
   // A peer that takes one address has one way. No fault is latent there, so these strike the other machine.
   for (const Peer& peer : site_.peers) {
@@ -62,6 +83,7 @@ void Faults::CrashBehindLatentFault() {
                    "a sound pair says that {}", WhyUnprotected(site_));
       unprotected_at = run_.now();
     } else if (run_.now() > unprotected_at + LongestStatedAge(site_)) {
+      run_.Require(fault != &Faults::ReloadAlone, "machines that differ say that they are protected");
       run_.Count(fault != nullptr ? "verdict: crash behind a fault that it calls harmless"
                                   : "verdict: crash of a sound pair");
       PowerOff(*site_.machines[dice_.Below(2)]);

@@ -103,6 +103,12 @@ void RealPeer::SetLongestTimeout(Duration timeout) {
   HITLESS_ASSERT(usrsctp_setsockopt(socket_, IPPROTO_SCTP, SCTP_RTOINFO, &timeouts, sizeof timeouts) == 0);
 }
 
+void RealPeer::SetTimeout(Duration timeout) {
+  const auto milliseconds = static_cast<uint32_t>(timeout / 1ms);
+  const sctp_rtoinfo timeouts{.srto_initial = milliseconds, .srto_max = milliseconds, .srto_min = milliseconds};
+  HITLESS_ASSERT(usrsctp_setsockopt(socket_, IPPROTO_SCTP, SCTP_RTOINFO, &timeouts, sizeof timeouts) == 0);
+}
+
 void RealPeer::Shutdown() { usrsctp_shutdown(socket_, SHUT_WR); }
 
 void RealPeer::Receive(ByteView packet) { usrsctp_conninput(this, packet.data(), packet.size(), 0); }

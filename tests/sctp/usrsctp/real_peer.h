@@ -27,6 +27,7 @@ class RealPeer {
   // retransmission timer that has just run out. A starved host does that by chance.
   void SendWhileItsTimerFires(size_t size);
   void SetLongestTimeout(Duration timeout);
+  void SetTimeout(Duration timeout);
   void Shutdown();
   void Receive(ByteView packet);
   bool is_open() const;

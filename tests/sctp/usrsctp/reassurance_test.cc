@@ -117,6 +117,32 @@ TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
   EXPECT_EQ(received(), messages);
 }
 
+// Fails with: still waits behind the hole
+TEST_F(RealUsrsctp, KnownBugPeerWithATimeoutOfASecondFillsAForgottenHoleInTime) {
+  size_t messages = MakePeerForgetItsLastChunks();
+  peers[0].SetTimeout(1s);
+  for (Duration left = 3s; left > 0s; left -= 50ms, Run(50ms)) messages += peers[0].Send(100);
+  EXPECT_EQ(received(), messages) << "the stream still waits behind the hole";
+}
+
+// journal/bug-closes-that-meet-a-dead-path.md
+// Fails with: has given up its close
+TEST_F(RealUsrsctp, KnownBugCloseOutlastsABurstOrAChokedLink) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  bool has_aborted = false;
+  loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), false; };
+  std::vector<Bytes> uncommitted;
+  loses_outbound = [&](const Bytes& packet) { return uncommitted.push_back(packet), true; };
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(peer.Send(1200));
+  peer.Shutdown();
+  for (int commits = 0; commits < 10; ++commits) {
+    Run(240ms);
+    for (const Bytes& packet : std::exchange(uncommitted, {})) peer.Receive(packet);
+  }
+  EXPECT_FALSE(has_aborted) << "the peer has given up its close";
+}
+
 // journal/bug-messages-missing-in-surge.md
 TEST_F(RealUsrsctp, StarvedPeerKeepsWhatWasNeverSackedForSecondsAndThenDeliversItAll) {
   RealPeer& peer = AddPeer();

@@ -5,18 +5,19 @@
 
 namespace hitless::sim {
 
-Endpoints::Endpoints(Program& program, Place place, const std::vector<Machine*>& machines)
+Endpoints::Endpoints(Program& program, Place place, const std::vector<Machine*>& machines, Wire wire)
     : program_(program),
       run_(machines.front()->around.run),
       fabric_(machines.front()->around.fabric),
       side_addresses_(machines.front()->around.side_addresses),
       place_(place),
+      wire_(wire),
       endpoints_(std::min(machines.size(), kSides.size())) {}
 
 void Endpoints::Dial(size_t endpoint) {
   const size_t attempt = ++endpoints_[endpoint].attempt;
   Machine* const machine = &side_addresses_.OwnerOf(kSides[endpoint], Wire::kManagement);
-  const Path path{machine->place == place_ ? Wire::kLoopback : Wire::kManagement, place_, machine->place};
+  const Path path{machine->place == place_ ? Wire::kLoopback : wire_, place_, machine->place};
   run_.After(3 * fabric_.Latency(path.wire), [=, this] {
     if (program_.alive() && endpoints_[endpoint].attempt == attempt) Connect(endpoint, *machine, path);
   });

@@ -12,7 +12,7 @@ inline constexpr std::string_view kApplicationName = "switch";
 // The client library's connections to the gateways.
 class Endpoints final : public client::Transport {
  public:
-  Endpoints(Program& program, Place place, const std::vector<Machine*>& machines);
+  Endpoints(Program& program, Place place, const std::vector<Machine*>& machines, Wire wire = Wire::kManagement);
   void Serve(client::Core& core) { core_ = &core; }
 
   void Dial(size_t endpoint) override;
@@ -35,6 +35,7 @@ class Endpoints final : public client::Transport {
   Fabric& fabric_;
   const SideAddresses& side_addresses_;
   Place place_;
+  Wire wire_;  // to other places
   client::Core* core_ = nullptr;
   std::vector<Endpoint> endpoints_;
 };

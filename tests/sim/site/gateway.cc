@@ -216,6 +216,10 @@ void Gateway::AskForTrials() {
   Post(Source::kOperator, [this] { node_->TryRoute(machine_.now()); });
 }
 
+void Gateway::Reload(const sctp::Config& config, pair::Digests digests) {
+  Post(Source::kOperator, [=, this] { node_->Reconfigure(machine_.now(), config, digests); });
+}
+
 void Gateway::AskToStop() {
   asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
   Post(Source::kOperator, [this] { node_->Stop(machine_.now()); });

@@ -27,6 +27,7 @@ class Gateway final : public Program, private node::Environment {
   void AskForSwitchover();
   void AskForHandBack();
   void AskForTrials();
+  void Reload(const sctp::Config& config, pair::Digests digests);
   void AskToStop();
   void SetHostLoad(node::HostLoad load);
   void ResetConnections(Wire wire);

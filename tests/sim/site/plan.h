@@ -40,6 +40,7 @@ enum class Class : uint8_t {
   kSlowCores,  // drawn as kStorms, with processors that are three times slower; only on request
   kChokes,     // drawn as kSingle, with a link that for a while carries less than the peers send; only on request
   kUnasked,    // drawn as kVerdicts, but no operator asks for a trial; only on request
+  kGuards,     // drawn as kVerdicts, with faults that other applications or a lax check could hide; only on request
   kPutBack,    // drawn as kRollback, with an arbiter that is put back whoever runs; only on request
 };
 
@@ -96,6 +97,7 @@ struct Plan {
   bool has_latent_fault = false;
   bool asks_for_trials = true;  // just after that fault
   bool chokes_link = false;
+  bool hides_fault = false;
   bool races = false;
   bool medley = false;  // The kinds of fault are about equally likely.
   bool stops = false;

@@ -20,6 +20,8 @@ Arbiter::Arbiter(Run& run, Fabric& fabric, Action on_swap) : run_(run), fabric_(
 
 void Arbiter::Ask(Place asker, const pair::ArbiterRequest& request, Answer answer) {
   const Path path{Wire::kArbiter, asker, Place::kElsewhere};
+  if (read_only_ == asker && request.replacement)
+    return run_.After(1ms, [answer, id = request.id] { answer({.id = id}); });
   // The client may give up, and say so, whatever becomes of the request.
   const Weather& weather = fabric_.weather(Wire::kArbiter);
   const bool gives_up = fabric_.Connects(path) ? run_.dice.Percent(weather.loss) : run_.dice.Percent(50);

@@ -30,6 +30,8 @@ class Arbiter {
   void PutBack(const pair::Reading& reading) { history_.push_back(reading); }
   // Its writer is told that the request has failed. `on_landing` is called before that arrives.
   void LoseAnswerToNextSwap(Action on_landing) { on_landing_ = std::move(on_landing); }
+  // That machine can still read. Its trials fail too.
+  void RefuseWritesOf(std::optional<Place> place) { read_only_ = place; }
 
  private:
   void Serve(const pair::ArbiterRequest& request);
@@ -39,6 +41,7 @@ class Arbiter {
   Fabric& fabric_;
   Action on_swap_;
   Action on_landing_;
+  std::optional<Place> read_only_;
   std::vector<pair::Reading> history_;
   std::optional<pair::Record> last_written_;
   std::vector<std::pair<Lineage, std::optional<Instant>>> lineages_;  // each with its end

@@ -1,4 +1,4 @@
-"""A spool with a bad block is set aside as far as it can be read, and released."""
+"""A spool with bad blocks is set aside as far as it can be read, and released."""
 
 import lab as labs
 import pytest
@@ -20,7 +20,7 @@ def test_what_can_be_read_of_a_damaged_spool_is_set_aside_only_once(lab, run, pe
     lab.processes["t"].terminate()
     lab.processes["t"].wait(TIMEOUT_S)
     (file,) = [each for each in (lab.folder / "t/state/spool").iterdir() if b"record 499." in each.read_bytes()]
-    file.write_bytes(file.read_bytes().replace(b"record 499.", b"bad sector!"))
+    file.write_bytes(file.read_bytes().replace(b"record 25", b"bad block"))  # more than its parity can restore
     lab.start("t")
 
     second = run(READER)

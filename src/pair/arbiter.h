@@ -93,7 +93,16 @@ class Arbiter {
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
   bool unsettled() const { return !unsettled_.empty(); }
   // A mere renewal does not count, if it would make the edition on which the standby is in failsafe mode.
-  bool MayNameStandby(uint64_t failsafe_edition) const;
+  // Nor does an admission that its follower has declined: it will never promote on that edition.
+  struct Admission {
+    Incarnation follower;
+    uint64_t edition = 0;
+
+    bool IsMadeBy(const Record& record) const {
+      return record.standby && record.standby->incarnation == follower && record.edition() == edition;
+    }
+  };
+  bool MayNameStandby(uint64_t failsafe_edition, const Admission& declined) const;
   bool MayVoidWal() const;
   bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
 

@@ -11,7 +11,10 @@ Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(contex
 }
 
 void Gating::Step(const std::optional<FollowerProgress>& follower) {
-  if (const NodeStatus& mate = context_.mate.node_status(); context_.mate.HasPromisedOn(record())) {
+  const NodeStatus& mate = context_.mate.node_status();
+  if (!record().standby && mate.failsafe_through == record().sequence + 1 && mate.reading == context_.arbiter.reading())
+    declined_ = {mate.member.incarnation, mate.failsafe_through};
+  if (context_.mate.HasPromisedOn(record())) {
     failsafe_on_ = mate.failsafe_on;
     failsafe_through_ = mate.failsafe_through;
   }
@@ -55,10 +58,11 @@ void Gating::Demote(Trouble why) {
 
 bool Gating::mate_in_failsafe_mode() const {
   const uint64_t edition = record().edition();
-  return context_.mate.HasPromisedOn(record()) || failsafe_on_ == edition || failsafe_through_ == edition;
+  return context_.mate.HasPromisedOn(record()) || failsafe_on_ == edition || failsafe_through_ == edition ||
+         declined_.IsMadeBy(record());
 }
 
-bool Gating::SwapMayLetMatePromote() const { return context_.arbiter.MayNameStandby(failsafe_through_); }
+bool Gating::SwapMayLetMatePromote() const { return context_.arbiter.MayNameStandby(failsafe_through_, declined_); }
 
 bool Gating::MateCannotPromote() const {
   return !SwapMayLetMatePromote() && (!record().standby || mate_in_failsafe_mode());

@@ -44,6 +44,7 @@ class Gating {
   Trouble last_trouble_ = Trouble::kNone;  // It may have passed by the time that the swap lands.
   uint64_t failsafe_on_ = 0;               // Failsafe mode holds even if the mate restarts and forgets it.
   uint64_t failsafe_through_ = 0;
+  Arbiter::Admission declined_;
 };
 
 }  // namespace hitless::pair

@@ -2,10 +2,14 @@
 
 namespace hitless::pair {
 
-void GiveUnusedName(Record& founding, Epoch latest_known) {
+void GiveUnusedName(Record& founding, Epoch latest_known, Duration unix_time) {
+  constexpr std::chrono::sys_days kOrigin = std::chrono::year(2026) / 1 / 1;
+  const int64_t seconds = (unix_time - kOrigin.time_since_epoch()) / 1s;
   const bool record_has_forgotten = latest_known >= founding.epoch;
   const auto step = static_cast<uint32_t>(1 + founding.wal.id % (kMostEpochsSkipped - 1));  // That id is random.
-  Epoch first{std::max(founding.epoch, latest_known).value + step};
+  const uint32_t known = std::max(founding.epoch, latest_known).value;
+  // Half of all epochs are left, whatever the clock says.
+  Epoch first{seconds > known && seconds < INT32_MAX ? static_cast<uint32_t>(seconds) : known + step};
   if (first.value % 2 != Index(founding.primary.side)) first = first.next();
 
   SkippedEpochs& skipped = founding.skipped;

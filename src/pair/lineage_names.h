@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "pair/record.h"
 
 // No lineage's name may be used twice: the spools of the first would pass for the living lineage's, and its releases
@@ -8,7 +9,8 @@
 //
 // - It begins above every epoch that the machines which are present know of.
 // - Side A founds only in even epochs, and side B in odd ones. So an absent mate cannot have used the name.
-// - The step is random, for the case that this side's own disk has forgotten too.
+// - This side's own disk may have forgotten too. So the name is the time of day, in seconds since 2026.
+// - If that is not above the known epochs, or is absurd, the step is random.
 namespace hitless::pair {
 
 inline constexpr uint32_t kMostEpochsSkipped = 1000;
@@ -16,6 +18,6 @@ inline constexpr uint32_t kMostEpochsSkipped = 1000;
 inline constexpr uint32_t kEpochsLeftToLostStore = 10 * kMostEpochsSkipped;
 
 // Renames the lineage that `founding` begins. `latest_known` may be of any cluster, so that spools keep their order.
-void GiveUnusedName(Record& founding, Epoch latest_known);
+void GiveUnusedName(Record& founding, Epoch latest_known, Duration unix_time);
 
 }  // namespace hitless::pair

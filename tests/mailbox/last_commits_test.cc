@@ -175,5 +175,21 @@ TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit)
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutATwin, PausedOwner, ::testing::Bool());
 
+// Its gateway has stepped aside with its copy, so the spool that the twin will read has the message too.
+// Fails with: both twins get it
+TEST_F(LastCommits, KnownBugDeposedPrimarysTwinLeavesItsUnreadMessagesToTheSpool) {
+  Application& first = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  Run();
+  a().Withdraw(now);
+  Run();
+  first.silent = true;
+  ColdStart();
+  StartOwner({.auto_commit = false});
+  first.silent = false;
+  Run(100ms);
+  EXPECT_THAT(first.Receive(), ::testing::Not(::testing::Contains("one"))) << "both twins get it";
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

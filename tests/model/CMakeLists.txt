@@ -110,6 +110,11 @@ model_test(catches_a_renewal_that_ends_failsafe_mode 4 0 0 RENEWAL_ENDS_FAILSAFE
 set_tests_properties(model.safe_through_renewals model.catches_a_renewal_that_ends_failsafe_mode
                      PROPERTIES ENVIRONMENT RENEWALS=1)
 
+model_test(safe_through_declined_admissions 4 1 0)
+model_test(catches_a_successor_that_declines_an_admission 4 1 0 ANY_INCARNATION_DECLINES)
+set_tests_properties(model.safe_through_declined_admissions model.catches_a_successor_that_declines_an_admission
+                     PROPERTIES ENVIRONMENT BOUNDS=-DDECLINES=1)
+
 model_test(safe_through_death_notices 4 1 0)
 model_test(catches_a_notice_that_is_never_renewed 3 1 0 NOTICE_IS_NEVER_RENEWED)
 set_tests_properties(model.safe_through_death_notices model.catches_a_notice_that_is_never_renewed

@@ -12,6 +12,9 @@
    check.sh shows that the property then fails. */
 
 #define NOBODY 0
+#ifndef DECLINES
+#define DECLINES 0
+#endif
 
 #include "loss.pml"
 #include "arbiter.pml"
@@ -29,6 +32,8 @@ typedef Node {
   unsigned epoch : 4;
   unsigned gated_on : 4; /* the mate's incarnation that output waits for, or NOBODY */
   unsigned failsafe_on : 4; /* the revision on which it will never promote */
+  unsigned declines : 4; /* likewise, of one that may yet admit it */
+  unsigned invited : 4;  /* the incarnation that an unsettled swap of its own would admit there */
   bit unsettled;         /* a swap of its own may yet land... */
   bit admitting;         /* ...and one such names the mate */
   bit renewing;          /* ...or only says again what the record says */
@@ -47,6 +52,8 @@ Node node[2];
 Disk disk[2];
 /* A heartbeat may arrive at any later time, even after its sender has died. */
 byte failsafe_sent[2];
+byte declined[2];
+byte decliner[2];
 byte reset_sent[2]; /* the revision that the sender still held when it found another store */
 byte reset_sender[2];
 /* So may a death notice. It names its sender, and the standby that its output waited for. */
@@ -92,14 +99,22 @@ inline Level() {
    another in a single swap, so it need not compare their names. */
 #define Follows(promised) (promised + 1 == edition && history[promised].standby_incarnation == known.standby_incarnation)
 #define Covers(promised) (promised != 0 && (promised == edition || (RENEWALS && Follows(promised))))
-#define MateInFailsafe Covers(failsafe_sent[1 - me])
+#ifdef DEFECT_ANY_INCARNATION_DECLINES
+#define HasDeclined(who, revision) (DECLINES && declined[1 - me] == revision)
+#else
+#define HasDeclined(who, revision) (DECLINES && declined[1 - me] == revision && decliner[1 - me] == who)
+#endif
+#define AdmissionIsCovered (self.invited == NOBODY || HasDeclined(self.invited, self.seen + 1))
+#define MayDecline (DECLINES && self.role != PRIMARY && Exists(known) && known.standby_incarnation == NOBODY)
+#define MateInFailsafe (Covers(failsafe_sent[1 - me]) || HasDeclined(known.standby_incarnation, edition))
 #define RenewalIsCovered (!self.renewing || failsafe_sent[1 - me] == edition)
 #if defined(WITHOUT_OutputWaitsForTheNamedStandby)
 #define MateCannotPromote true
 #elif defined(WITHOUT_OutputWaitsWhileAnAdmissionMayLand)
 #define MateCannotPromote (known.standby_incarnation == NOBODY || MateInFailsafe)
 #else
-#define MateCannotPromote (!self.admitting && RenewalIsCovered && (known.standby_incarnation == NOBODY || MateInFailsafe))
+#define MateCannotPromote (!self.admitting && AdmissionIsCovered && RenewalIsCovered && \
+                           (known.standby_incarnation == NOBODY || MateInFailsafe))
 #endif
 #define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
 
@@ -154,6 +169,7 @@ end:
   :: d_step { MayLevel -> Level() }
   :: d_step { MayGoAlone -> self.gated_on = NOBODY }
   :: d_step { MayEnterFailsafe -> self.failsafe_on = edition; failsafe_sent[me] = edition }
+  :: d_step { MayDecline -> self.declines = self.seen + 1; declined[me] = self.declines; decliner[me] = self.incarnation }
   :: d_step { MayLeaveFailsafe -> self.failsafe_on = 0 }
   :: d_step { MayStartWal -> StartWal() }
   :: d_step { MayStopWal -> self.writing_wal = false }

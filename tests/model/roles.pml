@@ -17,8 +17,10 @@ inline Rejoin() {
   self.epoch = 0;
   self.gated_on = NOBODY;
   self.failsafe_on = 0;
+  self.declines = 0;
   self.unsettled = false;
   self.admitting = false;
+  self.invited = NOBODY;
   self.renewing = false;
   self.writing_wal = false;
   self.whole = false
@@ -88,6 +90,7 @@ inline Trust(revision) {
   self.foreign = 0;
   self.unsettled = false;
   self.admitting = false;
+  self.invited = NOBODY;
   self.renewing = false;
   if
   :: known.epoch == self.epoch -> skip
@@ -105,6 +108,7 @@ inline NoticeReset(revision) {
 #ifdef WITHOUT_OnlyALaterRecordSettlesASwap
   self.unsettled = false;
   self.admitting = false;
+  self.invited = NOBODY;
   self.renewing = false;
 #endif
   self.foreign = revision;

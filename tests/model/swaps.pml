@@ -41,7 +41,10 @@ inline Admit() {
   DraftAsPrimary();
   draft.standby_incarnation = admitted;
   draft.wal = next;
-  self.admitting = true
+  if
+  :: DECLINES && !self.foreign && known.standby_incarnation == NOBODY && self.invited == NOBODY -> self.invited = admitted
+  :: else -> self.admitting = true
+  fi
 }
 
 /* The same record again, which in the gateway tells how far the WAL reaches. */
@@ -74,7 +77,8 @@ inline SwitchOver() {
 #elif defined(DEFECT_RENEWAL_ENDS_FAILSAFE_MODE)
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.failsafe_on != edition)
 #else
-#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && !Covers(self.failsafe_on))
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && !Covers(self.failsafe_on) && \
+                     self.declines != edition)
 #endif
 inline TakeOver() {
   DraftNewEpoch();

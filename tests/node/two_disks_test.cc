@@ -388,6 +388,19 @@ TEST_F(StandbyThatJoinsABacklog, AndTakesOverServesFromAFillingWalThatVetoesTheP
   EXPECT_GE(pair.spooled_messages, tsn);
 }
 
+// The two disks have the whole log between them: journal/second-fault-in-an-outage.md
+// Fails with: nobody resumes
+TEST_F(StandbyThatJoinsABacklog, KnownBugAndTakesOverIsResumedThoughItsWalWasFilling) {
+  Receive(1500);
+  pair.RunFor(1s);
+  JoinAndTakeOver();
+  pair.RunFor(700ms);
+  ASSERT_EQ(state(Side::kB), WalState::kFilling);
+  KillBoth(/*boots=*/false);
+  StartBoth(5s);
+  EXPECT_EQ(reason(), pair::Reason::kResumed) << "nobody resumes";
+}
+
 // Neither disk has what came just before the standby's WAL began.
 TEST_F(StandbyThatJoinsABacklog, AndTakesOverFromALateDiskServesOnlyOnceItsWalIsWhole) {
   Receive(1500);

@@ -501,10 +501,81 @@ TEST_F(FollowerReturns, JustAfterTheArbiterHasDied) {
   EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());
 }
 
-// Fails with: GoesOnWhenItDiesInTheOutage()
-TEST_F(FollowerReturns, KnownBugAndTheArbiterDiesOverItsAdmission) {
+TEST_F(FollowerReturns, AndTheArbiterDiesOverItsAdmission) {
   a_->swaps_reach_arbiter = false;
   EXPECT_TRUE(GoesOnWhenItDiesInTheOutage());
+}
+
+TEST_F(FollowerReturns, AndNeverTakesOverByAnAdmissionThatItHasDeclined) {
+  a_->swaps_reach_arbiter = false;
+  ASSERT_TRUE(GoesOnWhenItDiesInTheOutage());
+  a_->running = false;
+  for (const ArbiterRequest& request : a_->delayed) {
+    if (request.replacement && request.replacement->standby) world_.Apply(request);
+  }
+  ASSERT_EQ(world_.store.record->standby, b_->membership.self());
+  b_->running = b_->reaches_arbiter = true;
+  Run(5s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
+TEST_F(FollowerReturns, AndDeclinesNoAdmissionOfItsPredecessor) {
+  a_->swaps_reach_arbiter = false;
+  b_->running = true;
+  Run(100ms);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(5s);
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  EXPECT_TRUE(a_->membership.primary()->gating_mate());
+  for (const ArbiterRequest& request : a_->delayed) {
+    if (request.replacement && request.replacement->standby) world_.Apply(request);
+  }
+  ASSERT_TRUE(world_.store.record->standby);
+  b_->reaches_arbiter = true;
+  Run(2s);
+  EXPECT_TRUE(a_->membership.primary()->gating_mate());
+}
+
+// journal/second-fault-in-an-outage.md
+// Fails with: output waits
+TEST_F(Pair, KnownBugGoesOnWithoutItsStandbyIfTheArbiterDiesOverASwitchover) {
+  a_->swaps_reach_arbiter = false;
+  ASSERT_EQ(a_->membership.primary()->RequestSwitchover(), std::nullopt);
+  Run(100ms);
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(5s);
+  b_->running = false;
+  Run(1s);
+  EXPECT_FALSE(AWaitsForB()) << "output waits";
+}
+
+class FounderThatHasForgottenToo : public Pair {
+ protected:
+  // Each founder draws the same random numbers, as one in 500 does in effect.
+  Lineage Found(Duration clock_origin) {
+    a_->running = false;
+    earlier_.now = world_.now;
+    world_ = earlier_;
+    b_ = std::make_unique<Machine>(world_, Side::kB);
+    b_->membership.SetClockOrigin(clock_origin);
+    Run(17s);
+    EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+    return world_.store.record->lineage;
+  }
+
+  World earlier_ = world_;
+};
+
+TEST_F(FounderThatHasForgottenToo, GivesALaterLineageALaterName) {
+  const Lineage first = Found(1'800'000'000s);
+  EXPECT_GT(Found(1'800'000'000s).first_epoch, first.first_epoch);
+}
+
+// Fails with: the name is used again
+TEST_F(FounderThatHasForgottenToo, KnownBugUsesNoNameTwiceThoughItsClockWasReset) {
+  const Lineage first = Found(0s);
+  EXPECT_NE(Found(0s), first) << "the name is used again";
 }
 
 TEST_F(Pair, SwitchoverSendsNoSwapToAnArbiterThatHasJustDied) {

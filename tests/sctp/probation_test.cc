@@ -463,6 +463,18 @@ TEST_F(OnProbationWithAnotherPeer, OnePeerThatDiscardsOurSacksEndsOnlyItsAssocia
   ExpectThatOnlyItsOwnHasEnded();
 }
 
+// journal/second-fault-in-an-outage.md
+// Fails with: condemned()
+TEST_F(OnProbationWithAnotherPeer, KnownBugTwoPeersThatLieEndNoThirdOnesAssociation) {
+  ScriptedPeer third{gateway};
+  third.route.remote = Ip("198.51.100.3");
+  third.Connect();
+  Resume();
+  peer.Send(peer.Sack(1));
+  other.Send(other.Sack(1));
+  EXPECT_FALSE(condemned());
+}
+
 TEST_F(OnProbationWithAnotherPeer, SecondPeerCondemnsTheWalButASecondAssociationDoesNot) {
   ScriptedPeer twin{gateway};
   twin.port += 1;

@@ -73,6 +73,7 @@ class JsonArbiter : public Arbiter {
     arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     // A trial stands for a takeover, so it must need every key and as much room.
     const bool is_trial = expected.revision == pair::ArbiterRequest::kNoRevision;
+    if (record.is_void() && !is_trial) return swap;  // It begins no epoch.
     if (is_trial || !expected.record || expected.record->epoch != record.epoch ||
         !AreOfOneCluster(*expected.record, record)) {
       // The history has no use for these, and a datagram little room.

@@ -106,6 +106,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [routed-probes](routed-probes.md): Why no trial of a route moves the role.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [second-fault-in-an-outage](second-fault-in-an-outage.md): Second faults that still drop calls, and why.
 - [shards](shards.md): Dividing the associations among threads, and what limits them.
 - [shared-bytes](shared-bytes.md): The log's bytes are written once, and what compaction costs.
 - [sharing-a-slow-link](sharing-a-slow-link.md): On a slow link, sends yield first.
@@ -143,7 +144,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 ### Open
 
-- [older-arbiter-and-a-failed-wal](bug-older-arbiter-and-a-failed-wal.md): An older arbiter leaves a pair unprotected for good.
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
@@ -173,6 +173,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
 - [later-copy-follows-a-stale-primary](bug-later-copy-follows-a-stale-primary.md): A node gave up its later copy, and followed a stale primary.
+- [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone cost the standby, and starved gateways lose associations.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
@@ -352,7 +353,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [late-refusal-aborts-the-repeat](bug-late-refusal-aborts-the-repeat.md): A late refusal of an INIT ended the association that its repeat had opened.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
-- [lineage-name-used-twice](bug-lineage-name-used-twice.md): An older arbiter made a cold start use a lineage's name again.
 - [listen-holds-up-shares](bug-listen-holds-up-shares.md): `Listen` kept a stopped worker's share from being served.
 - [lists-drawn-at-random](bug-lists-drawn-at-random.md): Among 1,000 peers, half of them just dead, a peer that only the standby missed could go unreported for 5 s.
 - [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.

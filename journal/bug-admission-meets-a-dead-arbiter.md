@@ -13,6 +13,10 @@ The new timing also showed that `Pair.LongPausesCutsAndLateLoopsEarnNoExtraTimeo
 
 **Cost.** Each of those swaps takes one more round trip to the arbiter.
 
-**Still open.** The arbiter can die between its answer and the swap, which is one round trip: `FollowerReturns.KnownBugAndTheArbiterDiesOverItsAdmission`. A standby's takeover has the same window, of about 10 ms.
+**The last round trip.** The arbiter can also die between its answer and the swap. So a follower that is catching up, and has lost the arbiter together with the primary, now *declines* the next edition: it will never promote on it.
+The primary heeds that only from the incarnation that its swap names, since an earlier one may have been admitted and have taken over. A primary of 2.0.0 ignores it. `FollowerReturns.*` and `model.safe_through_declined_admissions` show it.
+If that admission has landed, and the primary dies in the outage, there is now no takeover.
+
+**Still open.** A switchover has [the same window](second-fault-in-an-outage.md), and so has a standby's takeover, of about 10 ms.
 A tester found that an arbiter whose disk has just hung still answers the question, which is a read, so there the window is up to a second (7 runs of 9). Asking with a write would close that, but would double the time for which a hung WAL holds up traffic, and was not tried.
 For the admission, a follower could promise not to promote on an edition that it has not seen. That changes the protocol, and was not tried.

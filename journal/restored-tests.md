@@ -34,7 +34,7 @@ The last column is for a second reader, who has written none of this.
 | `storms`: the cost | A packet's cost fell from 200–500 to 80–160 µs. | **Put back** as the class `slow-cores`, **and expected to fail.** In 53 of 400 seeds, packets wait beyond the peers' timers for 2 s. No seed failed otherwise. | |
 | `storms`: stalls | None was timed. | No association may now stand still for 3 s, in either direction. The worst of 300 seeds was 1.4 s. A message's own wait has no bound while more is offered than the machine carries. | |
 | `verdicts` | It asks for trials, and skips the age of `way-in`. | **Put back** as the class `unasked`. 600 seeds of 600 pass. | |
-| `rollback` | The arbiter is put back only while both gateways are down. | The class `put-back` does it whoever runs. In 5 of 6,000 seeds the pair never regained its redundancy. That is [a new bug](bug-older-arbiter-and-a-failed-wal.md). | |
+| `rollback` | The arbiter is put back only while both gateways are down. | The class `put-back` does it whoever runs. In 5 of 6,000 seeds the pair never regained its redundancy. That [is mended](bug-knock-hides-a-takeover.md). | |
 
 ## `hitless exec`
 

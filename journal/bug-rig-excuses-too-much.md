@@ -16,4 +16,6 @@ The application receives only when its descriptor is readable. It checks each ev
 
 **Not taken over.** The other checker's application also aborts associations, holds some back, sends beside its commits and counts each association's messages in its checkpoint.
 
+**A false alarm.** The check of spools first reported 8,446 repeats. The rig's application had taken the empty `Accepted` after `Lost` for all its open commits, so it now heeds that event's first ticket.
+
 **Tests.** `selftest` still finds its 17 planted errors, and none is planted for the new checks. The two of the table fired at once when we logged a table before its `Resumed`.

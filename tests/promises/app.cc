@@ -178,8 +178,10 @@ hitless_status CommitWithTable(std::vector<hitless_progress>& all, const std::ve
 }
 
 void NoteFullQueue() { rules->OnQueueFull(hitless_full_association()); }
+uint64_t FirstTicketOf(const hitless_event& e) { return e.first_ticket; }
 #else
 void NoteFullQueue() {}
+uint64_t FirstTicketOf(const hitless_event&) { return 0; }
 void FollowTable(const hitless_event&) { abort(); }
 void Redirect(Association&, uint16_t&) { abort(); }
 hitless_status CommitWithTable(auto&&...) { abort(); }
@@ -235,7 +237,7 @@ void Handle(const hitless_event& e) {
       break;
     case HITLESS_ACCEPTED:
       for (; !unaccepted.empty() && unaccepted.front().first <= e.ticket; unaccepted.pop_front())
-        r.id = unaccepted.front().second, r.type = kAccepted;
+        if (unaccepted.front().first >= FirstTicketOf(e)) r.id = unaccepted.front().second, r.type = kAccepted;
       break;
     case HITLESS_SPOOLED: {
       const Checkpoint c = Read(e.checkpoint, e.checkpoint_size);

@@ -29,6 +29,7 @@ struct Tenure {  // one spell of one process as the owner
   const Log* process = nullptr;
   std::vector<std::pair<uint64_t, const Record*>> committed;
   uint64_t accepted = 0, kept = 0, spooled = 0;
+  uint64_t accepted_until = 0;  // the time of the last record that an accepted commit covers
   bool lost = false, deposed = false, finished = false, last = false;
   std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
   int lineage = 0;              // a worker's, counted from the start of the run
@@ -196,6 +197,8 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
     }
     if (commits && t->accepted > t->kept)
       Find("accepted_commit_undone", *next->resumed, "tenure " + std::to_string(t->resumed->len));
+    for (auto [commit, r] : t->committed)
+      if (commit && commit <= t->accepted) t->accepted_until = r->time;
     orphaned = !t->resumed->id, next = t;
   }
   std::vector<Step> history;
@@ -227,7 +230,8 @@ void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool comm
     Find("in_duplicate_from_spool", r, "same process");
   else if (spooled && !spooled_before && commits && exact)
     Find("exact_spool_repeats_commit", r);
-  else if (spooled && !spooled_before && commits && m.tenure->process->end()[-1].time > r.time)
+  else if (spooled && !spooled_before && m.received->time <= m.tenure->accepted_until &&
+           m.tenure->process->end()[-1].time > r.time)
     Find("spool_repeats_living_instance", r);
   else if (!(r.flags & kMaybeSeen) || (commits && !spooled))
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r, "flags " + std::to_string(r.flags));

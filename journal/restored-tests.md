@@ -9,7 +9,7 @@ The last column is for a second reader, who has written none of this.
 
 | test | what was eased | what became of it | second reader |
 | --- | --- | --- | --- |
-| `choked-link` | It passed, and became an expected failure outside `make test`. | The simulator's class `chokes` has that fault and the 3 s, and `make test` runs it. It failed in 33 of 200 seeds, so it began as an expected failure. [The bug](bug-choked-link-stays-open.md) has its own entry. | |
+| `choked-link` | It passed, and became an expected failure outside `make test`. | The simulator's class `chokes` has that fault and the 3 s, and `make test` runs it. It failed in 33 of 200 seeds, and passes since [the stall was **mended**](bug-choked-link-stalls-the-peers.md). The rig's run may cost the standby once, as in 1.0.0. It is still **expected to fail,** for a graceful close that a carrier peer aborts. | |
 | `Pair.LargeBatchThatMoves*` | The standby is awaited for 1 s, not 0.55. | **Replaced.** The 0.55 s stood for "no carrier peer aborts", from before peers got signs of life. That limit [dropped a sound standby](sharing-a-slow-link.md#large-commits), and half of the calls then ended. `LargeCommit.*` demands the old bound of what a peer sees: while such a commit crosses the link, it never goes unanswered for 550 ms. Linux ignores the answer to DATA, and gives up only after 1.3 s. No test of `make test` has that with Linux itself. | |
 | `resume.toml`; the rig's `resume`, `lone-power`, `block`, `moved-arbiter`; four of `TwoDisks` | A power cut became a kill, or excuses a restart. | **The old demand was wrong.** To resume a lone log after a boot [served a stale copy](resumption.md#the-options) in 132 of 1,000 seeds. Every power cut is run again, and must now give each SACKed message from a spool: `Boots/UnequalDisks.*` (the four), and the lone return in `moved-arbiter`. The rig's other three and `last-machine.toml` already did. | |
 | `Stopping.*` (5) | The mate must return too. | Wrong for the same reason. `StoppingAndReturning.*` runs all five both ways. Alone, the machine must serve, and spool exactly the 20 messages. | |

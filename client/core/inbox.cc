@@ -150,7 +150,7 @@ void Inbox::NoteTaken(const Entry& entry) {
     --losses_waiting_;
     wal_resumptions_.pop_front();
     wal_resumption_told_ = 0;
-    if (tally_) lost_checkpoints_ = tally_->TakeCheckpoints();
+    if (tally_) lost_checkpoints_ = tally_->LastCheckpoints();
     uncommitted_.clear();
   }
 }

@@ -37,6 +37,20 @@ void NameSet::Add(const Key& key, Range range) {
   if (ranges.size() > kMaxRanges) ranges.erase(ranges.begin());
 }
 
+mailbox::ReleasedNames NameSet::Of(const Lineage& lineage) const {
+  mailbox::ReleasedNames names{.lineage = lineage};
+  for (const Generation* generation : {&earlier_, &recent_}) {
+    for (const auto& [key, ranges] : *generation) {
+      const auto [number, local_tag, peer_tag] = key;
+      if (number != lineage.number()) continue;
+      for (const Range range : ranges)
+        names.messages.push_back({uint64_t{local_tag} << 32 | peer_tag, {{range.first}, {range.last}}});
+    }
+  }
+  std::ranges::sort(names.messages, {}, [](const auto& one) { return std::pair(one.tags, one.tsns.first); });
+  return names;
+}
+
 bool NameSet::Contains(const MessageName& name) const {
   for (const Generation* generation : {&recent_, &earlier_}) {
     const auto found = generation->find(KeyOf(name));

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "hitless/types.h"
+#include "mailbox/spool_releases.h"
 
 namespace hitless::client {
 
@@ -16,6 +17,7 @@ class NameSet {
   void Add(const MessageName& name, uint64_t last_tsn);
   void AddAll(const NameSet& other);
   bool Contains(const MessageName& name) const;
+  mailbox::ReleasedNames Of(const Lineage& lineage) const;
 
  private:
   struct Range {

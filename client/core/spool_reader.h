@@ -2,12 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "core/session.h"
+#include "core/later_commits.h"
+#include "core/report_exchange.h"
 
 namespace hitless::client {
 
 // Reads what one ended lineage at a time has left, for the owner of the present one's mailbox. The primary has merged
-// the spools and left out what has been released. This leaves out what the instance itself has had.
+// the spools and left out what has been released. This leaves out what this instance, or another that lives, has had.
 //
 //   idle --> opening --> verifying --> open --> idle
 //
@@ -29,6 +30,7 @@ class SpoolReader {
   // Their lineage has ended. This instance has had all that it has released, whatever became of that.
   void SettleReleases();
   void OnOwnershipEnded();
+  void OnDeposed(const Session& owner) { reporter_.OnDeposed(owner); }
 
   Status Read(std::vector<Event>& events, size_t limit);
   // Read has had nothing to give, and now has.
@@ -54,8 +56,9 @@ class SpoolReader {
     bool gone = false;
     std::optional<frame::SpoolOpened> opened;
     uint64_t verify = 0;
+    std::optional<ReportGathering> gathering;
+    LaterCommits later;
     bool exact = false;
-    bool own_checkpoints = false;     // this instance's are no older than the spool's
     bool may_have_been_read = false;  // by another instance
 
     bool wanted = false;  // Nothing is fetched for an application that does not read.
@@ -95,6 +98,7 @@ class SpoolReader {
 
   void On(const frame::SpoolOpened& opened) { pass_.opened = opened; }
   void On(const frame::SpoolBlocks& blocks);
+  void On(const frame::CommitsReported& answer) { pass_.gathering->OnAnswer(answer); }
   void On(const frame::SpoolGone&) { pass_.gone = true; }
   void OnOutcomeOfPart(bool holds);
   void OnOutcome(bool holds);
@@ -115,6 +119,8 @@ class SpoolReader {
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
 
+  Reporter reporter_{inbox_, losses_};
+  std::pair<Lineage, Instant> served_since_;  // as far as this library knows
   Pass pass_;
   uint32_t readings_ = 0;
   Instant rest_until_ = kLongAgo;

@@ -117,9 +117,9 @@ Tally::Step Tally::MoveCursor(size_t count, mailbox::Selection selection) {
   return {cursor_, std::move(selection)};
 }
 
-Tally::Checkpoints Tally::TakeCheckpoints() {
+Tally::Checkpoints Tally::LastCheckpoints() const {
   Checkpoints checkpoints;
-  for (auto& [association, kept] : std::exchange(kept_, {})) {
+  for (const auto& [association, kept] : kept_) {
     if (kept.checkpoint) checkpoints[kept.tags].assign(kept.checkpoint->begin(), kept.checkpoint->end());
   }
   return checkpoints;

@@ -51,7 +51,7 @@ class Tally {
   // Notes the messages that the commits up to `ticket` consumed.
   void Settle(Ticket ticket, bool accepted, NameSet& had);
   // The last that was committed for each association of which a message was. A spool leaves those messages out.
-  Checkpoints TakeCheckpoints();
+  Checkpoints LastCheckpoints() const;
 
  private:
   struct Taken {

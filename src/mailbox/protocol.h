@@ -17,7 +17,7 @@ namespace hitless::mailbox::frame {
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
 // Each end says which frames it can read. One that does not say reads as zero, and gets none that is marked as later.
-inline constexpr uint8_t kRevision = 1;
+inline constexpr uint8_t kRevision = 2;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 11 * kMiB;
@@ -232,6 +232,26 @@ struct ReleaseSpool {
 
 using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
 
+// From revision 2. Every instance gives this once a spool is on offer. The gateway keeps each connection's last.
+struct ReportCommits {
+  static constexpr uint8_t kType = 17;
+  static constexpr uint8_t kRevision = 2;
+  static constexpr size_t kMaxReport = kMaxSize - kKiB;
+  Lineage lineage;
+  bool is_final = false;  // Otherwise its application may commit more in that lineage.
+  Bytes report;  // for the spool's reader: see client/core/commit_report.h. It is empty if there is nothing to say.
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.is_final, self.report); }
+};
+
+// Likewise. Asks for the report of the application's next connection.
+struct AskCommits {
+  static constexpr uint8_t kType = 18;
+  uint32_t reading = 0;
+  Lineage lineage;
+  ConnectionId after;
+  static void Fields(auto& self, auto&& visit) { visit(self.reading, self.lineage, self.after); }
+};
+
 // The library knows that the lineage of this Role has ended, so the node must not serve it.
 struct LineageEnded {
   static constexpr uint8_t kType = 27;
@@ -285,7 +305,7 @@ struct SetAside {
 
 using FromLibrary =
     std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool, ReadSpool, ReleaseSpool,
-                 LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield, RelayCommit>;
+                 LineageEnded, Verify, Inquiry, Inspect, SetAside, Yield, RelayCommit, ReportCommits, AskCommits>;
 
 // From the gateway.
 
@@ -451,7 +471,7 @@ struct SpoolOpened {
   bool damaged = false;
   bool is_fork = false;  // It has only the checkpoints of a history that the latest copy may not continue.
   static void Fields(auto& self, auto&& visit) {
-    visit(self.reading, self.summary, self.unreleased, self.damaged, self.is_fork);
+    visit(self.reading, self.summary, self.unreleased, self.damaged, self.is_fork, Appended(self.summary.seating));
   }
 };
 
@@ -466,6 +486,16 @@ struct SpoolBlocks {
   static void Fields(auto& self, auto&& visit) {
     visit(self.reading, self.damaged, self.is_last, self.spools, self.blocks);
   }
+};
+
+// Answers AskCommits.
+struct CommitsReported {
+  static constexpr uint8_t kType = 47;
+  uint32_t reading = 0;
+  ConnectionId by;          // zero if there is no further one
+  bool is_awaited = false;  // That instance lives, and has yet to give its final report.
+  Bytes report;
+  static void Fields(auto& self, auto&& visit) { visit(self.reading, self.by, self.is_awaited, self.report); }
 };
 
 // Every successor will say the same.
@@ -585,6 +615,6 @@ struct SetAsideOutcome {
 using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
                                  Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
                                  Deposed, Refusal, SpoolOpened, SpoolBlocks, ReleaseOutcome, SpoolGone, Verified,
-                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries>;
+                                 Settled, Inspected, SetAsideOutcome, YieldAsked, TableEntries, CommitsReported>;
 
 }  // namespace hitless::mailbox::frame

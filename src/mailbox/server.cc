@@ -6,6 +6,7 @@
 
 #include "base/assert.h"
 #include "base/overloaded.h"
+#include "mailbox/commit_reports.h"
 #include "mailbox/connection.h"
 #include "mailbox/inspection.h"
 #include "mailbox/vouchers.h"
@@ -145,46 +146,52 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
   using Outcome = std::optional<Refusal>;
   std::optional<Attachment>& attachment = connection.attachment;
   return std::visit(
-      Overloaded{[&](const frame::Hello& hello) { return Greet(connection, hello); },
-                 [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
-                 [&](const frame::Ping& ping) {
-                   if (!attachment && !connection.candidacy) connection.instance = ping.instance;
-                   connection.delay.OnStamp(connection.last_heard, ping.sent_at);
-                   connection.OnPing(ping);
-                   OnEcho(connection, ping);
-                   return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
-                 },
-                 [&](const frame::Credit& credit) {
-                   if (attachment) attachment->OnCredit(credit.bytes);
-                   return Outcome();
-                 },
-                 [&](const frame::Verify& verify) {
-                   if (attachment) attachment->OnVerify(verify);
-                   return Outcome();
-                 },
-                 [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
-                 [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
-                 [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
-                 [&](const frame::Yield&) {
-                   if (attachment) Depose(connection, Ending::kAsked);
-                   return Outcome();
-                 },
-                 [&](const frame::Inquiry& inquiry) -> Outcome {
-                   if (inquiry.sends.size() > frame::kMaxInquiry || inquiry.relayed.size() > frame::kMaxRelayedInquiry)
-                     return Refusal{Fault::kMalformed, "an inquiry is too long"};
-                   if (service_ && inquiry.term == term_) connection.inquiry = inquiry;
-                   return {};
-                 },
-                 [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
-                 [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
-                 [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
-                 [&](const frame::LineageEnded& ended) {
-                   if (service_ && ended.term == term_) OnLineageEnded(connection, ended);
-                   return Outcome();
-                 },
-                 [&](const auto& request) {
-                   return attachment ? attachment->requests().Execute(request, read.payloads) : Outcome();
-                 }},
+      Overloaded{
+          [&](const frame::Hello& hello) { return Greet(connection, hello); },
+          [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
+          [&](const frame::Ping& ping) {
+            if (!attachment && !connection.candidacy) connection.instance = ping.instance;
+            connection.delay.OnStamp(connection.last_heard, ping.sent_at);
+            connection.OnPing(ping);
+            OnEcho(connection, ping);
+            return connection.revision == 0 ? TellOfUnreadableSpool(connection) : Outcome();
+          },
+          [&](const frame::Credit& credit) {
+            if (attachment) attachment->OnCredit(credit.bytes);
+            return Outcome();
+          },
+          [&](const frame::Verify& verify) {
+            if (attachment) attachment->OnVerify(verify);
+            return Outcome();
+          },
+          [&](const frame::Inspect& inspect) { return attachment ? Answer(connection, inspect) : Outcome(); },
+          [&](const frame::SetAside& request) { return OnSetAside(connection, request); },
+          [&](const frame::RelayCommit& commit) { return OnRelayCommit(connection, commit, read.payloads); },
+          [&](const frame::Yield&) {
+            if (attachment) Depose(connection, Ending::kAsked);
+            return Outcome();
+          },
+          [&](const frame::Inquiry& inquiry) -> Outcome {
+            if (inquiry.sends.size() > frame::kMaxInquiry || inquiry.relayed.size() > frame::kMaxRelayedInquiry)
+              return Refusal{Fault::kMalformed, "an inquiry is too long"};
+            if (service_ && inquiry.term == term_) connection.inquiry = inquiry;
+            return {};
+          },
+          [&](const frame::ReportCommits& commits) {
+            connection.commits = commits;
+            return Outcome();
+          },
+          [&](const frame::AskCommits& question) { return PassOnReport(connections_, connection, question, outbox_); },
+          [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
+          [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
+          [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
+          [&](const frame::LineageEnded& ended) {
+            if (service_ && ended.term == term_) OnLineageEnded(connection, ended);
+            return Outcome();
+          },
+          [&](const auto& request) {
+            return attachment ? attachment->requests().Execute(request, read.payloads) : Outcome();
+          }},
       *decoded);
 }
 

@@ -1,0 +1,94 @@
+#include "core/report_exchange.h"
+
+namespace hitless::client {
+namespace {
+
+constexpr size_t kDeposalsRemembered = 16;
+constexpr Duration kPatienceForReports = 1s;
+constexpr Duration kForWorkersToConnect = 300ms;
+constexpr Duration kBetweenRounds = 50ms;
+
+}  // namespace
+
+void Reporter::OnDeposed(const Session& owner) {
+  if (deposals_.empty() || deposals_.back().first != owner.lineage()) deposals_.emplace_back(owner.lineage(), Tenure{});
+  Tenure& last = deposals_.back().second;
+  const bool had_state = std::exchange(last, owner.tenure()).has_state;
+  last.has_state |= had_state;
+  if (deposals_.size() > kDeposalsRemembered) deposals_.pop_front();
+}
+
+bool Reporter::IsOpen(const Lineage& lineage) const {
+  const auto waiting = losses_.end() - static_cast<ptrdiff_t>(inbox_.losses_waiting());
+  return std::ranges::count(waiting, losses_.end(), lineage, &LostOwnership::lineage) > 0;
+}
+
+void Reporter::Flush(std::span<Link> links) {
+  given_.resize(links.size());
+  for (size_t endpoint = 0; endpoint < links.size(); ++endpoint) {
+    Link& link = links[endpoint];
+    const std::optional<Lineage>& offer = link.role().spool;
+    const Given due{link.generation(), offer, offer && !IsOpen(*offer)};
+    if (std::exchange(given_[endpoint], due) == due || !offer) continue;
+    if (link.role().revision < frame::ReportCommits::kRevision) continue;
+    frame::ReportCommits given{*offer, due.is_final};
+    const CommitReport report = ReportOn(*offer);
+    if (report.tenure.instance != mailbox::InstanceId{} && EncodedSize(report) <= frame::ReportCommits::kMaxReport)
+      Encoder{given.report}(report);
+    AppendRecord(link.output(), given);
+  }
+}
+
+CommitReport Reporter::ReportOn(const Lineage& lineage) const {
+  const auto loss = std::ranges::find(losses_, lineage, &LostOwnership::lineage);
+  if (loss == losses_.end()) {
+    const auto deposal = std::ranges::find(deposals_, lineage, &std::pair<Lineage, Tenure>::first);
+    if (deposal == deposals_.end()) return {};
+    return {.tenure = deposal->second, .accepted = inbox_.had().Of(lineage)};
+  }
+  CommitReport report{loss->tenure, /*is_kept=*/true, loss->checkpoint, {}, loss->changes, loss->accepted_messages};
+  for (const mailbox::ReleasedNames::Range& range : inbox_.had().Of(lineage).messages) {
+    const auto* const known = report.accepted.FindRange(range.tags, range.tsns.first);
+    if (known == nullptr || *known != range) report.written_off.messages.push_back(range);
+  }
+  const bool is_at_work = inbox_.owner() && losses_.end() - loss == static_cast<ptrdiff_t>(inbox_.losses_waiting());
+  const Tally* const tally = is_at_work ? inbox_.tally() : nullptr;
+  for (const auto& [tags, bytes] : tally != nullptr ? tally->LastCheckpoints() : loss->association_checkpoints)
+    report.association_checkpoints.push_back({tags, bytes});
+  std::ranges::sort(report.association_checkpoints, {}, &CommitReport::Checkpoint::tags);
+  return report;
+}
+
+ReportGathering::ReportGathering(Instant now, uint32_t reading, const Lineage& lineage, size_t workers,
+                                 Instant served_since)
+    : question_{reading, lineage},
+      workers_(workers),
+      workers_due_at_(served_since + kForWorkersToConnect),
+      ask_at_(now),
+      give_up_at_(now + kPatienceForReports) {}
+
+void ReportGathering::Flush(Instant now, Link& link) {
+  if (link.role().revision < frame::ReportCommits::kRevision) state_ = State::kDone;
+  if (state_ == State::kAtEndOfRound) {
+    const bool lacks_some =
+        std::exchange(is_one_awaited_, false) || (reports_.size() < workers_ && now < workers_due_at_);
+    state_ = lacks_some && now < give_up_at_ ? State::kDue : State::kDone;
+    ask_at_ = now + kBetweenRounds;
+  }
+  if (state_ != State::kDue || now < ask_at_) return;
+  state_ = State::kAsked;
+  AppendRecord(link.output(), question_);
+}
+
+void ReportGathering::OnAnswer(const frame::CommitsReported& answer) {
+  if (state_ != State::kAsked) return;
+  question_.after = answer.by;
+  state_ = answer.by == ConnectionId{} ? State::kAtEndOfRound : State::kDue;
+  is_one_awaited_ |= answer.is_awaited;
+  CommitReport report;
+  if (!DecodeFields(answer.report, report)) return;
+  std::erase_if(reports_, [&](const CommitReport& one) { return one.tenure.instance == report.tenure.instance; });
+  reports_.push_back(std::move(report));
+}
+
+}  // namespace hitless::client

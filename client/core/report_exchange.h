@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/session.h"
+
+namespace hitless::client {
+
+// Gives this instance's CommitReport to each primary that offers a spool.
+class Reporter {
+ public:
+  Reporter(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
+
+  void OnDeposed(const Session& owner);
+  void Flush(std::span<Link> links);
+  CommitReport ReportOn(const Lineage& lineage) const;
+
+ private:
+  struct Given {
+    uint64_t generation = 0;  // of the link
+    std::optional<Lineage> lineage;
+    bool is_final = false;
+
+    friend bool operator==(const Given&, const Given&) = default;
+  };
+
+  // Whether the application has yet to receive its Lost, and may commit more.
+  bool IsOpen(const Lineage& lineage) const;
+
+  Inbox& inbox_;
+  const std::deque<LostOwnership>& losses_;
+  std::deque<std::pair<Lineage, Tenure>> deposals_;  // the last in each of the latest lineages
+  std::vector<Given> given_;                         // by link
+};
+
+// Fetches the other instances' reports for one reading of a spool, one at a time.
+class ReportGathering {
+ public:
+  // So many `workers` beside the reader had a share of that lineage. They may be about to connect, if the present one
+  // has been `served_since` a moment only.
+  ReportGathering(Instant now, uint32_t reading, const Lineage& lineage, size_t workers, Instant served_since);
+
+  void Flush(Instant now, Link& link);
+  void OnAnswer(const frame::CommitsReported& answer);
+  bool is_done() const { return state_ == State::kDone; }
+  std::vector<CommitReport> Take() { return std::move(reports_); }
+
+ private:
+  enum class State : uint8_t { kDue, kAsked, kAtEndOfRound, kDone };
+
+  State state_ = State::kDue;
+  frame::AskCommits question_;
+  size_t workers_;
+  Instant workers_due_at_;
+  Instant ask_at_;
+  Instant give_up_at_;
+  bool is_one_awaited_ = false;  // in this round
+  std::vector<CommitReport> reports_;
+};
+
+}  // namespace hitless::client

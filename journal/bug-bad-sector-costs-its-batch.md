@@ -11,6 +11,7 @@ After a power cut, the same sector in the last batch lost messages, and `Spooled
 A sum of the blocks' checksums finds the block, so a flipped bit or noise is mended too.
 
 - A WAL's file ends with two blocks of parity, which the syncs write in turn. A restored block is written back. If the older parity cannot be met, something synced is lost, and the application is told.
+- A log that has been quiet for a second or two, or is closed, syncs once more. The outside test of this fix had found that two bad blocks in its last sync passed for a torn write. They still do if the power fails sooner.
 - A spool has its parity after each 4 MiB.
 
 | option | why not |

@@ -1,6 +1,6 @@
 # A spool said `damaged` though nothing was lost
 
-Found by reading the salvage. Status: mended.
+Found by reading the salvage. Status: partly mended.
 
 **How it showed.** One machine's WAL was damaged in the middle, and the other's copy had everything. `ReadSpool` still ended with `SpoolDamaged`.
 
@@ -10,5 +10,7 @@ Found by reading the salvage. Status: mended.
 A whole copy of the same branch that has got so far makes up for the loss. `hitless spool list` still calls the salvaged spool itself damaged.
 
 **Tests.** `BadBlockInTheWal.IsToldOnlyIfNoOtherCopyHasGotPastIt`.
+
+**What is left.** A whole copy makes no spool for an application of which it holds nothing, so that one is still told (`*IsNotToldToAnIdleApplication*`).
 
 **Cost.** Two fields at the end of the head, which 2.0.0 ignores.

@@ -8,6 +8,7 @@ And if a segment's first file was missing at a start, its other files were recyc
 **Cause.** A write to a file without a name succeeds. And a removal was known only by the lack of the first file.
 
 **Fix.** Each sync asks whether its file still has a name, and the other files are looked for once a second. If one is gone, the WAL counts for nothing, and a new one is written.
+The outside test of this fix added files that are emptied, and an earlier process's files that stand in for an unwritten spool.
 A removal now begins with an empty file, `N.wal-removal`. A segment that lacks its first file without that mark is salvaged.
 A missing *last* file still looks like [a WAL that was put back](bug-old-wal.md), and is told as that is.
 

@@ -91,8 +91,8 @@ Instance A reads a spool that has a message of instance B's. No surviving gatewa
 
 A and the gateways receive the same for as long as they care to wait. In the second history the message must be given, so it is given in the first, flagged.
 
-**What a design could improve.** A B that is within reach could tell the new primary the names that it has committed. That makes the repeat rarer and guarantees nothing, so every application would still have to check names.
-It also has a price. B throws its state away at its next `Resumed`, and the checkpoint of that commit is lost. The spool's older checkpoint and the repeated messages are then the only way to rebuild that state. We did not build it.
+**What a design can improve.** A B that is within reach can tell the new primary the names that it has committed. That makes the repeat rarer and guarantees nothing, so every application would still have to check names.
+It also has a price. B throws its state away at its next `Resumed`, and the checkpoint of that commit is lost. The spool's older checkpoint and the repeated messages are then the only way to rebuild that state. So B [now reports its checkpoints too](bug-spool-repeats-other-workers.md).
 
 ## Two twins both keep one message
 

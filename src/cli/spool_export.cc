@@ -32,7 +32,8 @@ class JsonLines final : public SpoolExporter {
     is_retained_ = mailbox::RetainedReads::IsMailboxOfOne(index.label.application);
     if (is_set_aside_) return;  // Its lines are those of `hitless mailbox export`.
     Json line = {{"type", "spool"}};
-    line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
+    line.update(host::SpoolToJson(
+        spool::StatusOf(index, index.file_size == 0 && index.head ? spool::State::kInMemory : spool::State::kOnDisk)));
     const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
     line.update({{"committed", summary.committed.value}, {"checkpoint", Base64(summary.checkpoint)}});
     Write(line);

@@ -116,6 +116,7 @@ void Node::OnWalSynced(Instant now, uint64_t ticket) {
 
 void Node::OnWalLost(uint64_t segment) {
   if (wal()) wal()->OnLost(segment);
+  spooler_.OnWalLost(segment);
 }
 
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {

@@ -95,7 +95,7 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   applications_.Step(replica.mailboxes, tests_applications());
   giving_way_.NoteRepairs(context_.verdict, applications_.heard_by_one());
   needs_.Step(store.table());
-  disk_.Step(store.inbound_bytes() + store.outbound_bytes() + replica.mailboxes.table_bytes());
+  disk_.Step(store.inbound_bytes() + store.outbound_bytes());
   const auto is_missed_by_all = [&](Side side) {
     return context_.verdict.of(side)[Check::kPeers].is_flaw() || context_.verdict.Fails(side, Check::kLoss);
   };

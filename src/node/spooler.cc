@@ -39,6 +39,12 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
   coordinator_.Hand(std::move(order));
 }
 
+void Spooler::OnWalLost(uint64_t segment) {
+  for (auto& [number, consignment] : unsafe_) {
+    if (consignment.first_segment <= segment && segment < consignment.end_segment) consignment.source = Source::kMemory;
+  }
+}
+
 void Spooler::OnReport(const spool::Report& report) {
   coordinator_.OnReport(report);
   has_report_ = true;

@@ -33,6 +33,8 @@ class Spooler {
 
   // Takes the WAL's segments before `end_of_wal` too.
   void Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source);
+  // That segment no longer stands in for a copy.
+  void OnWalLost(uint64_t segment);
   void OnReport(const spool::Report& report);
   // The node has caught up with that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);

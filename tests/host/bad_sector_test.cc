@@ -124,6 +124,14 @@ TEST_F(BadSector, IsMendedOnTheDiskSoThatTheNextOneCostsNothingEither) {
   EXPECT_TRUE(Load() == sound);
 }
 
+// To tell them from a torn write would take a second sync before each SACK.
+// Fails with: the loss is not reported
+TEST_F(BadSector, KnownBugTwoInTheVeryLastSyncAreTold) {
+  AppendAndSync(Noise(100));
+  const Bytes sound = AppendAndSync(Noise(10'000));
+  EXPECT_FALSE(RecoverFrom(Spoilt(sound, kDiskBlockSize, 2 * kDiskBlockSize), 0)) << "the loss is not reported";
+}
+
 TEST_F(BadSector, ThatIsOneOfManyAtTheEndDoesNotPassForATornWrite) {
   AppendAndSync(Noise(10'000));
   const Bytes sound = AppendAndSync(Noise(100));

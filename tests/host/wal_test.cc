@@ -121,8 +121,16 @@ class WalTest : public testing::Test {
                    last_synced_ = tickets.back();
                    last_synced_.notify_all();
                  },
-             .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); },
-             .lost = [&](uint64_t segment) { lost_.push_back(segment); }});
+             .failed =
+                 [&](uint64_t segment, std::string) {
+                   const std::lock_guard lock(mutex_);
+                   failed_.push_back(segment);
+                 },
+             .lost =
+                 [&](uint64_t segment) {
+                   const std::lock_guard lock(mutex_);
+                   lost_.insert(segment);
+                 }});
     Contents found;
     const auto take = [&](SegmentNumbers numbers, ByteView piece) {
       found[numbers.segment].append(piece.begin(), piece.end());
@@ -157,7 +165,8 @@ class WalTest : public testing::Test {
   ScratchFolder folder_;
   RecordingLog log_;
   std::mutex mutex_;
-  std::vector<uint64_t> synced_, failed_, lost_;
+  std::vector<uint64_t> synced_, failed_;
+  std::set<uint64_t> lost_;
   std::atomic<uint64_t> last_synced_ = 0;
 };
 
@@ -484,7 +493,7 @@ TEST_F(WalTest, FileThatSomebodyHasRemovedConfirmsNothingMore) {
     wal.Append(1, AsAppend("b"), 2);
   });
   EXPECT_EQ(synced_, std::vector<uint64_t>{1});
-  EXPECT_EQ(lost_, std::vector<uint64_t>{1});
+  EXPECT_EQ(lost_, std::set<uint64_t>{1});
 }
 
 TEST_F(WalTest, FileThatSomebodyHasRemovedIsMissedThoughNothingIsWritten) {
@@ -493,8 +502,30 @@ TEST_F(WalTest, FileThatSomebodyHasRemovedIsMissedThoughNothingIsWritten) {
     std::filesystem::remove(FileOf(1));
     wal.Restock();
   });
-  EXPECT_EQ(lost_, std::vector<uint64_t>{1});
-  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+  EXPECT_EQ(lost_, std::set<uint64_t>{1});
+  EXPECT_EQ(std::set(failed_.begin(), failed_.end()), lost_);
+}
+
+TEST_F(WalTest, FileThatSomebodyHasEmptiedIsMissedWhoeverHasWrittenIt) {
+  Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
+  Live([&](Wal& wal) {
+    AppendAndWait(wal, 2, "b");
+    for (const std::filesystem::path& path : {FileOf(1), FileOf(2)}) std::filesystem::resize_file(path, 0);
+    wal.Restock();
+  });
+  EXPECT_EQ(lost_, (std::set<uint64_t>{1, 2}));
+}
+
+TEST_F(WalTest, WideDamageToTheLastSyncOfAQuietLogDoesNotPassForATornWrite) {
+  Live([&](Wal& wal) {
+    AppendAndWait(wal, 1, Noise(20'000, 1));
+    const std::string synced = Load(FileOf(1));
+    for (int round = 0; round < 2000 && Load(FileOf(1)) == synced; ++round) wal.Restock();
+    EXPECT_FALSE(Load(FileOf(1)) == synced) << "nothing vouches for the last sync";
+  });
+  const std::filesystem::path path = FileOf(1);
+  std::ofstream(path, std::ios::in) << std::string(8 * kKiB, '\0');
+  EXPECT_TRUE(Live().at(1).starts_with("unreadable "));
 }
 
 TEST_F(WalTest, RemovalThatHasFailedIsTriedAgain) {

@@ -42,6 +42,29 @@ TEST(BadBlockInTheWal, IsToldOnlyIfNoOtherCopyHasGotPastIt) {
   EXPECT_TRUE(is_told_beside(whole, /*loses_end_too=*/true));
 }
 
+// A whole copy that holds nothing for an application makes no spool.
+// Fails with: damage is told in vain
+TEST(BadBlockInTheWal, KnownBugIsNotToldToAnIdleApplicationBesideAWholeCopy) {
+  DamagedWal site;
+  site.pair.Bid(Side::kA, {1}, kMiB);
+  site.Receive(20, /*consumes=*/true);
+  const fuzz::SmallPair::Wal whole = site.pair.wal(Side::kA);
+  site.RestartWith(whole);
+  site.RestartWithZeros(whole, site.places[10].first, DamagedWal::kSector);
+  EXPECT_FALSE(ReadTogether(site.copies).damaged) << "damage is told in vain";
+}
+
+TEST(RemovedWal, NoLongerStandsInForAnUnwrittenSpool) {
+  DamagedWal site;
+  site.Receive(5);
+  const fuzz::SmallPair::Wal wal = site.pair.wal(Side::kA);
+  site.RestartWith(wal);
+  const Node& node = site.pair.node(Side::kA);
+  ASSERT_FALSE(node.status().spool_only_in_memory);
+  const_cast<Node&>(node).OnWalLost(wal.rbegin()->first);  // NOLINT(*-const-cast): as a host would
+  EXPECT_TRUE(node.status().spool_only_in_memory);
+}
+
 TEST(BadBlockInTheWal, AnywhereCostsOnlyTheBatchesThatItTouchesAndIsTold) {
   DamagedWal site;
   site.Receive(60);

@@ -42,7 +42,7 @@ ParityBlocks::Outcome ParityBlocks::Mend(Bytes& stream) const {
   }
   stream.resize(read);
   // A sync begins only when the one before has ended.
-  return {.has_lost = parities_.back().size() < latest};
+  return {.has_lost = are_both_sound()};
 }
 
 }  // namespace hitless::host

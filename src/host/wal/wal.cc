@@ -62,6 +62,7 @@ absl::Status Wal::Recover(const std::function<void(SegmentNumbers, ByteView)>& t
   }
   // An unused file may have stray sectors of a write that a power cut tore, so it too needs a new name.
   for (const std::filesystem::path& path : found->unused) keeper_.Push(Removal{{.chain = {{0, path}}}});
+  keeper_.Push(Recovered{segments_});
   Restock();
   return absl::OkStatus();
 }
@@ -134,7 +135,7 @@ absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesyste
   if (!file.ok()) return file.status();
   HITLESS_ASSERT(segments_[place.segment].chain.emplace(place.offset, file->path()).second);
   file_ = *std::move(file);
-  keeper_.Push(FileBegun{place.segment, file_->path()});
+  unsynced_files_.push_back({place.segment, file_->path()});
   return absl::OkStatus();
 }
 
@@ -156,9 +157,20 @@ void Wal::Perform(Preserving preserving) {
     found->second.is_preserved = true;
 }
 
+// Only a later sync tells damage to the last one from a torn write, and a quiet log makes none.
+void Wal::Perform(Vouching vouching) {
+  if (vouching.at_once) Sync();
+  if (!file_ || !unsynced_tickets_.empty() || last_sync_ == LastSync::kVouchedFor) return;
+  if (std::exchange(last_sync_, LastSync::kQuiet) == LastSync::kNew && !vouching.at_once) return;
+  last_sync_ = LastSync::kVouchedFor;
+  if (const absl::Status synced = file_->Sync(); !synced.ok()) Fail(synced);
+}
+
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
+  last_sync_ = LastSync::kNew;
+  for (FileBegun& begun : std::exchange(unsynced_files_, {})) keeper_.Push(std::move(begun));
   reports_.synced(std::exchange(unsynced_tickets_, {}));
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
 }
@@ -166,6 +178,7 @@ void Wal::Sync() {
 void Wal::Fail(const absl::Status& why) {
   file_.reset();
   unsynced_tickets_.clear();
+  unsynced_files_.clear();
   if (const auto segment = segments_.find(*current_); segment != segments_.end()) segment->second.suspect = true;
   if (absl::IsNotFound(why)) reports_.lost(*current_);
   reports_.failed(*current_, std::string(why.message()));
@@ -173,6 +186,7 @@ void Wal::Fail(const absl::Status& why) {
 
 void Wal::AsKeeper(const Removal& removal) {
   written_.erase(removal.segment);
+  recovered_.erase(removal.segment);
   stock_.Trim();
   const absl::Status removed = RemoveSegment(folder_, removal.segment, removal.files, stock_, log_);
   if (removed.ok()) return;
@@ -193,9 +207,17 @@ void Wal::AsKeeper(SyncingRemovals syncing) {
 
 // A later segment may build on the one that has lost a file, so the latest is given up.
 void Wal::LookForLostFiles() {
-  const auto is_gone = [](const std::filesystem::path& path) {
-    return access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+  const auto is_shorter = [](size_t least, const std::filesystem::path& path) {
+    std::error_code error;
+    return std::filesystem::file_size(path, error) < least || error == std::errc::no_such_file_or_directory;
   };
+  std::erase_if(recovered_, [&](const auto& entry) {
+    const auto is_emptied = [&](const auto& file) { return is_shorter(1, file.second); };
+    const bool is_lost = !entry.second.plain && std::ranges::any_of(entry.second.chain, is_emptied);
+    if (is_lost) reports_.lost(entry.first);
+    return is_lost;
+  });
+  const auto is_gone = std::bind_front(is_shorter, WalFile::kSize);
   for (const auto& [segment, paths] : written_) {
     const auto gone = std::ranges::find_if(paths, is_gone);
     if (gone == paths.end()) continue;

@@ -19,13 +19,17 @@ class Wal {
   struct Reports {
     std::function<void(std::vector<uint64_t> tickets)> synced;
     std::function<void(uint64_t segment, std::string why)> failed;
-    // Somebody has removed a file of that segment, so what was synced is gone too. `failed` follows.
+    // Somebody has removed a file of that segment, so what was synced is gone too. `failed` follows, if this process
+    // has written it.
     std::function<void(uint64_t segment)> lost = [](uint64_t) {};
   };
 
   // The folder must be ours alone.
   Wal(std::filesystem::path folder, EventLog& log, Reports reports);
-  ~Wal() { stopping_ = true; }
+  ~Wal() {
+    stopping_ = true;
+    writer_.Push(Vouching{.at_once = true});
+  }
 
   // Hands over what an earlier process left, in order; zeros may follow a segment's last append. `on_unreadable`
   // follows the pieces of a segment that could not be read to its end, or whose sync has reported an error. That one
@@ -38,6 +42,7 @@ class Wal {
   // Fits the stock of files to the free room, and to the room that a backlog will need. Call it now and then.
   void Restock(bool stopping = false, std::optional<size_t> for_backlog = {}) {
     keeper_.Push(Restocking{stopping, for_backlog});
+    writer_.Push(Vouching{});
   }
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
@@ -61,11 +66,17 @@ class Wal {
   struct Preserving {
     uint64_t segment;
   };
-  using Operation = std::variant<Appending, Removing, Preserving, SyncingRemovals>;
+  struct Vouching {
+    bool at_once = false;
+  };
+  using Operation = std::variant<Appending, Vouching, Removing, Preserving, SyncingRemovals>;
 
   struct Removal {
     SegmentFiles files;
     uint64_t segment = 0;
+  };
+  struct Recovered {
+    std::map<uint64_t, SegmentFiles> segments;
   };
   struct FileBegun {
     uint64_t segment;
@@ -79,11 +90,12 @@ class Wal {
     std::optional<size_t> for_backlog;
   };
   struct Growing {};
-  using Chore = std::variant<Removal, FileBegun, FailedRemoval, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, Recovered, FileBegun, FailedRemoval, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
   void Perform(Preserving preserving);
+  void Perform(Vouching vouching);
   void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
   absl::Status AdoptPlainSegments();
   absl::Status Write(const replication::WalAppend& append);
@@ -95,6 +107,7 @@ class Wal {
   void AsKeeper(const Removal& removal);
   void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
   void LookForLostFiles();
+  void AsKeeper(const Recovered& recovered) { recovered_ = recovered.segments; }
   void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking restocking);
@@ -117,10 +130,13 @@ class Wal {
   std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;
   size_t unsynced_bytes_ = 0;
+  std::vector<FileBegun> unsynced_files_;  // They have their full size only from their first sync on.
+  enum class LastSync : uint8_t { kVouchedFor, kNew, kQuiet } last_sync_ = LastSync::kVouchedFor;
 
   // The keeper's own.
   bool adoption_failed_ = false;
-  std::vector<Removal> unfinished_;                                 // They are tried again at each Restock.
+  std::map<uint64_t, SegmentFiles> recovered_;  // and not yet removed. They may stand in for a spool.
+  std::vector<Removal> unfinished_;             // They are tried again at each Restock.
   std::map<uint64_t, std::vector<std::filesystem::path>> written_;  // by this process, and still part of the WAL
 
   // The keeper renames, removes and fills files, all of which takes the kernel long enough to matter to a commit.

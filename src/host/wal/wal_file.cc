@@ -302,7 +302,7 @@ absl::Status WalFile::WriteAt(size_t offset, ByteView bytes) {
 // It goes through the cache, so that the disk takes it beside the stream's blocks, and not before them.
 absl::Status WalFile::BeginToWriteParity() {
   Bytes blocks = ParityBlocks::Encode(SaltOf(path_), place_, parity_);
-  if (syncs_ == 0) hitless::Append(blocks, Bytes(blocks));
+  if (syncs_ == 0) hitless::Append(blocks, ParityBlocks::Encode(SaltOf(path_), place_, Parity(kBytesPerBlock)));
   const size_t offset = kParityOffset + syncs_++ % 2 * kBlockSize;
   const int flags = fcntl(file_.get(), F_GETFL);
   fcntl(file_.get(), F_SETFL, 0);
@@ -322,6 +322,8 @@ absl::Status WalFile::WriteBlocks() {
 }
 
 absl::Status WalFile::Sync() {
+  if (syncs_ > 0 && lseek(file_.get(), 0, SEEK_END) != kSize)
+    return absl::NotFoundError(path_.string() + " has been cut short");
   if (absl::Status begun = BeginToWriteParity(); !begun.ok()) return begun;
   if (absl::Status written = WriteBlocks(); !written.ok()) return written;
   if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());

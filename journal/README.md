@@ -149,7 +149,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
 - [factory-timers-without-adoption](bug-factory-timers-without-adoption.md): Without adoption, a peer with factory timers waits for longer than 3 s.
-- [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeats what other living workers have done.
 
 ### Partly mended
 
@@ -158,6 +157,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalled the peers.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
+- [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
 - [exec-exit-drops-the-queue](bug-exec-exit-drops-the-queue.md): A program that exits with 0 loses the messages in its queue, and nothing says so.
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
@@ -236,7 +236,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.
 - [copies-freed-too-early](bug-copies-freed-too-early.md): Copies were freed too early.
 - [crash-after-an-address-is-deleted](bug-crash-after-an-address-is-deleted.md): Four packets from any peer crashed both machines.
-- [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
 - [damaged-record-is-believed](bug-damaged-record-is-believed.md): One flipped bit in the record renamed the living lineage.
 - [damaged-spool-beside-an-old-wal](bug-damaged-spool-beside-an-old-wal.md): The simulator missed that damage had destroyed a message's last copy.
 - [damaged-wal-is-deleted](bug-damaged-wal-is-deleted.md): A WAL that could not be read to its end was deleted.
@@ -441,6 +440,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
 - [spool-read-in-a-thread](bug-spool-read-in-a-thread.md): A Python thread that read a spool spoilt another's live events.
+- [spool-repeats-other-workers](bug-spool-repeats-other-workers.md): A spool repeated what other living workers had done.
 - [spool-whose-write-hangs](bug-spool-whose-write-hangs.md): A spool whose write hung was shown nowhere, and `drain` consented to its loss.
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.

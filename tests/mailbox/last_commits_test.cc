@@ -92,8 +92,10 @@ class OwnerThatLivesOn : public LastCommits {
 TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactForItsTwin) {
   Wake();
   Keep();
+  first.Drain();
   ComeBack(wal);
-  EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
+  EXPECT_THAT(second->Drain(), ElementsAre("spooled 'has one'"));
+  EXPECT_THAT(Read(*second), IsEmpty());
 }
 
 TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactThoughNoMachineHearsIt) {
@@ -103,14 +105,16 @@ TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactThoughNoMachineHearsIt) {
   EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
 }
 
-// journal/limits.md: the reader cannot tell an owner that has kept the message from one that died before it.
+// journal/limits.md: the reader cannot tell a silent owner that has kept the message from one that died before it.
 TEST_F(OwnerThatLivesOn, IsToldThatItsCommitHadNoEffectAndTheSpoolRepeatsTheMessageFlagged) {
   Wake();
   std::vector<client::Event> kept, spooled;
   first.core.Receive(kept, SIZE_MAX);
   const client::Result commit = first.core.Commit({}, AsBytes("has one"));
   EXPECT_EQ(first.core.Acceptance(commit.ticket), Status::kStateLost);
+  first.silent = true;
   ComeBack(wal);
+  Run(1s);
   EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
   for (int turn = 0; turn < 10; ++turn, Run()) std::ignore = second->core.ReadSpool(spooled, SIZE_MAX);
   ASSERT_EQ(Line(spooled.back()), "one (seen?)");

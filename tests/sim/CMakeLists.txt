@@ -14,6 +14,8 @@ add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 1000
          --reach "event: wal_rolled_back" "event: wal_unproven" "fault: arbiter rolled back past a takeover"
          "rollback: won a comparison" --reach-in 4)
+add_test(NAME sim.bears_an_arbiter_put_back_at_any_time COMMAND hitless-sim --class put-back --seeds 200
+         --reach "fault: arbiter rolled back past a takeover")
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)

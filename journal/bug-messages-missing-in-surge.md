@@ -23,6 +23,9 @@ In that state it can also [lose its timer or forget the chunk](bug-peer-never-re
 **Fix.** Both halves were mended later that day for other reasons. A COOKIE ACK restarts the peer's timer, and the drill [waits 64 s more](bug-drills-that-could-not-fail.md).
 With those, d15bcc54 lost nothing in three runs at scale 0.3, in which one lost chunk was resent after 48 s. Nor did b1e299d2 in one at 0.25, or its successor in four at 0.19, seed 3 among them.
 
+We tried again during 2.0.1, with `hitless-drill workloads/surge.toml --scale 0.19 --seed 3` and seed 4, each on two cores of a busy host. Messages waited for up to 82 and 96 s, which is longer than in the first run.
+None of 3.2 million was lost. Both runs failed otherwise: the starved peers aborted 23 and 64 associations.
+
 The judge now says of each missing message whether it was SACKed, only transmitted or never transmitted, so that a report alone answers the question.
 
 **Tests.** `RealUsrsctp.StarvedPeerKeepsWhatWasNeverSackedForSecondsAndThenDeliversItAll` makes the state on virtual time. `PeerThatHasLostItsTimerSendsAgain` and `tests/drill/test_drain.py` fail without the two fixes.

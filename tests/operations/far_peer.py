@@ -38,12 +38,19 @@ def cut_power(site, name):
 class FarPeer:
     """Sends `rate` messages a second on its associations in turn, for `seconds`, and the application echoes them."""
 
-    def __init__(self, site, router, stack, *options, number=10, dials="192.0.2.1", seconds=3, size=100, rate=20, links=1):
+    def __init__(
+        self, site, router, stack, *options, number=10, dials="192.0.2.1", seconds=3, size=100, rate=20, links=1
+    ):
         self.folder = site.folder / f"peer{number}"
         self.folder.mkdir()
         self.count, self.links = seconds * rate, links
-        (self.folder / "table").write_text("".join(f"{each} {PORT + each} {PORT} {dials} dial\n" for each in range(links)))
-        entries = (ENTRY.pack(each * 10**9 // rate, each + 1, each % links, size, 18, 0, SEND, 0) for each in range(self.count))
+        (self.folder / "table").write_text(
+            "".join(f"{each} {PORT + each} {PORT} {dials} dial\n" for each in range(links))
+        )
+        entries = (
+            ENTRY.pack(each * 10**9 // rate, each + 1, each % links, size, 18, 0, SEND, 0)
+            for each in range(self.count)
+        )
         (self.folder / "schedule").write_bytes(b"".join(entries))
 
         host = Host(site.folder, beside=site.office)
@@ -79,7 +86,9 @@ class FarPeer:
 
     def expect_every_echo(self):
         self.await_echoes(self.count)
-        echoed, sent = (sorted(ids, key=lambda each: each % self.links) for ids in (self._ids(RECEIVED), range(1, self.count + 1)))
+        echoed, sent = (
+            sorted(ids, key=lambda each: each % self.links) for ids in (self._ids(RECEIVED), range(1, self.count + 1))
+        )
         assert echoed == sent
 
     def close(self):

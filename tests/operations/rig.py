@@ -127,7 +127,13 @@ class Site:
     """Two machines and a peer on one switch. The switch's own host is the office: arbiter and application."""
 
     def __init__(
-        self, folder, steering="plain", settings="", peers="--service 192.0.2.1/24,192.0.2.2/24", transport="udp"
+        self,
+        folder,
+        steering="plain",
+        settings="",
+        peers="--service 192.0.2.1/24,192.0.2.2/24",
+        transport="udp",
+        name_arbiter=lambda office: f"--arbiter {OFFICE}:7413",
     ):
         self.folder = folder
         self.office = Host(folder)
@@ -137,7 +143,7 @@ class Site:
         )
         self.office.ask(
             *f"""init site {peers} --interface eth0 --transport {transport} --link 198.51.100.1,198.51.100.2
-                --management 203.0.113.1,203.0.113.2 --arbiter {OFFICE}:7413 --steering {steering}""".split()
+                --management 203.0.113.1,203.0.113.2 {name_arbiter(self.office)} --steering {steering}""".split()
         )
         self.a, self.b = (self._add_gateway(name, number, settings) for number, name in enumerate("ab", 1))
         self.peer = None

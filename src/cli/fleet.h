@@ -10,7 +10,8 @@ namespace hitless::cli {
 
 inline constexpr size_t kAskedAtOnce = 100;  // each dead machine takes a second
 
-// What etcd has is written by the machines, and its words end up in the command of a roll. So they are held to their shapes.
+// What etcd has is written by the machines, and its words end up in the command of a roll. So they are held to their
+// shapes.
 bool IsSafeName(const std::string& name);
 // Reads "host:port".
 std::optional<std::pair<IpAddress, uint16_t>> ParseAdmin(const std::string& text);
@@ -42,6 +43,7 @@ struct FleetSpare {
   std::string state = "down";
   std::string serves;
   std::set<std::string> pairs;
+  bool in_maintenance = false;
   Json started;  // when its process did; a spare of version 2.0.0 does not say
 
   void Refresh();
@@ -52,8 +54,8 @@ struct FleetSpare {
 using Procedure = std::function<absl::StatusOr<std::string>(FleetMember&)>;
 // Likewise for a spare that serves none, once every pair is done.
 using SpareProcedure = std::function<absl::StatusOr<std::string>(FleetSpare&, const std::vector<FleetMember>&)>;
-Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure, const SpareProcedure& for_spares,
-                   Format format);
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
+                   const SpareProcedure& for_spares, Format format);
 absl::Status Explain(const std::string& what, const absl::Status& why);
 
 // One pair's part of `fleet roll`.

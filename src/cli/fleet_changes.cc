@@ -52,7 +52,9 @@ absl::StatusOr<std::string> ReloadSpare(bool dry_run, const FleetSpare& spare, c
     const bool is_last = member.name == *spare.pairs.rbegin();  // It reads all its files at once.
     const Json request = {{"pair", member.name}, {"settings", member.settings}, {"dry_run", dry_run || !is_last}};
     const absl::Status taken = client.Command("/reload", request.dump()).status();
-    if (!taken.ok()) return Explain(fmt::format("it did not reload {}, so see to its files and its version, or restart it", member.name), taken);
+    if (!taken.ok())
+      return Explain(
+          fmt::format("it did not reload {}, so see to its files and its version, or restart it", member.name), taken);
   }
   return dry_run ? "would reload" : "reloaded";
 }
@@ -90,7 +92,8 @@ absl::StatusOr<std::string> LeaveSite(FleetMember& member, std::span<const IpNet
 
 Outcome FleetReload(const FleetOptions& fleet, const ProcedureOptions& options, Format format) {
   return TreatFleet(
-      fleet, options, [&](FleetMember& member) { return ReloadPair(member, options); }, std::bind_front(ReloadSpare, options.dry_run), format);
+      fleet, options, [&](FleetMember& member) { return ReloadPair(member, options); },
+      std::bind_front(ReloadSpare, options.dry_run), format);
 }
 
 Outcome FleetSwitchover(const FleetOptions& fleet, const std::vector<std::string>& off, const ProcedureOptions& options,
@@ -103,7 +106,8 @@ Outcome FleetSwitchover(const FleetOptions& fleet, const std::vector<std::string
     site.push_back(*network);
   }
   return TreatFleet(
-      fleet, options, [&](FleetMember& member) { return LeaveSite(member, site, options); }, /*for_spares=*/nullptr, format);
+      fleet, options, [&](FleetMember& member) { return LeaveSite(member, site, options); }, /*for_spares=*/nullptr,
+      format);
 }
 
 }  // namespace hitless::cli

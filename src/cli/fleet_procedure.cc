@@ -99,7 +99,8 @@ absl::Status FleetMember::AwaitSteady(const ProcedureOptions& options, const std
   }
 }
 
-Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure, const SpareProcedure& for_spares, Format format) {
+Outcome TreatFleet(const FleetOptions& fleet_options, const ProcedureOptions& options, const Procedure& procedure,
+                   const SpareProcedure& for_spares, Format format) {
   if (options.settle_s >= options.timeout_s) return absl::InvalidArgumentError("--settle must be less than --timeout");
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(fleet_options);
   if (!fleet.ok()) return fleet.status();

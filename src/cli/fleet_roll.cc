@@ -10,15 +10,20 @@
 namespace hitless::cli {
 namespace {
 
-absl::Status RunRollsCommand(const ProcedureOptions& options, const std::string& pair, const std::string& node, const IpAddress& address) {
-  const std::string command = absl::StrReplaceAll(options.command, {{"{pair}", pair}, {"{node}", node}, {"{address}", address.ToString()}});
+absl::Status RunRollsCommand(const ProcedureOptions& options, const std::string& pair, const std::string& node,
+                             const IpAddress& address) {
+  const std::string command =
+      absl::StrReplaceAll(options.command, {{"{pair}", pair}, {"{node}", node}, {"{address}", address.ToString()}});
   return host::RunCommand({"sh", "-c", command}, FromSeconds(options.timeout_s));
 }
 
-absl::StatusOr<std::string> RollSpare(const ProcedureOptions& options, FleetSpare& spare, const std::vector<FleetMember>&) {
+absl::StatusOr<std::string> RollSpare(const ProcedureOptions& options, FleetSpare& spare,
+                                      const std::vector<FleetMember>&) {
   if (!IsSafeName(spare.name)) return absl::DataLossError("its name is malformed");
+  if (spare.in_maintenance) return "passed over, since it is in maintenance";
   const Json old_start = spare.started;
-  const absl::Status ran = RunRollsCommand(options, *spare.pairs.begin(), spare.name, ParseAdmin(spare.address).value().first);
+  const absl::Status ran =
+      RunRollsCommand(options, *spare.pairs.begin(), spare.name, ParseAdmin(spare.address).value().first);
   if (!ran.ok()) return Explain("the command failed", ran);
   for (const Instant give_up = host::Now() + FromSeconds(options.timeout_s); host::Now() < give_up;) {
     spare.Refresh();

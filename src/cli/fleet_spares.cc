@@ -10,9 +10,11 @@ void FleetSpare::Refresh() {
   *this = {.name = name, .address = address, .pairs = pairs};
   const auto admin = ParseAdmin(address);
   if (!admin) return;
-  const Json status = ParseReply(host::AdminClient::ForQueries(admin->first, admin->second).Query("/status")).value_or(Json::object());
+  const Json status =
+      ParseReply(host::AdminClient::ForQueries(admin->first, admin->second).Query("/status")).value_or(Json::object());
   if (!status.is_object() || status.value("spare", Json()) != name) return;
   state = Text(status.value("state", Json()));
+  in_maintenance = status.contains("maintenance");
   started = status.value("started_ms", Json());
   if (status.contains("pair")) serves = Text(status["pair"]) + "/" + Text(status.value("node", Json()));
 }

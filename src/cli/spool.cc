@@ -68,7 +68,8 @@ bool ExportSpool(spool::Folder& folder, const spool::Index& index, SpoolExporter
   return sound;
 }
 
-absl::StatusOr<spool::Excerpt> ExcerptFromGateway(const host::Config& config, spool::SpoolId id, spool::exchange::Want want) {
+absl::StatusOr<spool::Excerpt> ExcerptFromGateway(const host::Config& config, spool::SpoolId id,
+                                                  spool::exchange::Want want) {
   const Json asked = {{"id", id.value}, {"from", want.from}};
   const absl::StatusOr<std::string> reply = host::AdminClient::Local(config).Command("/spool/excerpt", asked.dump());
   if (spool::Excerpt excerpt; reply.ok() && DecodeFields(AsBytes(*reply), excerpt)) return excerpt;
@@ -101,16 +102,20 @@ absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::
 // Less for the spool whose messages come first. A copy that lacks the oldest messages follows one that has them.
 auto SeniorityOf(const spool::Index& index) {
   const spool::Head head = index.head.value_or(spool::Head());
-  return std::tuple(spool::RankOf(index.label.lineage), head.is_salvaged || head.is_partial, index.label.epoch, head.index, head.summary.last, index.label.id);
+  return std::tuple(spool::RankOf(index.label.lineage), head.is_salvaged || head.is_partial, index.label.epoch,
+                    head.index, head.summary.last, index.label.id);
 }
 
 // What goes into `mailbox import` in this order is fed back in the order of its streams.
-absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config, spool::Folder& folder, const std::vector<std::string>& wanted, const std::set<std::string>& in_memory = {}) {
+absl::StatusOr<std::vector<spool::Index>> OldestFirst(const host::Config& config, spool::Folder& folder,
+                                                      const std::vector<std::string>& wanted,
+                                                      const std::set<std::string>& in_memory = {}) {
   const auto ids = FindSpools(folder, wanted, in_memory);
   if (!ids.ok()) return ids.status();
   std::vector<spool::Index> spools;
   for (const spool::SpoolId id : *ids) {
-    absl::StatusOr<spool::Index> index = in_memory.contains(spool::FileName(id)) ? IndexFromGateway(config, id) : spool::ReadIndex(folder, id);
+    absl::StatusOr<spool::Index> index =
+        in_memory.contains(spool::FileName(id)) ? IndexFromGateway(config, id) : spool::ReadIndex(folder, id);
     if (!index.ok()) return index.status();
     spools.push_back(*std::move(index));
   }

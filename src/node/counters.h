@@ -27,7 +27,7 @@ struct Counters {
   Histogram commit;    // how long output waited in the gate
   Histogram takeover;  // from the last sign of the former primary to our first output
   Duration back_pressure{};
-  Duration unprotected{};  // as primary
+  Duration unprotected{};    // as primary
   Duration protected_for{};  // likewise, and without a break; a single gateway always counts
 
   uint64_t role_changes = 0;

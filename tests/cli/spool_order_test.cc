@@ -15,13 +15,16 @@ class SeveralSpools : public testing::Test {
  protected:
   // Each has a lower id than the one before.
   void Add(Epoch first_epoch, const spool::Head& head, std::string_view text) {
-    const spool::Label label{.id = {--last_id_}, .application = "echo", .lineage = {1, first_epoch}, .epoch = first_epoch, .blocks = 1};
+    const spool::Label label{
+        .id = {--last_id_}, .application = "echo", .lineage = {1, first_epoch}, .epoch = first_epoch, .blocks = 1};
     Bytes file = spool::FramesOf(label, head).front();
     spool::AppendFrame(file, label, {.number = 1, .sends = {{.message = {Payload(AsBytes(text))}}}});
     ASSERT_FALSE(host::DiskFolder(host::SpoolPath(folder_.path())).Append(spool::FileName(label.id), file));
   }
 
-  absl::Status Export() { return SpoolExport({.state_dir = folder_.path(), .run_dir = folder_.path()}, {.file = file_}).status(); }
+  absl::Status Export() {
+    return SpoolExport({.state_dir = folder_.path(), .run_dir = folder_.path()}, {.file = file_}).status();
+  }
 
   std::string Exported() const {
     std::ifstream lines(file_);

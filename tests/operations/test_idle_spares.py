@@ -1,5 +1,8 @@
 """The fleet's changes reach the spares that serve no pair."""
 
+import shutil
+import signal
+
 import pytest
 from rig import eventually
 from spared_fleet import ETCD, SparedFleet
@@ -40,17 +43,46 @@ def test_fleet_reload_fails_until_the_idle_spare_has_the_new_files(fleet, folder
     assert fleet.office.ask(*reload, expect=1)["failed"][0]["why"].endswith("in: key_file")
 
 
-def test_fleet_roll_restarts_the_idle_spare_last(fleet, folder):
-    asked, spare = folder / "asked", fleet.hosts[-1]
+def test_sighup_changes_nothing_while_a_file_is_bad(fleet, folder):
+    (folder / "spare0/pairs/pair0/hitless.toml").write_text("typo")
+    fleet.hosts[-1].processes[-1].send_signal(signal.SIGHUP)
+    eventually(lambda: "spare0 reload_refused" in (folder / "log").read_text())
+    eventually(lambda: fleet.spare_states() == {"spare0": "idle"})
+
+
+def _restart(host, meanwhile):
+    process = host.processes[-1]
+    process.terminate()
+    assert process.wait(30) == 0
+    meanwhile()
+    host.start(*process.args[len(host.enter) :])
+
+
+def _roll(fleet, turns):
+    """Returns the words of the last command."""
+    asked = fleet.folder / "asked"
     asked.touch()
     roll = fleet.office.start("hitless", *_words("roll"), "--run", "echo {pair} {node} {address} >>asked")
-    for turn in range(3):
-        pair, node, address = eventually(lambda: asked.read_text().splitlines()[turn:], 30)[0].split()
-        host = spare if turn == 2 else fleet.gateways[pair, node].host
-        process = host.processes[-1]
-        process.terminate()
-        assert process.wait(30) == 0
+
+    def expect_wait():
         assert roll.poll() is None
-        host.start(*process.args[len(host.enter) :])
-    assert (pair, node, address) == ("pair0", "spare0", fleet.spares["spare0"])
+
+    for turn in range(turns):
+        pair, node, _ = eventually(lambda: asked.read_text().splitlines()[turn:], 30)[0].split()
+        _restart(fleet.hosts[-1] if turn == 2 else fleet.gateways[pair, node].host, expect_wait)
     assert roll.wait(30) == 0
+    return asked.read_text().splitlines()[-1].split()
+
+
+def test_fleet_roll_restarts_the_idle_spare_last(fleet):
+    assert _roll(fleet, turns=3) == ["pair0", "spare0", fleet.spares["spare0"]]
+
+
+def test_an_idle_spares_maintenance_outlasts_its_disk_and_keeps_a_roll_away(fleet, folder):
+    spare, state = fleet.hosts[-1], folder / "spare0/state"
+    spare.ask("maintenance", "on", folder / "spare0/pairs/pair0/hitless.toml", "--reason", "a disk")
+    eventually(lambda: fleet.office.shell("etcdctl --user root:secret get --prefix /hitless/pairs/pair0/backup-"))
+    _restart(spare, lambda: shutil.rmtree(state))
+    eventually((state / "maintenance-known").exists)
+    assert (state / "maintenance").read_text() == "a disk\n"
+    assert "spare0" not in _roll(fleet, turns=2)

@@ -76,3 +76,16 @@ def test_the_next_process_tells_of_a_kill_that_took_the_whole_service(gateway):
     gateway.kill()
     _live_again(gateway)
     assert _roles(gateway)[:5] == LIFE + LIFE[:2]
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("trouble, times", [("exit 1", 2), ("sleep 60", 1)])
+def test_a_stop_is_told_again_if_its_command_failed_but_not_if_it_was_slow(gateway, ending, trouble, times):
+    _let_hook_finish(gateway)
+    hook = gateway.host.folder / "hook"
+    hook.with_name("next").write_text(f"{hook.read_text()}; [ $1 != stopped ] || {trouble}")
+    hook.with_name("next").rename(hook)
+    gateway.process.send_signal(ending)
+    gateway.process.wait(30)
+    _live_again(gateway)
+    assert _roles(gateway)[: 4 + times] == LIFE[:2] + LIFE[2:] * times + LIFE[:2]

@@ -53,7 +53,9 @@ EmbeddedDatabase::EmbeddedDatabase(const std::filesystem::path& folder, bool new
   Execute("CREATE TABLE IF NOT EXISTS records (pair TEXT PRIMARY KEY, revision INTEGER, record TEXT)");
   Execute("CREATE TABLE IF NOT EXISTS history (pair TEXT, slot INTEGER, entry TEXT, PRIMARY KEY (pair, slot))");
   Execute("CREATE TABLE IF NOT EXISTS trial (only INTEGER PRIMARY KEY, number INTEGER)");
-  Execute("CREATE TABLE IF NOT EXISTS backups (pair TEXT, name TEXT, revision INTEGER, text TEXT, PRIMARY KEY (pair, name))");
+  Execute(
+      "CREATE TABLE IF NOT EXISTS backups (pair TEXT, name TEXT, revision INTEGER, text TEXT, PRIMARY KEY (pair, "
+      "name))");
   if (new_identity) Execute("DELETE FROM identity");
   identity_ = Execute("SELECT number, '' FROM identity").number;
   if (identity_ == 0) {

@@ -20,9 +20,11 @@ struct Question {
   std::string pair;
   std::optional<Swap> swap;
   std::optional<uint32_t> history_slot;  // asks for that entry in place of the record
-  std::optional<BackupRequest> backup;  // An arbiter of version 2.0.0 ignores it.
+  std::optional<BackupRequest> backup;   // An arbiter of version 2.0.0 ignores it.
 
-  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.pair, self.swap, self.history_slot, Appended(self.backup)); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.nonce, self.pair, self.swap, self.history_slot, Appended(self.backup));
+  }
 };
 
 struct Answer {

@@ -77,7 +77,8 @@ EtcdCluster::Attempt Plainly(std::string transaction) {
 }
 
 absl::StatusOr<std::map<std::string, Entry>> ReadAllUnder(EtcdCluster& cluster, const std::string& prefix) {
-  const auto response = Await<Json>([&](auto done) { cluster.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(prefix))), done); });
+  const auto response =
+      Await<Json>([&](auto done) { cluster.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(prefix))), done); });
   if (!response.ok()) return response.status();
   return EntriesRead(*response);
 }
@@ -114,17 +115,21 @@ class EtcdStore : public Store {
   void AskForBackup(const BackupRequest& request, BackupDone done) override {
     const std::string key = prefix_ + "backup-" + request.name;
     const std::optional<Backup>& next = request.replacement;
-    const std::string transaction = next ? Transaction(Get(key), Json::array({HasRevision(key, next->revision)}), Json::array({Put(key, next->text)})) : Transaction(Get(key));
-    cluster_.Ask(kReadTimeout, Plainly(transaction), [key, done = std::move(done)](const absl::StatusOr<Json>& response) {
-      if (!response.ok()) return done(response.status());
-      Entry entry = EntriesRead(*response)[key];
-      done(Backup{entry.revision, std::move(entry.value)});
-    });
+    const std::string transaction = next ? Transaction(Get(key), Json::array({HasRevision(key, next->revision)}),
+                                                       Json::array({Put(key, next->text)}))
+                                         : Transaction(Get(key));
+    cluster_.Ask(kReadTimeout, Plainly(transaction),
+                 [key, done = std::move(done)](const absl::StatusOr<Json>& response) {
+                   if (!response.ok()) return done(response.status());
+                   Entry entry = EntriesRead(*response)[key];
+                   done(Backup{entry.revision, std::move(entry.value)});
+                 });
   }
 
   void Enlist(const Machine& spare) override {
     const Json writes = Json::array({Put(spares_prefix_ + spare.name, spare.admin)});
-    cluster_.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(spares_prefix_), Json::array(), writes)), [](const auto&) {});
+    cluster_.Ask(kReadTimeout, Plainly(Transaction(GetAllUnder(spares_prefix_), Json::array(), writes)),
+                 [](const auto&) {});
   }
 
   absl::StatusOr<std::vector<std::string>> History() override {

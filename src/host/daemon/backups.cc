@@ -9,9 +9,10 @@
 namespace hitless::host {
 namespace {
 
+// A machine has one name for it in each pair, whichever side it holds.
 std::string NameOfMaintenanceBackup(const Config& config) {
-  const bool is_spare = config.seat && !config.seat->machine.empty();
-  return is_spare ? "maintenance-spare-" + config.seat->machine : "maintenance-node-" + config.self().name;
+  if (!config.seat || config.seat->machine.empty()) return "maintenance-node-" + config.self().name;
+  return config.seat->own_pair ? "maintenance-node-" + config.mate().name : "maintenance-spare-" + config.seat->machine;
 }
 
 // The epoch that ends a lineage has no primary, so it stands for the one before.
@@ -67,7 +68,8 @@ sctp::Blocks Backups::RecallBlocks() {
     slot.Watch(now_, *arbiter_);
     absl::string_view text = slot.text() != nullptr ? absl::string_view(*slot.text()) : "";
     std::string bytes;
-    if (!absl::ConsumePrefix(&text, HeadOfBlockBackup(*reading_.record)) || !absl::Base64Unescape(text, &bytes)) continue;
+    if (!absl::ConsumePrefix(&text, HeadOfBlockBackup(*reading_.record)) || !absl::Base64Unescape(text, &bytes))
+      continue;
     sctp::Blocks blocks;
     Decoder decoder(AsBytes(bytes));
     decoder(blocks);

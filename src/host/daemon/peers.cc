@@ -83,8 +83,9 @@ void LetMateApplyItsBlocks(Daemon& daemon) {
     return refusal ? "They wait for a switchover, but " + *refusal : "Switching over, so that they take effect";
   });
   if (!outcome) return;
-  daemon.log().Write(Severity::kWarning, "blocks_unsigned",
-                     fmt::format("The standby has later blocks than this node, and has not signed them. {}.", *outcome));
+  daemon.log().Write(
+      Severity::kWarning, "blocks_unsigned",
+      fmt::format("The standby has later blocks than this node, and has not signed them. {}.", *outcome));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include "base/codec.h"
+#include "host/system/clock.h"
 #include "host/system/command.h"
 #include "host/system/errors.h"
 #include "host/system/process.h"
@@ -68,8 +69,7 @@ class RoleHookRunner {
       const std::string answer = std::string(Heed(*notice).message()) + '\n';
       send(STDIN_FILENO, answer.data(), answer.size(), MSG_NOSIGNAL);
     }
-    // A supervisor may end the command along with the rest of the service. It is then left to the next runner.
-    if (TellOfStop().ok()) Note({});
+    TellOfStop().IgnoreError();
   }
 
  private:
@@ -80,19 +80,30 @@ class RoleHookRunner {
       flock(note_.get(), LOCK_EX);  // The former runner has it until its last command has ended.
       told_ = DecodedWhole<ToldRole>(ReadAtOnce(note_.get())).value_or(told_);
     }
+    if (notice.present.role == kStopped) return TellOfStop();
     absl::Status status = notice.former == kStopped ? TellOfStop() : absl::OkStatus();
     Note(notice.present);
     status.Update(Tell(notice.present, notice.former));
     return status;
   }
 
-  absl::Status TellOfStop() const { return Tell({kStopped, told_.pair, told_.node}, told_.role); }
+  // A supervisor may end the command along with the rest of the service. So one that fails is left to the next runner,
+  // unless it has had all its time.
+  absl::Status TellOfStop() {
+    const ToldRole last = std::exchange(told_, {});
+    const Instant began = Now();
+    absl::Status status = Tell({kStopped, last.pair, last.node}, last.role);
+    if (last.role != kStopped && (status.ok() || Now() >= began + kRoleHookTimeoutAtExit)) Note({});
+    return status;
+  }
 
   absl::Status Tell(const ToldRole& present, const std::string& former) const {
     if (hook_.empty() || present.role == former) return absl::OkStatus();
     std::vector<std::string> command = hook_;
     command.insert(command.end(), {present.role, former, present.pair, present.node});
-    return RunCommand(command, [] { return HasDatagram(STDIN_FILENO, 0s) ? kRoleHookTimeoutAtExit : kRoleHookTimeout; });
+    return RunCommand(command, [&present] {
+      return present.role == kStopped || HasDatagram(STDIN_FILENO, 0s) ? kRoleHookTimeoutAtExit : kRoleHookTimeout;
+    });
   }
 
   // Without the note the hook is still told of every role, and of a kill that the runner survives.

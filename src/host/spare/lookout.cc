@@ -11,7 +11,9 @@
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
+#include "host/daemon/maintenance.h"
 #include "host/daemon/ownership.h"
+#include "host/spare/idle_maintenance.h"
 #include "host/spare/service_note.h"
 #include "host/system/channel.h"
 #include "host/system/clock.h"
@@ -57,6 +59,8 @@ class Arbiters {
     if (std::exchange(enlisted_in_[answer.pair], store) != store) clients_[answer.pair]->Enlist(spare);
   }
 
+  arbiter::Arbiter& first() { return *clients_.front(); }
+
   // Returns the signal that has come, if any.
   std::optional<uint32_t> Wait(Instant until, int signals, std::vector<Answer>& answers) {
     std::array<pollfd, 2> watched = {{{signals, POLLIN}, {answers_.descriptor(), POLLIN}}};
@@ -72,6 +76,17 @@ class Arbiters {
   std::vector<uint64_t> enlisted_in_;
   std::vector<std::unique_ptr<arbiter::Arbiter>> clients_;  // last, so that their threads end first
 };
+
+absl::StatusOr<std::vector<Config>> ReadAllFiles(const Repertoire& repertoire, const std::string& only_of = "") {
+  std::vector<Config> pairs;
+  for (size_t pair = 0; pair < repertoire.pairs().size(); ++pair) {
+    if (!only_of.empty() && repertoire.pairs()[pair].pair != only_of) continue;
+    absl::StatusOr<Config> config = repertoire.ReadAgain(pair);
+    if (!config.ok()) return config.status();
+    pairs.push_back(*std::move(config));
+  }
+  return pairs;
+}
 
 }  // namespace
 
@@ -94,13 +109,11 @@ absl::Status Lookout::Start() {
   return admin_.Start(own);
 }
 
-std::vector<Config> Lookout::ReadFiles() {
-  std::vector<Config> pairs = repertoire_.PairsAsTheyAre();
+void Lookout::AdmitCallersOf(const std::vector<Config>& pairs) {
   std::vector<Key> keys;
   for (const Config& config : pairs) std::ranges::copy(config.accepted_keys(), std::back_inserter(keys));
   admin_.SetKeys(std::move(keys));
   OnReloaded(pairs.front());
-  return pairs;
 }
 
 // The body is {"pair": NAME, "settings": those of its machines, "dry_run": BOOL}. Any of our pairs may have signed
@@ -108,16 +121,18 @@ std::vector<Config> Lookout::ReadFiles() {
 AdminReply Lookout::Reload(const std::string& body) try {
   const auto request = nlohmann::json::parse(body);
   const auto expected = request.at("settings").get<Settings>();
-  for (const Config& known : repertoire_.pairs()) {
+  const absl::StatusOr<std::vector<Config>> pairs =
+      ReadAllFiles(repertoire_, request.at("dry_run") == true ? request.at("pair").get<std::string>() : "");
+  if (!pairs.ok()) return AdminReply::Error(409, std::string(pairs.status().message()));
+  for (const Config& known : *pairs) {
     if (request.at("pair") != known.pair) continue;
-    const absl::StatusOr<Config> config = LoadConfig(known.file);
-    if (!config.ok()) return AdminReply::Error(409, std::string(config.status().message()));
-    const Settings own = SettingsOf(*config);
+    const Settings own = SettingsOf(known);
     std::vector<std::string> unlike = Differences(own, expected);
     std::erase_if(unlike, std::not_fn(MustMatchMate));
     if (request.at("settings").at("key_file") != own.at("key_file")) unlike = {"key_file"};
     if (unlike.empty()) continue;
-    return AdminReply::Error(409, fmt::format("{} differs from the pair's files in: {}", known.file.string(), fmt::join(unlike, ", ")));
+    return AdminReply::Error(
+        409, fmt::format("{} differs from the pair's files in: {}", known.file.string(), fmt::join(unlike, ", ")));
   }
   if (request.at("dry_run") == false) must_reload_ = true;
   return {.body = "{}"};
@@ -127,8 +142,14 @@ AdminReply Lookout::Reload(const std::string& body) try {
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
   dispatch_.SetServed(std::nullopt);
+  IdleMaintenance maintenance(repertoire_, log_);
   Arbiters arbiters;
-  if (absl::Status status = arbiters.Connect(ReadFiles()); !status.ok()) return status;
+  const auto adopt = [&](const absl::StatusOr<std::vector<Config>>& pairs) {
+    absl::Status status = pairs.ok() ? arbiters.Connect(*pairs) : pairs.status();
+    if (status.ok()) AdmitCallersOf(*pairs);
+    return status;
+  };
+  if (absl::Status status = adopt(repertoire_.PairsAsTheyAre()); !status.ok()) return status;
   const Config own = repertoire_.AdminConfig();
   const arbiter::Machine self = {repertoire_.name(), SocketAddress(own.self().management, own.ports.admin).ToString()};
   log_.Write(Severity::kInfo, "spare_idle",
@@ -143,7 +164,7 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
     const std::optional<uint32_t> signal = arbiters.Wait(spare.deadline(), signals, answers);
     if (signal && *signal != SIGHUP) return std::nullopt;
     if (must_reload_.exchange(false) || signal) {
-      const absl::Status status = arbiters.Connect(ReadFiles());
+      const absl::Status status = adopt(ReadAllFiles(repertoire_));
       status.ok() ? log_.Write(Severity::kInfo, "reloaded", "Read the configurations again.")
                   : log_.Write(Severity::kAlarm, "reload_refused", std::string(status.message()));
     }
@@ -152,6 +173,7 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
                     {answer.id, answer.reading.ok() ? std::optional(*answer.reading) : std::nullopt});
       if (answer.reading.ok()) {
         arbiters.Enlist(answer, self);
+        if (answer.pair == 0) maintenance.OnReading(arbiters.first(), *answer.reading);
         const std::lock_guard lock(mutex_);
         spools_.OnReading(repertoire_.pairs()[answer.pair].pair, *answer.reading);
       } else {
@@ -196,13 +218,15 @@ void Lookout::OnReloaded(const Config& config) {
 }
 
 std::string Lookout::StatusJson() const {
+  const std::optional<std::string> maintenance = ReadMaintenance(repertoire_.pairs().front().state_dir);
   const std::lock_guard lock(mutex_);
   nlohmann::ordered_json json = {{"spare", repertoire_.name()},
                                  {"version", Version()},
-{"started_ms", started_.time_since_epoch() / 1ms},
+                                 {"started_ms", started_.time_since_epoch() / 1ms},
                                  {"state", pairs_in_sight_ > 0 ? "idle" : "no-arbiter"},
                                  {"pairs", repertoire_.pairs().size()},
                                  {"pairs_in_sight", pairs_in_sight_.load()}};
+  if (maintenance) json["maintenance"] = *maintenance;
   if (serving_) {
     const Config& config = repertoire_.pairs()[serving_->pair];
     const Seat seat = repertoire_.SeatAt(*serving_);
@@ -211,7 +235,7 @@ std::string Lookout::StatusJson() const {
                  {"node", config.machines[Index(seat.side)].name},
                  {"own_pair", seat.own_pair}});
   }
-  return json.dump(2);
+  return json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 std::string Lookout::SpoolMetrics() const {

@@ -23,7 +23,7 @@ class Lookout {
   void OnSpoolsWhileDisplaced(std::span<const spool::Status> spools);  // likewise
 
  private:
-  std::vector<Config> ReadFiles();  // and gives the admin port their keys and readers
+  void AdmitCallersOf(const std::vector<Config>& pairs);  // to the admin port
   AdminReply Reload(const std::string& body);
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;

@@ -19,6 +19,7 @@ class Repertoire {
   bool has_own_side() const { return has_own_side_; }
   const std::vector<pair::Spare::Candidate>& candidates() const { return candidates_; }
 
+  absl::StatusOr<Config> ReadAgain(size_t pair) const;
   // From the files as they are now, if those can be used: a gateway's reload may have changed the key or the arbiter.
   std::vector<Config> PairsAsTheyAre() const;
   Config PairAsItIs(size_t pair) const { return ReadAgain(pair).value_or(pairs_[pair]); }
@@ -31,7 +32,6 @@ class Repertoire {
   Config AdminConfig(Config config) const;
 
  private:
-  absl::StatusOr<Config> ReadAgain(size_t pair) const;
   absl::Status Add(Config config);
   bool Serves(const std::string& pair, Side side) const;
 

@@ -15,7 +15,8 @@
 
 namespace hitless::host {
 
-absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input, pid_t& child) {
+absl::Status Spawn(const std::string& program, std::vector<std::string> command, std::optional<int> input,
+                   pid_t& child) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
@@ -32,7 +33,8 @@ absl::Status Spawn(const std::string& program, std::vector<std::string> command,
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETPGROUP);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  input ? posix_spawn_file_actions_adddup2(&files, *input, STDIN_FILENO) : posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  input ? posix_spawn_file_actions_adddup2(&files, *input, STDIN_FILENO)
+        : posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
 

@@ -1,6 +1,6 @@
 # A machine whose disk had missed a block, or was new, went on without the command
 
-Found by the tests of the known gaps. Status: mended.
+Found by the tests of the known gaps. Status: partly mended.
 
 **How it showed.** A machine was away while a peer was blocked or unblocked. Its mate then died, and it made a cold start with its older blocks. A machine in maintenance left it when its disk was replaced.
 
@@ -18,4 +18,6 @@ Having the mate remember the maintenance: it forgets that when it restarts.
 **Cost.** One read of the arbiter at each start, four a second while a node joins, and one write in each epoch of a pair that has ever had a block. The embedded arbiter's question and answer each gain a field at their end, and its database a table.
 etcd gains the keys `/hitless/pairs/PAIR/backup-*`, which a mate of 2.0.0 fetches with each poll.
 
-**What no backup covers.** A command that the arbiter has missed or lost too. An embedded arbiter of 2.0.0, or more blocks than fit its 64 KB datagram. The maintenance of a spare that has not served that pair since it began.
+**What the outside test of the fix found.** A machine that a spare had displaced ran no gateway for long enough to recall its maintenance, and asked under another name when it took the other side. It now has one name in each pair, and `IdleMaintenance` keeps and restores the backup while it is idle.
+
+**Still open.** A lone primary confirms a block that the arbiter has missed too, so a cold start of its mate lacks it. To fail the command would be truthful, but would break scripts during an outage, and beside an embedded arbiter of 2.0.0, which keeps no backups. Nor does any embedded arbiter take more blocks than fit a datagram of 64 KB.

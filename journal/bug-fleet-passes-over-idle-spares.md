@@ -13,3 +13,5 @@ Found by the outside test of the operator's work. Status: mended.
 **Tests.** `tests/operations/test_idle_spares.py`.
 
 **Cost.** A roll's command that cannot reach a spare now fails, after all the pairs are done.
+
+**What the outside test of the fix found.** A reload with a bad file went back to the settings of the spare's start, and logged success. It is now refused. A roll restarted a spare that was in maintenance, and now passes it over.

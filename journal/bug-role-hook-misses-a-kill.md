@@ -13,4 +13,6 @@ So the next one waits its turn, and tells of the stop if the whole service was k
 
 **Tests.** `tests/operations/test_role_hook.py`.
 
-**Cost.** One more process, if there is a hook. systemd waits for it before a restart: as long as the hook takes, and at most 2 s. A `stopped` that fails after a kill is given once more. Nothing tells of a power cut.
+**Cost.** One more process, if there is a hook. systemd waits for it before a restart: as long as the hook takes, and at most 2 s. A `stopped` that fails is given once more. Nothing tells of a power cut.
+
+**What the outside test of the fix found.** A slow `stopped` was ended after 1 s and then repeated with 10 s, which held up the next `primary` for 7 s. It now always has 1 s, and is not repeated once it has had that. One that failed at an orderly stop was not repeated; now it is.

@@ -16,3 +16,6 @@ though docs/exec.md says that a program with "a thread that sleeps over a messag
 
 **A server that is always waiting for something never rests,** so a death sets aside all that it has read in up to a second, and not the "one to three" of docs/exec.md. Most of those were answered, and the list does not say which.
 To feed them all back would repeat those.
+
+**A sleeper that was seen too late.** On starved cores, `test_a_signaling_request_is_set_aside*[loop]` failed in 2 of 30 runs: a restart cut an answer, and its request was only retained.
+A trace showed a review before the first rest, which met the thread running and let go of its batch. A rest beside a sleeper now takes that batch back (`BalanceTest.ASleeperThatAReviewHasMissed*`).

@@ -50,6 +50,14 @@ void Balance::CountWrites(Instant now, uint64_t reads) {
   }
 }
 
+// A review may have met the sleeper while it ran, and so have let go of the batch that woke it.
+void Balance::OnRestBesideSleeper(Instant now) {
+  sleeper_at_ = now;
+  const std::optional<Batch> batch = std::exchange(first_unrested_, std::nullopt);
+  if (batch && batch->first == rested_through_ + 1)
+    owed_.insert(std::ranges::lower_bound(owed_, batch->first, {}, &Batch::first), *batch);
+}
+
 bool Balance::Close(Instant now, Rest rest) {
   const uint64_t owed_before = owed(), answered_late_before = answered_late_;
   const Ordinal first = std::exchange(closed_through_, reads_) + 1;
@@ -66,7 +74,7 @@ bool Balance::Close(Instant now, Rest rest) {
   }
   // A late answer may be the first of several parts.
   if (owed() == 0 && !owed_.empty()) rested_through_ = std::min(rested_through_, owed_.front().first - 1);
-  if (rest == Rest::kBesideSleeper) sleeper_at_ = now;
+  if (rest == Rest::kBesideSleeper) OnRestBesideSleeper(now);
   if (rest == Rest::kWhole) {
     rested_through_ = reads_;
     sleeper_at_ = kLongAgo;
@@ -124,6 +132,8 @@ bool Balance::Review(Instant now) {
   std::erase_if(owed_, [&](const Batch& batch) {
     if (IsOwed(now, batch)) return false;
     if (IsUncertain(batch)) presumed_.push_back(batch);
+    if (batch.first == rested_through_ + 1 && batch.rest == Rest::kNone && batch.least_owed == 0)
+      first_unrested_ = batch;
     return true;
   });
   return gives_up;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -90,6 +91,7 @@ class Balance {
   };
 
   void CountWrites(Instant now, uint64_t reads);
+  void OnRestBesideSleeper(Instant now);
   bool IsAnswered(const Batch& batch) const;
   bool IsAnsweredInTurn(Ordinal first, Ordinal last) const;
   bool IsOwed(Instant now, const Batch& batch) const;
@@ -102,6 +104,7 @@ class Balance {
   Turns turns_;
   RelayedReads relayed_;
   std::deque<Batch> owed_;
+  std::optional<Batch> first_unrested_;  // once it has left those
   Ordinal reads_ = 0;
   Ordinal closed_through_ = 0;
   Ordinal rested_through_ = 0;

@@ -156,6 +156,13 @@ TEST_F(TurnsTest, AReadIsFinishedByItsAnswerHoweverManyThreadsThereAre) {
   EXPECT_TRUE(balance.HasHadItsOnlyAnswer(last));
 }
 
+TEST_F(BalanceTest, ASleeperThatAReviewHasMissedHoldsTheReadThatWokeIt) {
+  Step(1, 3, Rest::kNone);
+  Pass(1ms);
+  Step(0, 1, Rest::kBesideSleeper);
+  EXPECT_THAT(Owed(), testing::ElementsAre(1));
+}
+
 TEST_F(TurnsTest, ASleeperThatNeverWritesDoesNotHoldTheFirstReadForEver) {
   balance.OnSleeper(now);
   Answer(1000);

@@ -125,6 +125,8 @@ def test_no_entry_is_made_twice_and_each_message_that_is_cut_short_is_listed(
             eventually(lambda: load.answers[-1] == load.sent - 1)
             eventually(lambda: 1_000_000 + load.sent - 1 in entries_of(way, ledger, programs))
         finally:
+            # An accept that goes on waiting is restarted after a pause, on the next case's socket of that number.
+            door.shutdown(socket.SHUT_RDWR)
             load.is_over = True
             load.join(TIMEOUT_S)
     entries = [each - 1_000_000 for each in entries_of(way, ledger, programs)]

@@ -163,7 +163,7 @@ int CancellableSet(int fd, int level, int name, const void* value, socklen_t siz
   return HITLESS_ROUTE(setsockopt, SetOption(handle, level, name, value, size), fd, level, name, value, size);
 }
 int shutdown(int fd, int how) noexcept {
-  return HITLESS_ROUTE(shutdown, Ask(handle, {Call::kShutdown, how}).result(), fd, how);
+  return HITLESS_ROUTE(shutdown, (NoteClose(), Ask(handle, {Call::kShutdown, how}).result()), fd, how);
 }
 int close(int fd) { return HITLESS_ROUTE(close, Close(handle), fd); }
 

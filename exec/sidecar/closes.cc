@@ -14,13 +14,11 @@ constexpr Duration kQuickestLookForRest = 200us;
 }  // namespace
 
 // A client that gives up a query closes and fails too, and its next run must not take the late answer for its own. But
-// a signaling message says what it answers, and could reach that run over a new association too.
+// one that has opened a session, as an ASP or a Diameter node does, is there to stay.
 bool Closes::MayPutOff(const Socket& socket) const {
   const bool has_dialled = socket.state != Socket::State::kListening && socket.asked_at != kLongAgo;
-  const auto signals = [](const auto& entry) {
-    return entry.second->is_signaling || entry.second->transcript.protocol() != Protocol::kNone;
-  };
-  const bool may_have_queried = socket.associations.empty() || !std::ranges::all_of(socket.associations, signals);
+  const auto has_session = [](const auto& entry) { return entry.second->transcript.opens_session(); };
+  const bool may_have_queried = socket.associations.empty() || !std::ranges::all_of(socket.associations, has_session);
   return !(has_dialled && may_have_queried) && context_.can_commit() && !context_.settings.close_on_exit;
 }
 
@@ -37,8 +35,7 @@ bool Closes::PutOffShutdown(Association& association) {
 }
 
 void Closes::ShutDown(Association& association) {
-  association.is_shutdown_put_off = false;
-  if (!association.socket || association.forgotten) return;
+  if (!std::exchange(association.is_shutdown_put_off, false) || !association.socket || association.forgotten) return;
   context_.calls.OnEnding(*association.socket, SCTP_EOF, association.id);
   context_.inflow.Pump(association);
 }
@@ -64,6 +61,12 @@ bool Closes::PutOff(Socket& socket) {
 void Closes::CarryOut(Socket& socket) {
   std::erase_if(pending_, [&](const Pending& close) { return close.socket == &socket; });
   context_.calls.Close(socket);
+}
+
+void Closes::CarryOutShutdowns() {
+  for (const AssociationRef& each : context_.associations.OldestFirst()) {
+    if (each->is_shutdown_put_off) ShutDown(*each);
+  }
 }
 
 void Closes::CarryOutThoseOf(pid_t process) {

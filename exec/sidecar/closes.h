@@ -23,6 +23,7 @@ class Closes {
   bool PutOff(Socket& socket);
   bool PutOffShutdown(Association& association);  // likewise
   void CarryOutAll() { CarryOutThrough(kNever); }
+  void CarryOutShutdowns();  // also those whose processes have ended
   void CarryOutThoseOf(pid_t process);
   void CarryOut(Socket& socket);  // whether or not the program has asked for that
   Instant Turn();

@@ -389,7 +389,7 @@ void Commits::Conclude(Parted parted) {
   if (!has_ended && !context_.uplink->has_output()) context_.unfinished.Tick(last_read_);
   context_.unfinished.NoteAnsweredRequests();
   const bool undoes = has_ended && exit_ == Exit::kNone && sees_effects_ && !context_.settings.close_on_exit &&
-                      !context_.unfinished.SortOutCollector();
+                      !context_.unfinished.TakeBackOffers();
   if (undoes && has_uncommitted_reads_) {
     Undo();
     void_ = {committed_, parted == Parted::kDied ? UINT64_MAX : context_.commons.steps++};

@@ -50,9 +50,9 @@ void Hands::Look(Instant now) {
 bool Hands::Has(Read read, uint32_t socket) const {
   if (read.number <= forgotten_through_) return false;
   const SocketSlot& slot = commons_.sockets[socket];
-  const bool is_being_read = is_dead_ || std::ranges::binary_search(batches_, slot.batch.load());
+  const bool is_being_read = std::ranges::binary_search(batches_, slot.batch.load());
   if (!has_effects_) return is_being_read && read.serial >= slot.last_read;
-  if (is_dead_ ? read.serial == slot.batch : std::ranges::binary_search(batches_, read.serial)) return true;
+  if (std::ranges::binary_search(batches_, read.serial)) return true;
   if (reads_ - read.number >= kMostInHand) return false;
   if (are_helpers_busy_ && read.number > idle_through_) return true;
   return is_being_read && read.serial >= slot.batch_from;

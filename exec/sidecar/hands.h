@@ -31,8 +31,7 @@ class Hands {
   void AssumeEffects() { has_effects_ = true; }
   void OnStillWaiting(Instant now);
   void OnSleeper(Instant now);
-  bool OnIdle();                       // Returns whether helpers had any in hand.
-  void OnDeath() { is_dead_ = true; }  // Its threads can no longer be seen, so each socket's last batch is in hand.
+  bool OnIdle();  // Returns whether helpers had any in hand.
   void Forget() { idle_through_ = forgotten_through_ = reads_; }
 
   // The answers of Has hold as of the last look, for the reads that had been collected by then.
@@ -53,7 +52,6 @@ class Hands {
   Instant helpers_busy_until_ = kLongAgo;
   bool has_effects_ = false;
   bool has_helpers_ = false;
-  bool is_dead_ = false;
   bool are_helpers_busy_ = false;
 };
 

@@ -303,11 +303,9 @@ void Lifecycle::EndLinksInDoubt(Association& connecting, std::vector<Association
   const auto is_marked = [&](const AssociationRef& each) {
     return is_elsewhere(each) && each->transcript.link() == Link::kOneOfSeveral;
   };
-  if (std::ranges::any_of(fitting, is_marked) || std::ranges::count_if(fitting, is_rival) > 1) {
-    connecting.transcript.SetLink(Link::kOneOfSeveral);
-    MarkLinks(connecting);
-  }
-  if (connecting.transcript.link() != Link::kOneOfSeveral) return;
+  const bool are_several = connecting.transcript.link() == Link::kOneOfSeveral ||
+                           std::ranges::any_of(fitting, is_marked) || std::ranges::count_if(fitting, is_rival) > 1;
+  if (!are_several) return;
   std::erase_if(fitting, [&](const AssociationRef& each) {
     if (!is_elsewhere(each)) return false;
     ++context_.counters.links_not_told_apart;

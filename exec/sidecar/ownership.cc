@@ -202,6 +202,7 @@ void Ownership::StepDraining(Draining& draining) {
   if (stage == kOutOfTime && has_read) CutOffUnfinished(draining);
   if (stage != kFinished && stage != kOutOfTime) return;
   context_.closes.CarryOutAll();
+  context_.closes.CarryOutShutdowns();
   BeginSettling(Parted::kLivesOn);
 }
 
@@ -241,6 +242,7 @@ void Ownership::OnProgramEnded(Parted parted) {
     const bool is_in_the_way = socket.slot.awaits_first_receive && socket.slot.has_refused_send;
     if (context_.settings.close_on_exit || is_in_the_way) context_.closes.CarryOut(socket);
   }
+  if (has_succeeded_) context_.closes.CarryOutShutdowns();
   BeginSettling(parted);
 }
 

@@ -255,12 +255,6 @@ bool Reads::FinishAnsweredInTurn(const Balance& balance, bool spares_last) {
   return changed;
 }
 
-void Reads::FinishThoseOutOfHand() {
-  for (Entry& entry : entries_) {
-    if (entry.state == Standing::kFresh && !entry.is_in_hand && entry.sequence <= offered_) Finish(entry);
-  }
-}
-
 size_t Reads::CountUndone() const { return std::ranges::count_if(entries_, IsUndone); }
 
 bool Reads::HasUndoneSuspect() const {

@@ -80,7 +80,6 @@ class Reads {
   bool OnBegun(uint64_t sequence);
   // It may read the messages up to that one, and have effects, with no commit between.
   void OnOffered(uint64_t sequence) { offered_ = sequence; }
-  bool has_offer() const { return offered_ > (entries_.empty() ? last_sequence_ : entries_.front().sequence); }
   bool TakeBackOffer();  // Returns whether any is unread.
 
   // A write that may answer any read. Returns false if none of this association's lacked one.
@@ -107,7 +106,6 @@ class Reads {
   bool Review(Instant now, const Balance& balance, size_t threads, Spared spared,
               const std::function<void(const Entry&)>& park);
   bool FinishAnsweredInTurn(const Balance& balance, bool spares_last);  // Returns whether there was any.
-  void FinishThoseOutOfHand();
   // Has all messages but the open requests count as finished, and hands each to `take`.
   void TakeUnfinished(auto&& take) {
     for (Entry& entry : entries_) {

@@ -259,19 +259,15 @@ void Unfinished::WriteOff(const Parked& parked) {
       "The program leaves more messages unanswered than can be kept, so they count as finished. See --one-way.");
 }
 
-bool Unfinished::SortOutCollector() {
-  const std::vector<AssociationRef> all = context_.associations.OldestFirst();
-  const auto has_offer = [](const AssociationRef& each) { return each->reads.has_offer(); };
-  if (!context_.settings.one_way || threads_ != 1 || hands_.has_helpers() || std::ranges::none_of(all, has_offer))
-    return false;
-  hands_.OnDeath();
-  for (const AssociationRef& each : all) {
-    NoteHands(*each);
-    each->reads.FinishThoseOutOfHand();
-    each->reads.TakeBackOffer();
+bool Unfinished::TakeBackOffers() {
+  if (!context_.settings.one_way) return false;
+  bool has_any = false;
+  for (const auto& [id, each] : context_.associations.all) {
+    if (!each->reads.TakeBackOffer()) continue;
+    has_any = true;
     context_.uplink->Note(*each);
   }
-  return true;
+  return has_any;
 }
 
 bool Unfinished::CanExitFinish() const {

@@ -36,9 +36,8 @@ class Unfinished {
   // The program has lost its place. What is parked stays set aside.
   void Abandon();
 
-  // For a program that has died. Returns whether it was a collector that took its messages in turn, and had them marked
-  // before it read them. Of those, only the ones that it had in hand then stay in doubt.
-  bool SortOutCollector();
+  // For a collector that has died with messages marked that it had not read. Returns whether a last commit must say so.
+  bool TakeBackOffers();
   // The program has exited, which speaks only for the thread that did so.
   bool CanExitFinish() const;
   void FinishAll();

@@ -7,6 +7,7 @@ import hitless
 import pytest
 from lab import TIMEOUT_S, eventually
 from test_commits import ECHO, answers_of_a_successor
+from test_reads import ASP_UP, ASP_UP_ACK
 
 BACKLOG = [b"%d" % number for number in range(100)]
 
@@ -118,7 +119,7 @@ def test_a_shutdown_on_the_way_to_a_failing_exit_ends_no_association(run, peer, 
     ids=["and sleeps", "and exits", "in a child that fails"],
 )
 def test_a_shutdown_that_the_program_means_ends_the_association(run, peer, port, text):
-    run("ours = listening().accept()[0]; ours.send(b'last'); " + text % "ours.shutdown(socket.SHUT_RDWR)")
+    run("door = listening(); ours = door.accept()[0]; ours.send(b'last'); " + text % "ours.shutdown(socket.SHUT_RDWR)")
     peer.connect(port)
     (down,) = eventually(lambda: peer.of(hitless.Down))
     assert (peer.got(), down.reason) == ([b"last"], hitless.CloseReason.SHUTDOWN)
@@ -126,10 +127,13 @@ def test_a_shutdown_that_the_program_means_ends_the_association(run, peer, port,
 
 def test_an_uncaught_exception_leaves_a_signaling_link_that_the_program_has_dialled(run, peer, port):
     peer.listen(port)
-    text = "with sctp() as ours: ours.connect(PEER); ours.send(b'%s'); ours.recv(100); raise ValueError"
-    first, association = run(text % "first", "--replay", "m3ua"), peer.accept()
+    text = f"with sctp() as ours: ours.connect(PEER); ours.send({ASP_UP}); ours.recv(100); %s; raise ValueError"
+    first, association = run(text % "ours.send(b'first'); ours.recv(100)", "--replay", "m3ua"), peer.accept()
+    peer.await_last(ASP_UP)
+    peer.send(association, ASP_UP_ACK)
+    peer.await_last(b"first")
     peer.send(association, b"deadly")
     first.wait(TIMEOUT_S)
-    run(text % "second", "--replay", "m3ua")
-    peer.await_messages(2)
-    assert (peer.got(association), peer.of(hitless.Down)) == ([b"first", b"second"], [])
+    run(text % "ours.send(b'second')", "--replay", "m3ua")
+    peer.await_messages(3)
+    assert (peer.got(association), peer.of(hitless.Down)) == ([ASP_UP, b"first", b"second"], [])

@@ -11,7 +11,7 @@ while message := ours.recv(100):
 """
 
 
-def test_a_collector_that_dies_behind_a_backlog_has_at_most_three_reads_set_aside(run, peer, port, aside):
+def test_a_collector_that_dies_behind_a_backlog_leaves_all_that_it_has_not_read(run, peer, port, aside):
     backlog = [b"%d\n" % number for number in range(1000)]
     leave_backlog(run, peer, port, backlog)
     await_waiting(aside, len(backlog))
@@ -19,6 +19,5 @@ def test_a_collector_that_dies_behind_a_backlog_has_at_most_three_reads_set_asid
     first.wait(TIMEOUT_S)
     second = run(COLLECTOR % -1, "--one-way")
     eventually(lambda: second.output().endswith(backlog[-1]))
-    stored, listed = (first.output() + second.output()).splitlines(keepends=True), aside.payloads()
-    assert len(listed) <= 3
-    assert len(stored) == len(set(stored)) and {*stored, *listed} == set(backlog)
+    assert backlog.pop(700) in aside.payloads() + second.output().splitlines(keepends=True)
+    assert (first.output() + second.output()).replace(b"700\n", b"") == b"".join(backlog)

@@ -157,3 +157,12 @@ def test_links_that_were_dialled_at_different_addresses_of_one_peer_are_kept(lab
         second = start_beside("b", (1, 0))
         assert streams(peer, 4) == expected(kept=range(2))
         second.stop()
+
+
+def test_a_program_with_one_link_keeps_it_though_an_earlier_one_had_two(run, peer, port):
+    peer.listen(port)
+    for who, connect, messages in ("z", TWO, 2), ("a", "links = {0: link(0)}", 3), ("b", "links = {0: link(0)}", 4):
+        program = start(run, who, connect)
+        peer.await_messages(messages)
+        program.stop()
+    assert streams(peer, 4) == [[b"a 0", b"b 0"], [b"z 0"], [b"z 1"]]

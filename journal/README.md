@@ -210,6 +210,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [upgrade-sticks-on-a-spool](bug-upgrade-sticks-on-a-spool.md): The upgrade from 1.0.0 stuck half-way if a spool waited.
 - [values-that-widen-a-command](bug-values-that-widen-a-command.md): `mailbox drop --all=false` deleted everything.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that had lost its mate and its peers could keep the role.
+- [exec-done-messages-are-set-aside](bug-exec-done-messages-are-set-aside.md): `hitless exec` set aside messages that were done.
 
 ### Mended
 

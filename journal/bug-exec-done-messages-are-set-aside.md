@@ -5,9 +5,11 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | osmo-stp could not route 10 of 1,000 messages, and a planned restart set 840 aside. | Writes were only counted, and it writes from a queue. | An M3UA read is answered once a write has carried its protocol data. | `test_an_stp_has_only_what_it_could_not_route*` |
-| A collector under `--one-way` died behind a backlog, and had 771 set aside. | It never rested, and its unread messages were marked beforehand. | If it has one thread, a last commit leaves in doubt only what it had in hand. | `test_collector.py` |
+| A collector under `--one-way` died behind a backlog, and had 771 set aside. | It never rested, and its unread messages were marked beforehand. | A last commit takes the mark off the unread ones. Those that it had stored are still set aside. | `test_collector.py` |
 
-**Cost.** Two hashes and a look-up for each M3UA message. Both fixes may trust a sign, since a read that they finish wrongly is still retained.
+**Cost.** Two hashes and a look-up for each M3UA message.
+
+**An attempt that failed.** We also finished all of a dead collector's reads but the last. An outside test then had one that stores in batches of 100, and up to 90 of its reads were only retained. That is undone.
 
 ## What stays open, and why
 

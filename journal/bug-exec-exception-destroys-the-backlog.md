@@ -27,7 +27,9 @@ And a tool that gave up a query, closed and failed left the late answer to its n
 
 ## Shutdowns, and sockets that have dialled
 
-A `shutdown` is now put off like a close, since a Go panic under `defer conn.Close()` makes one. So is the close of a dialled socket that carries a signaling protocol, whose messages say what they answer.
-For an unknown protocol it still takes effect at once. A tool that gives up a query makes the same calls as a client that unwinds, and its next run took the late answer for its own when we had put that close off.
+A `shutdown` is now put off like a close, since a Go panic under `defer conn.Close()` makes one. So is the close of a dialled socket that has opened a session which we replay.
+For any other it still takes effect at once. A tool that gives up a query makes the same calls as a client that unwinds, and its next run took the late answer for its own when we had put that close off.
+
+The outside test of this change found two faults. We had put it off for any signaling protocol, so an S1AP tool got the stale answer. And a shutdown before an exit with the status 0 was forgotten, since only a close told the exit to confirm.
 
 With `max_deliveries`, an exit with the status 0 had counted against the oldest waiting message, as the outside test of the clients found. It now ends in good order (`test_max_deliveries.py`).

@@ -6,6 +6,8 @@ That costs the calls on such links at each succession, also where they are alike
 
 A program that has only ever asked for one link looks like one that has no other. If its successor asks first for another, it is given that association.
 
+A successor at first passed the mark on to its new link. So one overlap cost a single link at every later restart, as the outside test of this change found.
+
 An outside tester found the bug. The rest is the first fix, which matched links by their order and is gone.
 
 **How it showed.** A program had six links to one peer address and port. Its twin wrote each link's data on another's association. It was also given a link for which it had not bound the port, and the `connect` that had then failed.

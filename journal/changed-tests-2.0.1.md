@@ -33,5 +33,6 @@ The second reading was independent of the changes. It built nothing and ran no t
 | `operations/test_firewalls.py`, `test_nats.py` | Their sites' folders are in memory. | No assertion or time changed. One run failed when a sync of the disk that all tests share took 115 ms, and the pair rightly said `primary-disk`. | none yet |
 | `exec_pair/test_links.py`, one case of `test_addresses.py`, two of `test_reads.py` | Unbound links to one peer must be opened anew, and their unread messages set aside. The two bind their ports. | Stricter about swaps, with no expected failure. Only bound links must still be kept. | none yet |
 | `exec_pair/test_known_bugs_of_ends.py`, a send that outlasts the sidecar | It is in `test_killed_sidecar.py`, and learns of the send from the log. | It no longer demands a send of which nobody outside can know ([why](bug-exec-killed-sidecar-leaves-things.md)). | none yet |
+| `exec_pair/test_ledger.py` | Each case ends its clerk's `accept`. | No assertion changed. After a pause, an earlier case's thread had taken one program's connection, and with it 58 entries. | none yet |
 | `mailbox/retained_test.cc`, `exec/replay_test.cc` | `TheOldestMakeRoom` has become its opposite, and the run at work does not expire. A helper answers registrations. | Stricter. | none yet |
 | `tests/model`, `tests/drills`, `exec_pair/test_runtimes.py`, `docs/promises.md`, `tests/promises/promises.md`, `docs/threat-model.md` | Nothing. | They are as at c1eee994, so no line has left a list of promises or the threat model. | a comparison of the trees |

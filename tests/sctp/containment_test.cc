@@ -116,6 +116,7 @@ TEST_F(Containment, BrokenInvariantAsAPeerRestartsEndsOnlyItsAssociation) {
 }
 
 TEST_F(Containment, FactThatTheStoreRejectsEndsOnlyItsAssociationAndIsNotAcknowledged) {
+  gateway.engine().SetDealing(false);  // A forked shard applies its facts itself.
   gateway.rejects_next_fact = true;
   peer.Send(peer.Data(1, "rejected"));
   EXPECT_EQ(peer.Take(), Lines{"ABORT cause 12"});

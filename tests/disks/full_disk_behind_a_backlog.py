@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """usage: full_disk_behind_a_backlog.py CHECKOUT [--control]
 
-A single gateway holds a backlog, and other files then fill its disk. The application returns, and must be able to answer
-every message. With --control the disk does not fill. Needs root and loop devices."""
+A single gateway holds a backlog, and other files then fill its disk. The application returns, and must be able to
+answer every message. With --control the disk does not fill. Needs root and loop devices."""
 import time
 
 from site_kit import CONTROL, Peer, Site, main, need

@@ -2,8 +2,8 @@
 """usage: full_disk_erases_wal.py CHECKOUT [--control]
 
 A backlog is on both disks. The standby's disk then fills, both machines lose power, and 8 KiB of the primary's WAL
-are damaged. The standby's WAL had the whole backlog, so the application should get it. With --control the standby's disk
-does not fill. Needs root and loop devices."""
+are damaged. The standby's WAL had the whole backlog, so the application should get it. With --control the standby's
+disk does not fill. Needs root and loop devices."""
 import glob
 import os
 import struct

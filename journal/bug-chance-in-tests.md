@@ -39,3 +39,8 @@ what fails then is a bug.
 some tens of milliseconds of the start's own trial. If that give-back was still due, two delays of 1.9 s queued up, which is beyond the 3 s that are excused. The test now waits for it. The cause is inferred, and not reproduced.
 That guess was wrong: it failed again with the wait. Both times the primary was blamed just after the first slow give-back. Now the standby's own lateness does not end a trial's excuse,
 and a router that has been slow must be silent for longer. A grace at the primary was tried first, but `TrialOfARoute.*` rightly forbids that. Neither cause was reproduced by itself, and neither rule has a deterministic test yet.
+
+**A router that reordered.** `test_pair_behind_a_slow_router_is_protected` failed in 1 of 40 runs on busy cores. Its router delayed each change in a process of its own, and a record of that run shows two changes swapped.
+So the router kept a wrong route, and the pair rightly stayed unprotected. The changes now queue, with the same 1.2 s, and 80 runs of 80 passed.
+
+**A busy host in the alerts' tests.** They begin from a real pair's metrics, so all failed once when that pair was starved. The two gauges of the host's load are now set as on an idle one.

@@ -151,9 +151,14 @@ def test_status_tries_a_route_whose_proof_is_some_seconds_old(make_site):
 
 
 # Copies bird's routes from table 100 to the main one, 1.2 s late.
+# It applies each change 1.2 s late, and in order.
 SLOW_FORWARDING = """
 ip -4 monitor route | while read -r address via hop rest; do
-  case "$via $rest" in via*"table 100"*) (sleep 1.2; ip route replace $address via $hop proto bird) & esac
+  case "$via $rest" in via*"table 100"*) echo $(($(date +%s%3N) + 1200)) $address $hop; esac
+done | while read -r due address hop; do
+  left=$((due - $(date +%s%3N)))
+  [ $left -gt 0 ] && sleep ${left}e-3
+  ip route replace $address via $hop proto bird
 done
 """
 

@@ -84,32 +84,17 @@ TEST(Compatibility, HelloMeansTheSameToVersionOneAndFromIt) {
 }
 
 TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
-  EXPECT_EQ(kLeastSizes<mailbox::frame::FromLibrary>, (LeastSizes{{1, 10},
-                                                                  {2, 17},
-                                                                  {3, 99},
-                                                                  {4, 4},
-                                                                  {5, 8},
-                                                                  {6, 35},
-                                                                  {7, 22},
-                                                                  {8, 17},
-                                                                  {9, 8},
-                                                                  {10, 0},
-                                                                  {11, 26},
-                                                                  {12, 17},
-                                                                  {16, 51},
-                                                                  {20, 28},
-                                                                  {21, 4},
-                                                                  {22, 40},
-                                                                  {27, 29},
-                                                                  {28, 8},
-                                                                  {29, 8}}));
+  EXPECT_EQ(kLeastSizes<mailbox::frame::FromLibrary>,
+            (LeastSizes{{1, 10},  {2, 17},  {3, 99}, {4, 4},   {5, 8},   {6, 35},  {7, 22},
+                        {8, 17},  {9, 8},   {10, 0}, {11, 26}, {12, 17}, {16, 51}, {17, 13},
+                        {18, 20}, {20, 28}, {21, 4}, {22, 40}, {27, 29}, {28, 8},  {29, 8}}));
 }
 
 TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
   EXPECT_EQ(kLeastSizes<mailbox::frame::FromGateway>,
             (LeastSizes{{32, 27}, {33, 5},  {34, 77}, {35, 49}, {36, 4},  {37, 8},  {38, 16}, {39, 60},
-                        {40, 43}, {41, 44}, {42, 77}, {48, 17}, {49, 33}, {50, 40}, {51, 0},  {52, 59},
-                        {53, 14}, {54, 9},  {55, 4},  {60, 8},  {61, 16}, {62, 33}, {63, 9}}));
+                        {40, 43}, {41, 44}, {42, 77}, {47, 17}, {48, 17}, {49, 33}, {50, 40}, {51, 0},
+                        {52, 59}, {53, 14}, {54, 9},  {55, 4},  {60, 8},  {61, 16}, {62, 33}, {63, 9}}));
 }
 
 }  // namespace

@@ -29,7 +29,10 @@ The earlier lineage ends. `ReplacedMachine.ThatHasBegunALineageUnheardLeavesOneP
 The search left one harm. A stale primary that nobody could reach gave a new instance about 1,000 messages, unflagged, that had been released from the mate's spool. The outside test of the lineages showed it with an emptied arbiter.
 
 Only messages that the mate has a copy of can come twice. `mailbox::CopiedMessages` notes where they end when the mate stops following.
-Once the primary has gone unconfirmed for `cold_start_after_ms` less a knock, it delivers none of them, and nothing behind them. If the arbiter then confirms it, a new instance gets them flagged, because that arbiter may have been put back. Only a mate that follows again clears it.
+Once the primary has gone unconfirmed for `cold_start_after_ms` less a knock, it delivers none of them, and nothing behind them. If the arbiter or a follower then confirms it, a new instance gets them flagged, because that arbiter may have been put back, and that follower may be a spare.
+
+The outside test of this fix found two stalls in its first form. A mate that followed and left again during an outage of the arbiter got no new time, so one message in flight stopped a prompt application.
+And one message that a worker had left unconsumed stopped every association at the next change of shares. Such messages have a flag anyway, so they are not withheld, though they too may have been released.
 
 | option | why not |
 | --- | --- |
@@ -48,3 +51,6 @@ For a complete cut, the primary cannot tell this from a dead mate and arbiter, a
 
 The outside check of the clients' record cuts off a primary whose twin has stopped reading. That primary now stops in time, but its twin's library still holds about 8,700 messages. It hands them out before `Lost`, while the other twin reads them from the spool.
 The library could drop them, since it has seen its gateway step aside with a copy. That was not tried: `LastCommits.KnownBugDeposedPrimarysTwinLeavesItsUnreadMessagesToTheSpool`.
+
+After a confirmation by an arbiter that was put back, the flag reaches only a new instance of that primary's, and only for messages that were in the mailbox. It misses an instance that was attached all along, messages that waited behind a gap, and all after a change of roles.
+To cover those takes a fact for the flag, and a frame that raises it: `PrimaryWithoutMateAndArbiter.KnownBugFlagsThemForAnInstanceThatWasAttachedAllAlong`.

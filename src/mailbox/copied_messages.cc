@@ -7,24 +7,28 @@
 namespace hitless::mailbox {
 
 void CopiedMessages::Step(bool is_followed, bool may_be_given_up) {
-  const Standing before = standing_;
-  if (is_followed) {
-    standing_ = Standing::kWithMate;
-  } else if (may_be_given_up) {
-    standing_ = Standing::kCutOff;
-  } else {
-    standing_ = before >= Standing::kCutOff ? Standing::kReconfirmed : Standing::kAlone;
-  }
+  const Standing unfollowed = may_be_given_up ? Standing::kCutOff : Standing::kAlone;
+  const Standing before = std::exchange(standing_, is_followed ? Standing::kWithMate : unfollowed);
   if (standing_ == before) return;
   has_reported_ = false;
-  if (before != Standing::kWithMate) return;
-  for (const auto& [application, mailbox] : store_.mailboxes()) last_[application] = mailbox.position().last;
+  for (const auto& [application, mailbox] : store_.mailboxes()) {
+    Marks& marks = marks_[application];
+    if (before == Standing::kWithMate) marks.last = mailbox.position().last;
+    if (standing_ != Standing::kCutOff) continue;
+    marks.in_doubt = marks.last;
+    marks.offered = mailbox.position().offered;
+  }
 }
 
+// What an earlier instance was offered, and left unconsumed, comes flagged anyway. It must not hold up all the rest.
 bool CopiedMessages::AreWithheld(const std::string& application, DeliveryNumber delivered) {
-  if (standing_ != Standing::kCutOff || delivered >= LastOf(application)) return false;
+  if (standing_ != Standing::kCutOff) return false;
+  const Marks& marks = marks_[application];
+  const Mailbox& mailbox = *store_.Find(application);
+  const DeliveryNumber after = std::max(delivered, std::min(marks.offered, mailbox.position().maybe_seen));
+  if (after >= marks.last) return false;
   bool finds_message = false;
-  store_.Find(application)->Walk(delivered, LastOf(application), [&](DeliveryNumber, const Delivery& delivery) {
+  mailbox.Walk(after, marks.last, [&](DeliveryNumber, const Delivery& delivery) {
     delivery.Visit(Overloaded{[&](const Received&) { finds_message = true; }, [](const auto&) {}});
     return !finds_message;
   });
@@ -38,18 +42,17 @@ bool CopiedMessages::AreWithheld(const std::string& application, DeliveryNumber 
 }
 
 DeliveryNumber CopiedMessages::MaybeSeenThrough(const std::string& application) const {
-  return standing_ >= Standing::kCutOff ? LastOf(application) : DeliveryNumber{};
+  const auto found = marks_.find(application);
+  return found == marks_.end() ? DeliveryNumber{} : found->second.in_doubt;
 }
 
 // Each later delivery that overtakes the last copied one moves that back by a place.
 void CopiedMessages::OnOvertaken(const Overtaken& step) {
-  DeliveryNumber& last = last_[step.application];
-  if (step.after < last) last = last + static_cast<uint64_t>(step.by.end() - std::ranges::upper_bound(step.by, last));
-}
-
-DeliveryNumber CopiedMessages::LastOf(const std::string& application) const {
-  const auto found = last_.find(application);
-  return found == last_.end() ? DeliveryNumber{} : found->second;
+  Marks& marks = marks_[step.application];
+  for (DeliveryNumber* const mark : {&marks.last, &marks.in_doubt}) {
+    if (step.after < *mark)
+      *mark = *mark + static_cast<uint64_t>(step.by.end() - std::ranges::upper_bound(step.by, *mark));
+  }
 }
 
 }  // namespace hitless::mailbox

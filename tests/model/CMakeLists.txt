@@ -55,6 +55,13 @@ foreach(defect OUTDATED_RECORD_IS_ENDED OUTDATED_RECORD_IS_FOLLOWED VOID_RECORD_
   lineages_test(catches_${name} ${defect})
 endforeach()
 
+# Two machines whose records give them the same side.
+model_test(side_in_use_is_not_taken 0 3 0)
+model_test(catches_a_record_that_alone_gives_a_side 0 3 0 RECORD_ALONE_GIVES_A_SIDE)
+model_test(catches_a_holder_that_never_yields 0 3 0 HOLDER_NEVER_YIELDS)
+set_tests_properties(model.side_in_use_is_not_taken model.catches_a_record_that_alone_gives_a_side
+                     model.catches_a_holder_that_never_yields PROPERTIES ENVIRONMENT MODEL=tenure)
+
 # What becomes of each copy. Here the arguments bound the epochs and the crashes.
 function(copies_test name)
   model_test(${name} ${ARGN})

@@ -175,6 +175,42 @@ TEST_F(PrimaryWithoutMateAndArbiter, DeliversWhatItWithheldOnceItsMateFollows) {
   EXPECT_EQ(pair.messages_delivered, 2U);
 }
 
+TEST_F(PrimaryWithoutMateAndArbiter, StillFlagsThemWhenAnotherMachineFollows) {
+  LoseBoth();
+  pair.wal(Side::kB).clear();
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.maybe_seen.value, 3U);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, GivesASuccessorWhatItsPredecessorLeftUnconsumed) {
+  pair.Bid(Side::kA, {1}, 65536);
+  LoseBoth();
+  pair.Bid(Side::kA, {uint64_t{1} << 40}, 65536);
+  pair.RunFor(500ms);
+  pair.FromApplication(Side::kA, mailbox::frame::Ping{});
+  pair.RunFor(500ms);
+  pair.FromApplication(Side::kA, mailbox::frame::Ping{});
+  pair.RunFor(500ms);
+  ASSERT_EQ(pair.attachments, 2U);
+  EXPECT_EQ(pair.messages_delivered, 4U);
+  EXPECT_EQ(pair.maybe_seen.value, 3U);
+}
+
+// Fails with: they come without a flag
+TEST_F(PrimaryWithoutMateAndArbiter, KnownBugFlagsThemForAnInstanceThatWasAttachedAllAlong) {
+  pair.Bid(Side::kA, {1}, /*credit=*/0);
+  LoseBoth();
+  pair.arbiter_away = false;
+  pair.RunFor(2s);
+  pair.FromApplication(Side::kA, mailbox::frame::Credit{65536});
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.messages_delivered, 2U);
+  EXPECT_EQ(pair.maybe_seen.value, 3U) << "they come without a flag";
+}
+
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {
   EndLineageOfSleepingA(/*in_empty_store=*/true);
   ExpectLineageToEndAsAWakes();

@@ -117,6 +117,12 @@ class ReplacedMachine : public OneSegment {
     machine->config.vacant_after = 5s;
     return machine;
   }
+  void NameOwnMachineInOtherStore() {
+    world_.other_store.revision = 1;
+    Record& former = world_.other_store.record.emplace(formed_);
+    former.arbiter = world_.other_store.arbiter;
+    former.holders = {};
+  }
   void ExpectUndisturbed() {
     ASSERT_TRUE(world_.store.record);
     EXPECT_EQ(world_.store.record->primary, formed_.primary);
@@ -149,10 +155,7 @@ TEST_F(ReplacedMachine, ThatAsksAFormerArbiterBeginsNothing) {
 }
 
 TEST_F(ReplacedMachine, ThatAFormerRecordStillNamesTakesNoAddresses) {
-  world_.other_store.revision = 1;
-  Record& former = world_.other_store.record.emplace(formed_);
-  former.arbiter = world_.other_store.arbiter;
-  former.holders = {};
+  NameOwnMachineInOtherStore();
   third_ = Start(Side::kA, "");
   third_->asks_other_store = true;
   Pass(40s);
@@ -160,10 +163,7 @@ TEST_F(ReplacedMachine, ThatAFormerRecordStillNamesTakesNoAddresses) {
 }
 
 TEST_F(ReplacedMachine, ThatHasBegunALineageUnheardLeavesOnePrimary) {
-  world_.other_store.revision = 1;
-  Record& former = world_.other_store.record.emplace(formed_);
-  former.arbiter = world_.other_store.arbiter;
-  former.holders = {};
+  NameOwnMachineInOtherStore();
   third_ = Start(Side::kA, "");
   third_->asks_other_store = true;
   carries_broadcasts_ = false;
@@ -181,6 +181,16 @@ TEST_F(ReplacedMachine, ThatHasAFormerKeyAndNoRecordWaits) {
   Pass(20s);
   ExpectUndisturbed();
   EXPECT_FALSE(world_.other_store.record);
+}
+
+// journal/bug-missed-key-makes-a-second-primary.md
+// Fails with: Serves(third_)
+TEST_F(ReplacedMachine, KnownBugThatHasAFormerKeyAndAFormerRecordWaits) {
+  NameOwnMachineInOtherStore();
+  third_ = Start(Side::kA, "");
+  third_->asks_other_store = third_has_other_key_ = true;
+  Pass(20s);
+  EXPECT_FALSE(Serves(third_));
 }
 
 TEST_F(ReplacedMachine, ThatIsHeardInThePrimarysPlaceIsNotTakenForItsNextProcess) {

@@ -179,6 +179,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [log-moves-unprotected](bug-log-moves-unprotected.md): The pair was unprotected while its log returned to the link.
 - [machines-differ-yet-protected](bug-machines-differ-yet-protected.md): Machines that differed stayed "protected".
+- [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
 - [one-address-peer-gives-up](bug-one-address-peer-gives-up.md): A peer that takes one address gave up before that address moved.
 - [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
@@ -362,7 +363,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [maintenance-unreadable](bug-maintenance-unreadable.md): Maintenance that root gave an idle spare had no effect.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL had split was in no spool.
 - [messages-missing-in-surge](bug-messages-missing-in-surge.md): 1,164 messages were missing when a run of `surge` ended.
-- [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [narrow-paths](bug-narrow-paths.md): Why two tests of narrow paths failed by chance.
 - [never-sent-is-revived](bug-never-sent-is-revived.md): A send that was called never sent arrived after a WAL was put back.
 - [next-wal-lacks-the-gate](bug-next-wal-lacks-the-gate.md): A standby that was lost just after a WAL had been given up let messages be confirmed that no disk had.

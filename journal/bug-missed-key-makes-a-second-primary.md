@@ -1,6 +1,6 @@
 # A machine that had missed a change of the key deposed the primary
 
-Found by the outside test of the operator's tools. Status: mended.
+Found by the outside test of the operator's tools. Status: partly mended.
 
 **How it showed.** The pair's key was changed while one machine was away, and etcd was restored. That machine booted with its old key, and made a cold start after 15 s. All calls dropped. With spares it took its side's addresses from the holder.
 
@@ -12,3 +12,6 @@ A node that hears one asks back, so that it is heard too. While it has no record
 **Cost.** Anybody on those segments can fake the mark, and so keep a pair that has no record from starting. They could already take its addresses.
 
 **Test.** `ReplacedMachine.ThatHasAFormerKeyAndNoRecordWaits`.
+
+**Still open.** An arbiter that is put back under its old identity has a record with the old key, and the machine acts on that: `ReplacedMachine.KnownBugThatHasAFormerKeyAndAFormerRecordWaits`.
+To wait despite a record would let any machine with a wrong key prevent every cold start. The mark would first have to say whether its sender is a primary.

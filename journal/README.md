@@ -339,6 +339,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hidden-gap-blocks](bug-hidden-gap-blocks.md): Hiding the gap blocks made a stall of 2 s one of 3 to 19 s.
 - [history-of-a-restored-arbiter](bug-history-of-a-restored-arbiter.md): `history` named the wrong primary after the arbiter was restored.
 - [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.
+- [hoarders-keep-the-loans](bug-hoarders-keep-the-loans.md): A peer with a few addresses could keep the other peers' messages out.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.

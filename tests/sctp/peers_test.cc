@@ -1,4 +1,7 @@
 #include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include <deque>
 
 #include "sctp/context/work.h"
 #include "support/engine_test.h"
@@ -90,6 +93,46 @@ TEST_P(Peers, HoarderLeavesOthersRoomToConnectAndAWholeWindow) {
   other.Send(other.Data(1, "hello"));
   other.Take();
   EXPECT_EQ(wire::Sack::Parse(other.Last(kSack))->window, group().receive_window);
+}
+
+// usrsctp aborts after 30 sends of one chunk. The hoarders draw on their loans just often enough to keep them.
+TEST_P(Peers, HoarderWithSeveralAddressesDoesNotKeepAnothersMessagesOut) {
+  gateway.config.receive_memory = 128 * kMiB;
+  gateway.engine().Reconfigure(gateway.now());
+  gateway.Advance(2s);
+  ASSERT_EQ(TryToConnect(other), Lines{});
+  std::deque<ScriptedPeer> hoarders;
+  for (int number = 0; number < 120; ++number) {
+    ScriptedPeer& hoarder = hoarders.emplace_back(gateway);
+    hoarder.route.remote = *IpAddress::Parse(fmt::format("198.51.100.{}", 101 + number % 4));
+    hoarder.port += 1 + number;
+    ASSERT_EQ(TryToConnect(hoarder), Lines{});
+  }
+  for (ScriptedPeer& hoarder : hoarders) {
+    hoarder.Send(hoarder.Data(1000, "x"));
+    for (uint32_t number = 960; number < 1000; ++number) hoarder.Send(hoarder.Data(number, std::string(60'000, 'x')));
+    gateway.sent.clear();
+  }
+  ASSERT_GT(gateway.store().inbound_bytes(), gateway.config.receive_memory);
+
+  std::map<const ScriptedPeer*, uint32_t> taken;
+  const auto send_next = [&](ScriptedPeer& sender, size_t size, uint32_t last) {
+    const uint64_t refused_before = gateway.counters.refused_chunks;
+    const uint32_t number = taken[&sender] + 1;
+    sender.Send(sender.Data(number, std::string(size, 'x'), {.beginning = number == 1, .ending = number == last}));
+    if (gateway.counters.refused_chunks == refused_before) taken[&sender] = number;
+    return taken[&sender] == number;
+  };
+  constexpr uint32_t kPieces = 8;
+  while (taken[&other] < kPieces) {
+    for (int sends = 1; !send_next(other, 3000, kPieces); ++sends) {
+      ASSERT_LT(sends, 30);
+      for (ScriptedPeer& hoarder : hoarders) send_next(hoarder, 1, /*last=*/900);
+      gateway.Advance(200ms);
+      gateway.sent.clear();
+    }
+  }
+  EXPECT_EQ(inbox().messages.size(), 1u);
 }
 
 TEST_P(Peers, PeerAtItsLimitCanStillFillAHole) {

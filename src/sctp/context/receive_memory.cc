@@ -28,8 +28,17 @@ ReceiveMemory::Level ReceiveMemory::Budget::level() const {
 bool ReceiveMemory::Budget::CanLend() const {
   // Reading will not help. A budget can be overdrawn so by the guaranteed room, by a predecessor's loan or by a reload.
   if (lent.loans == 0 && unread < half_reserve() / 4) return true;
-  const bool reserve_covers_it = (lent.loans + 1) * kReassemblyAllowance <= half_reserve();
+  const bool reserve_covers_it = lent.loans < most_loans();
   return reserve_covers_it ? level() != Level::kSpent : Used() + kReassemblyAllowance <= size;
+}
+
+// Others' unfinished messages may have spent the budget, and reading will not help then either.
+bool ReceiveMemory::Budget::CanMakeFirstLoan() const {
+  return CanLend() || (lent.loans < most_loans() && unread < half_reserve() / 4);
+}
+
+bool ReceiveMemory::Budget::CanMakeFurtherLoan() const {
+  return CanLend() && (most_loans() == 1 || lent.loans < most_loans() / 2);
 }
 
 ReceiveMemory::Budget ReceiveMemory::OfNode() const {
@@ -99,12 +108,12 @@ void ReceiveMemory::SettleOverdrafts() {
 }
 
 const Tcb* ReceiveMemory::Lend(Instant now) {
-  if (turns_.empty() || !OfNode().CanLend()) return nullptr;
+  if (turns_.empty() || !OfNode().CanMakeFirstLoan()) return nullptr;
   for (size_t left = std::min(turns_.size(), kLoansConsideredAtOnce); left > 0; --left) {
     Borrower& borrower = *turns_.front();
     turns_.splice(turns_.end(), turns_, turns_.begin());
     Loan& loan = *borrower.waiting.front();
-    if (!OfPeer(loan.tcb_).CanLend()) continue;
+    if (!OfPeer(loan.tcb_).CanLend() || (borrower.lent.loans > 0 && !OfNode().CanMakeFurtherLoan())) continue;
     StopWaiting(borrower, loan);
     loan.place_ = granted_.insert(granted_.end(), &loan);
     loan.granted_at_ = loan.drawn_at_ = now;

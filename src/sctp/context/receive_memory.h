@@ -18,6 +18,7 @@ inline constexpr size_t kReassemblyAllowance = kMaxMessageSize + kMaxMessageSize
 // that are all unfinished. So half of its reserve is never given out piecemeal. It is *lent*, a whole message's worth
 // at a time, to associations that queue for it. A borrower takes only the next chunks in order, and its loan ends with
 // the message. It then holds no more than before, so the next loan can be made once that message has been read.
+// Half of the node's loans are kept for peers that have none, so a few slow borrowers cannot keep the others waiting.
 //
 // A limit can be lowered below what is held. The windows then close at once, but the reserve is counted from what was
 // held, and comes down as that is read. Otherwise it would be spent from the start, and no window probe be taken.
@@ -102,9 +103,13 @@ class ReceiveMemory {
   };
   struct Budget {
     size_t half_reserve() const { return std::max(size / 8, kReassemblyAllowance); }
+    size_t most_loans() const { return half_reserve() / kReassemblyAllowance; }  // that the reserve covers
     size_t Used() const;
     Level level() const;
     bool CanLend() const;
+    // Of the node's: to a peer that has no loan, and to one that has.
+    bool CanMakeFirstLoan() const;
+    bool CanMakeFurtherLoan() const;
 
     size_t size = 0;
     size_t inbound = 0;

@@ -5,7 +5,7 @@ The second reading was independent of the changes. It built nothing and ran no t
 
 | Test | What changed | Verdict, and why | Check |
 | --- | --- | --- | --- |
-| `sim/site/gateway.cc`, `wal_given_up` (5b69c34e) | With `wal.optional`, that event sets `may_do_without_wal`. | **Looser, and not justified as written.** The product's own word ends the checks of removals and second copies for the rest of the run, even if it [blames a sound disk](bug-pause-blamed-on-the-disk.md). A third reading showed that no plan makes a disk that slow, so the excuse is gone. | a second reading |
+| `sim/site/gateway.cc`, `wal_given_up` (5b69c34e) | With `wal.optional`, that event sets `may_do_without_wal`. | **Looser, and not justified as written.** The product's own word ends the checks of removals and second copies for the rest of the run, even if it [blames a sound disk](bug-pause-blamed-on-the-disk.md). It was taken back, and a narrower one has replaced it: see below. | a second reading |
 | `sim/check/ledger`, `OnLost` (f921df84) | After `Lost`, none of that process's never-sent letters precedes another. | **Looser, and not justified.** It covers sends that were not relayed, and excuses letters written before `Lost`. The next row covers its stated case, and it names no seed. It was taken back (c4e54dbb). | a second reading |
 | `sim/check/ledger.h`, `WriteRelayed` (76fcaa9e) | Relayed sends are ordered within each lineage. | Looser only across lineages, where [the old check was wrong](bug-relayed-send-seems-to-overtake.md). A never-sent letter that arrives still fails. | a second reading |
 | `sim/site/copies.cc`, `SurveySegment` (f35d0d01) | What is intact behind damage counts as held. The product's `Salvage` finds it. | Stricter: all of that used to count as destroyed. It is not independent, so what `Salvage` or `NextBehindFlaw` overlooks is still excused. | a second reading |
@@ -30,9 +30,44 @@ The second reading was independent of the changes. It built nothing and ran no t
 | `node/CMakeLists.txt`, `mutants/plant.py` | The suite runs in eight parts. A mutant's tests run four at a time. | The same cases run. A real-time test that fails from that load would pass for a catch. | a second reading |
 | Mutants in `libraries.toml`, `relays.toml`, `wal_files.toml`, `exec_sidecar.toml` | Six follow their lines. `exec-discards-with-a-dead-process` went with its line, and `exec-discards-at-a-close` replaces it. | As strict. Each of the 377 mutants matches its file once. None was planted for this check. | a second reading; a search of the sources |
 | `operations/test_stale_primary.py` | Its fixture also cuts off the mate's broadcasts. | No assertion changed. A primary that hears them now stops before it could dial, so the test no longer reached its case. As strict. | a third reading |
-| `operations/test_firewalls.py`, `test_nats.py` | Their sites' folders are in memory. | No assertion or time changed. One run failed when a sync of the disk that all tests share took 115 ms, and the pair rightly said `primary-disk`. | none yet |
-| `exec_pair/test_links.py`, one case of `test_addresses.py`, two of `test_reads.py` | Unbound links to one peer must be opened anew, and their unread messages set aside. The two bind their ports. | Stricter about swaps, with no expected failure. Only bound links must still be kept. | none yet |
-| `exec_pair/test_known_bugs_of_ends.py`, a send that outlasts the sidecar | It is in `test_killed_sidecar.py`, and learns of the send from the log. | It no longer demands a send of which nobody outside can know ([why](bug-exec-killed-sidecar-leaves-things.md)). | none yet |
-| `exec_pair/test_ledger.py` | Each case ends its clerk's `accept`. | No assertion changed. After a pause, an earlier case's thread had taken one program's connection, and with it 58 entries. | none yet |
-| `mailbox/retained_test.cc`, `exec/replay_test.cc` | `TheOldestMakeRoom` has become its opposite, and the run at work does not expire. A helper answers registrations. | Stricter. | none yet |
+| `operations/test_firewalls.py`, `test_nats.py` | Their sites' folders are in memory. | No assertion or time changed. One run failed when a sync of the disk that all tests share took 115 ms, and the pair rightly said `primary-disk`. As strict. | a second reading |
+| `exec_pair/test_links.py`, one case of `test_addresses.py`, two of `test_reads.py` | Unbound links to one peer must be opened anew, and their unread messages set aside. The two bind their ports. | Stricter about swaps, with no expected failure. Only bound links must still be kept. **Weaker** about calls: five histories that kept their links must now lose them. The manual says so, but the known issues do not. | a second reading |
+| `exec_pair/test_known_bugs_of_ends.py`, a send that outlasts the sidecar | It is in `test_killed_sidecar.py`, and learns of the send from the log. | It no longer demands a send of which nobody outside can know ([why](bug-exec-killed-sidecar-leaves-things.md)). **Weaker:** the old history, in which `send` has returned, has no expected failure and no known issue. | a second reading |
+| `exec_pair/test_ledger.py` | Each case ends its clerk's `accept`. | No assertion changed. After a pause, an earlier case's thread had taken one program's connection, and with it 58 entries. As strict. | a second reading |
+| `mailbox/retained_test.cc`, `exec/replay_test.cc` | `TheOldestMakeRoom` has become its opposite, and the run at work does not expire. A helper answers registrations. | Stricter. The expected failure's demand is in `AtTheBoundNoCopyGoes*`. | a second reading |
 | `tests/model`, `tests/drills`, `exec_pair/test_runtimes.py`, `docs/promises.md`, `tests/promises/promises.md`, `docs/threat-model.md` | Nothing. | They are as at c1eee994, so no line has left a list of promises or the threat model. | a comparison of the trees |
+
+## From fd0c6cd3 to 8a78886b
+
+This is a second reading of `git diff --diff-filter=MD fd0c6cd3 8a78886b -- tests drill`. All of it was read, not run. New files, and files that only gained cases, are left out.
+
+| Test | What changed | Verdict, and why |
+| --- | --- | --- |
+| The rig's `overloaded-link` (de65e697) | Its link is thin from the start. The old history, in which the link slows down, is `choked-link-and-machine`, marked `double`. | **Weaker.** The workload changed to admit a fix. No association could end there, and now all may, even if only the standby loses power. Three of its six faults no longer meet a slowed link. P72 gained an exception. [The journal](bug-choked-link-stalls-the-peers.md) has that cost, but the known issues do not. |
+| `sim/site/gateway.cc`, `may_outrun_optional_wal` (9c43cad6) | `wal_given_up` sets `may_do_without_wal` again, if the plan has `wal.optional` and a narrow window. | **Weaker: a new excuse,** though [with a cause](bug-checker-overlooks-narrow-disks.md). It ends two checks of copies for the rest of the run, even after the WAL is back. Its one seed now takes another course, so no known seed needs it. Remedy: excuse only what was confirmed while the WAL was given up. |
+| `mailbox/many_releases_test.cc`, `SparesWhatABackupMayHold*` | It is no longer expected to fail. It demands the marks of messages and spools. | **Weaker.** The old case released only sends and checkpoints, which `ShedItems` still forgets. A WAL's backup might list them again. That has no expected failure and no known issue. |
+| `kernel/host_changes_test.cc`, `ThatHasBrokenSinceItsLastRun*` | It is no longer expected to fail, and has 65 s, not 3. | **Weaker.** The known issues name a broken `take`, which has a new expected failure, but not that minute. |
+| `mailbox/blame_test.cc`, `DeadlyMessageIsSetAside` (97376be9) | It is no longer expected to fail. Each life lasts up to 10 s, not 3. | **Weaker:** the limit rose with the fix, and the old timing is not run. |
+| `node/walls_test.cc`, a machine that drops one peer's packets | The expected failure at 700 ms is gone. The address has 1,400 ms, and the peer must get a COOKIE ACK every 550. | **Weaker.** The bug is still a known issue for Linux and for young associations, and has no test. A COOKIE ACK to any of the 20 peers counts. |
+| `operations/test_kept_messages.py` (6b8d1996) | An unread spool gave the exit status 4 at once. It must now give 0 for the first 10 s of protection. | **Weaker,** for behaviour that changed. P56 does not name those 10 s. |
+| `node/lineage_names_test.cc`, `LetsNoStalePrimary*` (ea588428) | The expected failure demanded that it stop serving. It must now deliver no message. | **Weaker** about the role: it still attaches an application. What it can still repeat has a known issue and an expected failure. |
+| `pair/verdict_test.cc`, `ThatNeverLasts*` (9a05170c) | The role stops moving for repairs of 0.5 s, not 3. | **Weaker** about flapping, on purpose, and stricter about following a fault. It no longer tests the hour of calm. |
+| `monitoring/conftest.py` | It overwrites `hitless_starved` and `hitless_spare_capacity_ratio` in the real scrapes. | **Weaker,** with cause: other tests fill the cores. A sound pair that reported either wrongly would pass. |
+| `mailbox/table_copies_test.cc`, `WorkerThatIsSeatedAfterADeletion*` | It is no longer expected to fail. The first worker receives, and writes the key again, before it deletes it. | The assertion is the same, but the old history is not run. |
+| `drill/test_known_bugs.py`; the rig's `choked-link` | `slow-handshakes` must pass. `choked-link` may drop the standby once, and must fail by an abort, not a stall. | The first is stricter. The second is **weaker** about the standby, and a stall beside the abort goes unseen. |
+| `sim/world/link.h` | A link reports its true capacity. | Kinder than the host, whose probe can be late or wrong. |
+| `node/stalls_test.cc`, `FirstDial` | The expected failure passes with usrsctp's cookie. Another stack's dial must stay. | Narrower, to the stack that has the bug. |
+| `node/wal_test.cc`, `node/probed_pair.h`, `arbiter/contract_test.cc`, `operations/test_peers.py`, `mailbox/last_commits_test.cc`, `aside_test.cc`, `LeftoversAreLimited` | Either machine may begin the next lineage. The others gain a step or a setting, to reach their case after a fix. | As strict about what each is for. |
+| `operations/test_known_gaps.py` | Removed. Its four cases are in `test_backups.py`, `test_role_hook.py` and `test_spool_in_memory.py`. | Each has a test by its name, and the block that is still missed has an expected failure. Only the hook's was compared: it has lost its limit of 1 s. |
+| `node/damaged_wal_test.cc` | Two expected failures moved to `host/bad_sector_test.cc`. | Stricter: they demand every message. Two bad blocks have an expected failure. |
+| The other expected failures of `workers_spool_test.cc`, `giving_way_test.cc`, `lineage_names_test.cc`, `walls_test.cc`, `membership_test.cc`, `search_test.cc`, `reassurance_test.cc`, `test_differing_machines.py` and `test_known_bugs_of_ends.py` | They must pass. | As strict or stricter, with the same histories. |
+| `host/wal_test.cc`, `unserved_spools_test.cc`, `mailbox/spools.h`, `spool_test.cc`, `client/test_spool.py`, `disks/full_disk_erases_wal.py` | Damage is wider, or takes the parity too. | As strict: parity would mend the old damage. |
+| `disks/sweep.py` | `may_lose` is gone. | Stricter. |
+| `promises/check.cc`, `app.cc`, `run.py`, `faults` | There are new findings. A late spool may not reorder. A stopped reader excuses a wait only until it reads. | Stricter, with no new excuse. |
+| `promises/promises.md` | P23 adds 0.25 s for a packet thread. P38 lets a successor get a notice again. P94 stays where it exited. | P23 and P38 are **weaker** as written. No check of theirs was eased. |
+| `sim/check`, `overloaded`; `sim/main.cc`, `--known-bug` | Storms are timed, from the last movement. | Stricter: they were not timed at all. Only `slow-cores` has a known bug. |
+| `operations/test_commands_and_power.py`, `test_upgrades.py`, `far_peer.py`, `test_looking.py`, `host/test_daemon.py`, `mailbox/support` | Power cuts lose unsynced writes, upgrades bear load, and more is asserted. | Stricter. |
+| `client/test_ownerships.py`, `operations/test_routed.py` | The peer is paused so that the queue stays full. The slow router keeps its changes in order. | As strict. |
+| Seven mutants, `drill/exec_bench`, `fuzz/small_pair`, `sctp/support`, `node/compatibility_test.cc`, `exec_pair/test_shapes*.py`, the build's files | They follow lines and interfaces. | As strict. No mutant was planted. |
+
+[The restored tests](restored-tests.md) have their verdicts there.

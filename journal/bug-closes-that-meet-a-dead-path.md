@@ -21,7 +21,7 @@ No message was lost in any of these. The peers that were traced had `carrier` ti
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
   **Partly mended:** while packets wait for room in the log, those of an association with at most 4 KB waiting overtake the others, in at most every other turn (`node::InputQueue`). Nothing overtakes a replay or a packet with its own tag, and an INIT overtakes nothing.
   `Primary.CloseDoesNotWaitBehindAnotherAssociationsBurst` and `WaitingPackets.*` show it. It costs the bursting associations up to half of the turns.
-- **A shut window.** A peer that waits to close sets the I bit on every chunk (RFC 7053, 4.2). **Mended:** if such a chunk meets a full window, the window grows by its own size and 1.25 MiB, within the limits on memory. A sender that always sets the bit gets that room too.
+- **A shut window.** A peer that waits to close sets the I bit on every chunk (RFC 7053, 4.2). **Mended:** if such a chunk meets a full window, the window grows by its own size and 1.25 MiB, within the limits on memory. Our first form went by one chunk, so another Hitless pair, which sets the bit whenever it must wait, overran its window by megabytes (`test_long_answers.py`). One chunk now earns four packets, and only sixteen in a row earn the rest.
   `RealUsrsctp.CloseOutlastsAShutWindowWheneverItBegins` shows it. A peer with more than that to send, or behind full memory, still aborts.
 
 **What is the peer's.** usrsctp aborts a close five times RTO.Max after it began (T5-shutdown-guard, RFC 9260, 9.2), which is 0.6 s with carrier timers. Nothing that it is sent puts that off:

@@ -23,9 +23,15 @@ Throttle::Sack SackOf(const Tcb& tcb, size_t bytes) {
 }  // namespace
 
 // Fragments are not counted against the association's own window, so the largest message passes the smallest.
-size_t ReceiveWindow::OwnRoom() const {
-  const size_t window = may_be_closing_ ? Ceiling() - kReassemblyAllowance : tcb_.group.receive_window;
+size_t ReceiveWindow::RoomIn(size_t window) const {
   return Remainder(window, holding() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance));
+}
+
+size_t ReceiveWindow::OwnRoom() const {
+  const size_t room = RoomIn(tcb_.group.receive_window);
+  if (!closing_.is_suspected()) return room;
+  const size_t room_to_close = RoomIn(Ceiling() - kReassemblyAllowance);
+  return closing_.is_sure() ? room_to_close : std::clamp(4 * size_t{tcb_.group.path_mtu}, room, room_to_close);
 }
 
 // One that waits for a loan leaves what is freed to those ahead of it, who can finish a message with it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sctp/context/context.h"
+#include "sctp/receiving/sign_of_closing.h"
 
 namespace hitless::sctp {
 
@@ -22,9 +23,11 @@ class ReceiveWindow {
   // Whether the window has opened enough to be worth a SACK of its own.
   bool DeservesUpdate() const;
 
-  // With each new chunk. A peer that waits to close sets the I bit on all (RFC 7053, 4.2), and
-  // aborts if it takes five times RTO.Max to get rid of them. So it is offered the room of a second window.
-  void OnImmediateBit(bool is_set) { may_be_closing_ = is_set && (may_be_closing_ || OwnRoom() < tcb_.group.path_mtu); }
+  // With each chunk that is beyond all that we have.
+  void OnImmediateBit(bool is_set) {
+    if (is_set || !closing_.is_absent())
+      closing_.OnChunk(is_set, RoomIn(tcb_.group.receive_window) < tcb_.group.path_mtu);
+  }
   // Whether to take a chunk that is new.
   bool Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
@@ -41,7 +44,11 @@ class ReceiveWindow {
   // The peer has filled all that we will ever hold with chunks that make no message, so reading cannot help.
   bool IsClogged() const;
   // Whether a chunk has been refused for want of memory. The peer then needs Reassurance.
-  bool PollRefusal() { return std::exchange(has_refused_, false); }
+  bool PollRefusal() {
+    const bool has_refused = has_refused_;
+    has_refused_ = false;
+    return has_refused;
+  }
 
  private:
   // However promptly we refuse a chunk, usrsctp may count each timeout towards Association.Max.Retrans, which is
@@ -55,6 +62,7 @@ class ReceiveWindow {
   using Level = ReceiveMemory::Level;
 
   size_t holding() const { return tcb_.unread.bytes + tcb_.held.bytes(); }
+  size_t RoomIn(size_t window) const;
   size_t OwnRoom() const;
   size_t SharedRoom() const;
   size_t Room() const;
@@ -81,7 +89,7 @@ class ReceiveWindow {
   uint32_t credit_ = 0;
   // Of the chunks that Admit has judged. At a timeout the peer resends only one packet, and keeps the rest from us.
   wire::Tsn newest_seen_ = tcb_.newest_refused;
-  bool has_refused_ = false;
+  SignOfClosing closing_;
   // Starts high, because a predecessor's refusals are not known.
   uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
   uint16_t sacks_without_mate_ : 4 = 0;  // of new DATA, since its address has been dead
@@ -89,7 +97,7 @@ class ReceiveWindow {
   bool narrow_ : 1 = false;
   bool throttled_ : 1 = false;  // so far that the peer may be waiting for our SACK
   bool offers_under_a_packet_ : 1 = false;
-  bool may_be_closing_ : 1 = false;
+  bool has_refused_ : 1 = false;
   Instant credit_ends_at_ = kNever;
 };
 

@@ -42,7 +42,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     bundler.AddCause(paths_.RouteOf(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
-  window_.OnImmediateBit(data.immediate);
+  if (tsn > received.highest()) window_.OnImmediateBit(data.immediate);
   // A peer sends its copies to our addresses in turn.
   const size_t addresses = tcb_.local_addresses.size();
   const bool sees_all = addresses == 1 || (addresses == 2 && reply_path_.came_to() != last_came_to);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+namespace hitless::sctp {
+
+// Whether a peer that has filled its window is waiting to close. It aborts if that takes five times its RTO.Max.
+//
+// Such a peer sets the I bit on every chunk (RFC 7053, 4.2). Others, like our own sender, set it only on the last chunk
+// that they have room for. So a little more room tells them apart.
+class SignOfClosing {
+ public:
+  void OnChunk(bool has_immediate_bit, bool window_is_full) {
+    if (!window_is_full && (!has_immediate_bit || in_a_row_ == kRefuted)) {
+      in_a_row_ = 0;
+    } else if (!has_immediate_bit) {
+      in_a_row_ = is_absent() ? 0 : kRefuted;
+    } else if (window_is_full && in_a_row_ < kSure) {
+      ++in_a_row_;
+    }
+  }
+
+  bool is_absent() const { return in_a_row_ == 0; }
+  bool is_suspected() const { return !is_absent() && in_a_row_ != kRefuted; }
+  bool is_sure() const { return in_a_row_ == kSure; }
+
+ private:
+  static constexpr uint8_t kSure = 16;
+  static constexpr uint8_t kRefuted = UINT8_MAX;  // until the window has opened
+
+  uint8_t in_a_row_ = 0;
+};
+
+}  // namespace hitless::sctp

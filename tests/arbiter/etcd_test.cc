@@ -110,6 +110,16 @@ TEST(Etcd, FleetSpreadsEvenlyOverTheMembersThatAreLeft) {
   }
 }
 
+TEST(Etcd, ReadsThatFindEveryMemberBusyWaitForIt) {
+  Etcd etcd;
+  etcd.Start();
+  const auto arbiter = Must(Connect(etcd.ConfigFor("pair")));
+  Must(arbiter->Read());
+  std::array<std::promise<bool>, 4> answered;
+  for (auto& each : answered) arbiter->Ask({}, [&each](const auto& reading) { each.set_value(reading.ok()); });
+  for (auto& each : answered) EXPECT_TRUE(each.get_future().get());
+}
+
 TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {
   Etcd etcd(3);
   etcd.Start();

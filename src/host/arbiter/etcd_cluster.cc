@@ -104,6 +104,8 @@ void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t membe
   call->Finish(std::move(result));
 }
 
+bool EtcdCluster::AreAllPolling() const { return std::ranges::all_of(members_, &EtcdMember::is_polling); }
+
 void EtcdCluster::KeepWarm(std::string read) {
   loop_.After(0s, [this, read] {
     on_first_answer_ = [this, read] {

@@ -23,6 +23,7 @@ class EtcdCluster {
   void Ask(Duration timeout, Attempt attempt, EtcdMember::Done done);
   // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);
+  bool AreAllPolling() const;  // only within an attempt
 
  private:
   struct Call;

@@ -53,9 +53,16 @@ void EtcdMember::Transact(std::string transaction, Done done) {
 
 void EtcdMember::Poll(std::string read, Done done) {
   if (std::exchange(polling_, true)) return done(Silence());
-  Transact(std::move(read), [this, done = std::move(done)](absl::StatusOr<Json> result) {
+  Transact(read, [this, read, done = std::move(done)](absl::StatusOr<Json> result) {
     polling_ = false;
+    auto later = std::exchange(awaiting_next_poll_, {});
     if (awaiting_poll_) std::exchange(awaiting_poll_, nullptr)(result.status());
+    if (!later.empty()) {
+      const Done answer_all = [later = std::move(later)](const absl::StatusOr<Json>& next) {
+        for (const Done& each : later) each(next);
+      };
+      polling_ ? PollNext(answer_all) : Poll(read, answer_all);
+    }
     done(std::move(result));
   });
 }

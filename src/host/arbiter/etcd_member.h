@@ -26,6 +26,9 @@ class EtcdMember {
   // Fails at once while an earlier one is unanswered. Piling up would open a connection for each, and TLS handshakes
   // are the last thing that a slow member needs.
   void Poll(std::string read, Done done);
+  bool is_polling() const { return polling_; }
+  // Only while it is. All who ask so share one read, which begins when the present one has ended.
+  void PollNext(Done done) { awaiting_next_poll_.push_back(std::move(done)); }
 
   // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that was
   // open when that cluster last answered, so if there is none, `read` goes first and opens one. So it does if the last
@@ -55,6 +58,7 @@ class EtcdMember {
   Instant doubted_at_ = kLongAgo;
   bool polling_ = false;
   std::function<void(absl::Status)> awaiting_poll_;
+  std::vector<Done> awaiting_next_poll_;
   bool in_doubt_ = false;  // the latest swap has had no answer, and no read has been answered for its sake since
 };
 

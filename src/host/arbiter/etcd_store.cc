@@ -94,7 +94,10 @@ class EtcdStore : public Store {
   }
 
   void Read(Done done) override {
-    const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) { member.Poll(read_, std::move(ended)); };
+    // A member that is busy with a read may be dead, so it is passed over, unless all are.
+    const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) {
+      cluster_.AreAllPolling() ? member.PollNext(std::move(ended)) : member.Poll(read_, std::move(ended));
+    };
     cluster_.Ask(kReadTimeout, poll, Conclude(std::move(done)));
   }
 

@@ -1,0 +1,18 @@
+# The loss of a site stalled pairs on overloaded hosts
+
+**Found by** two runs of 300 pairs, with 2,000 associations each, on about 250 virtual machines.
+
+**How it showed.** In the second, 44 pairs stalled for over 1.5 s, up to 5.6 s. One pair's associations restarted. No message of 52 million was lost or repeated. `drain` refused 92 times, mostly for a lost arbiter.
+
+**Cause.** In 41 of the 44, the host had taken at least 46% of a machine's time away for five seconds. In the first run, the pair that restarted had dropped its standby on such a host 6 s before the outage.
+
+**What was tried.** The second run had all of these, and the stalls remained.
+
+| change | now |
+| --- | --- |
+| A read that finds every member of etcd busy waits for one. It had failed at once, so the arbiter counted as lost. | Kept, with its test in `tests/arbiter/etcd_test.cc`. |
+| A node leaves the arbiter alone in a stall that its network is known for. | Left out. It halved one member's load, but delays the question on which a takeover rests. |
+| Routine writes go to a second member after 100 ms, not 10. | Left out. The load stayed. |
+| Each pair polls at a slightly different rate. | Left out. It was never measured alone. |
+
+**Still open.** A machine that gets half of its time is a second fault, and nothing here makes up for it. There is no test on one machine.

@@ -286,8 +286,10 @@ void Primary::WatchForChoke() {
   const AwakeTime awake = context_.watch.awake();
   const bool throttles_for_link = engine_->throttles() && mate_->back_pressure().IsHalfFull(mate_->backlog());
   const bool commits_are_slow = mate_->follower().feed().Delay(awake) > context_.config.pair.slow_standby;
+  const bool was_borne = choke_.is_borne();
   choke_.Note(awake, mate_->link(), YieldsToMate() && (throttles_for_link || commits_are_slow),
               durability_.mate_gates());
+  if (was_borne && !choke_.is_borne()) context_.environment.Write(Severity::kWarning, "link_choked", choke_.Describe());
 }
 
 void Primary::HandOverIfStarved() {

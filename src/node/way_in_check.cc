@@ -9,7 +9,6 @@ constexpr Duration kPassLasts = kBetweenTrials + 3s;
 constexpr Duration kPauseAfterPass = 500ms;
 // A trial that fails costs the peer a timeout. With RFC 9260's timers it repeats itself after 1 s and 3 s.
 constexpr Duration kPauseAfterFailure = 3500ms;
-constexpr Duration kFirstTrialWithin = 2 * kPauseAfterPass;
 constexpr Duration kTwoRounds = 100ms;
 
 }  // namespace
@@ -20,7 +19,6 @@ bool WayInCheck::HasTrials() const {
 
 void WayInCheck::Step(bool may_try, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();
-  if (proven_at() != kLongAgoAwake) had_no_new_way_at_ = now;
   const bool draws = context_.steering.loan().draws();
   const bool can_try = may_try && HasTrials() && !table_.found().awaits_mate;
   const AwakeTime lost_at = table_.found().lost_peer_answered_at;
@@ -60,10 +58,7 @@ pair::Finding WayInCheck::finding() const {
   if (proven_at() == kNeverAwake || !context_.mate.alive()) return {};
   const Duration age = context_.watch.AwakeSince(proven_at());
   if (age <= kPassLasts && proven_at() >= believed_since_) return {kPassed, age, kPassLasts};
-  // A new peer is no fault of the pair's, so it is only a caveat for as long as its first trial should take.
-  const bool is_new = proven_at() == kLongAgoAwake && context_.verdict.is_protected() && !has_failed_ &&
-                      context_.watch.AwakeSince(had_no_new_way_at_) < kFirstTrialWithin;
-  return {!HasTrials() || is_new ? kNothingToTest : has_failed_ ? kFailed : kUntested, age, kPassLasts};
+  return {!HasTrials() ? kNothingToTest : has_failed_ ? kFailed : kUntested, age, kPassLasts};
 }
 
 }  // namespace hitless::node

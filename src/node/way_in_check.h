@@ -37,8 +37,7 @@ class WayInCheck {
   AwakeTime searched_at_ = kLongAgoAwake;  // for a lost peer, in a trial that began then
   AwakeTime next_trial_at_ = kLongAgoAwake;
   AwakeTime believed_since_ = kLongAgoAwake;  // Older proofs do not count.
-  AwakeTime had_no_new_way_at_ = kLongAgoAwake;
-  bool has_failed_ = false;  // the last trial
+  bool has_failed_ = false;                   // the last trial
 };
 
 }  // namespace hitless::node

@@ -26,16 +26,16 @@ class ChokedLink : public testing::Test {
   AwakeTime awake_{1000s};
   pair::Config config_;
   pair::Lateness lateness_{config_, awake_};
-  transport::Quality link_{.round_trip = 10ms, .capacity = kBestRate};
+  transport::Quality link_{.round_trip = 10ms, .first_capacity = kBestRate};
   Choke choke_;
   bool holds_peers_back_ = true;
   bool gating_ = true;
 };
 
-TEST_F(ChokedLink, CostsTheStandbyInTimeThoughItHasBeenMeasuredAgain) {
+TEST_F(ChokedLink, CostsTheStandbyInTimeThoughANewConnectionHasMeasuredIt) {
   Carry(kBestRate, 1s);
-  link_.capacity = kBestRate / 10;
-  EXPECT_NEAR(Milliseconds(Carry(kBestRate / 10, 10s)), 1700, 200);
+  link_.first_capacity = kBestRate / 10;
+  EXPECT_NEAR(Milliseconds(Carry(kBestRate / 10, 10s)), 2100, 200);
 }
 
 TEST_F(ChokedLink, IsNotOneThatTheLoadHasOutgrown) { EXPECT_EQ(Carry(0.8 * kBestRate, 1min), 1min); }

@@ -17,7 +17,10 @@ SCENARIOS = {
     ),
     # The link slows down in a term that has been quiet. Then comes a load that it would have carried before.
     "slowed-link": Scenario(
-        ["load 0; wait 3; switchover; until protected; wait 2; link_rate 70; load 1; wait 14; link_rate 200"],
+        [
+            "load 0; wait 3; switchover; until protected; wait 2; slow_link 70; load 1; wait 14; link_rate 200; "
+            "until protected; dropped_at_most_once"
+        ],
         seconds=0,
         link_mbit=200,
         size=1200,

@@ -30,7 +30,7 @@ class LinkEnd {
   size_t backlog() const { return unsent_.size(); }
   transport::Quality quality(Instant now) const {
     transport::Quality quality = channel_.quality(now);
-    quality.capacity = 1.0s / fabric_.weather(path_.wire).per_byte;  // in place of the host's probe
+    quality.first_capacity = 1.0s / fabric_.weather(path_.wire).per_byte;  // in place of the host's probe
     return quality;
   }
 

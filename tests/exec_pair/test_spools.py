@@ -50,7 +50,10 @@ def test_a_spool_is_set_aside_and_released_and_can_be_fed_back(lab, run, peer, p
     second = run(READER)
     assert aside.await_payloads(len(messages), "state_lost") == messages
     left = [*([] if mode else [f"{name}/aside"]), f"{name}/retained/aside"]  # The first has the unanswered message.
-    ours = lambda: [each["application"] for each in spools(lab) if each["application"].split("/")[0] == name]
+
+    def ours():
+        return [each["application"] for each in spools(lab) if each["application"].split("/")[0] == name]
+
     eventually(lambda: sorted(ours()) == left)
     peer.connect(port)
     aside.feed_on_successor(port, "--all")

@@ -294,7 +294,7 @@ void ReadSpool(size_t limit) {
   }
   if (!spool_ended && !(count && drand48() < .2)) return;
   const hitless_status status = hitless_release_spool(client, 0);
-  if (status == HITLESS_OK) out->Add({.type = kReleased});
+  if (status == HITLESS_OK) out->Add({.type = kSpoolReleased});
   if (spool_ended) spool_open = status == HITLESS_TIMED_OUT;
 }
 
@@ -387,7 +387,7 @@ void Finish() {
   const bool has_committed =
       commits ? Commit({}) : !hitless_commit(client, nullptr, 0, nullptr, 0, kTimeoutMs, nullptr);
   if (has_committed && hitless_finish(client, kTimeoutMs) == HITLESS_OK)
-    out->Add({.id = commits ? state.commit : next_id, .type = kFinished});
+    out->Add({.id = commits ? state.commit : next_id, .type = kExitedInOrder});
 }
 
 }  // namespace

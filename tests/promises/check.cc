@@ -148,10 +148,10 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
         Find("table_wrong", *r, "commit " + std::to_string(r->aux));
       } else if (r->type == kRuleBroken) {
         Find(kRuleNames[r->aux], *r);
-      } else if (r->type == kReleased) {
+      } else if (r->type == kSpoolReleased) {
         for (const Record* read : std::exchange(unreleased, {})) releases.try_emplace(read->id, r->time);
         counts["in_released"] = releases.size();
-      } else if (r->type == kFinished) {
+      } else if (r->type == kExitedInOrder) {
         tenure->accepted = r->id, tenure->finished = true, ++counts["finished"];
       } else if (r->type == kLost) {
         losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;

@@ -38,14 +38,14 @@ enum Type : uint8_t {
   kEffect,         // a socket program has written to a file; time = when it began to
   kTableWrong,     // a relay's copy of the table; id and aux = the tenure and commit of the stamp
   kRuleBroken,     // aux = the Rule; id = the association
-  kReleased,       // all that was read of the spool
-  kFinished,       // its last commit is accepted, and the process exits
+  kSpoolReleased,  // all that was read of the spool
+  kExitedInOrder,  // its last commit is accepted, and the process exits
   kCommitSeen,     // in the table; id and aux = its tenure and number
   kWriteSeen,      // likewise, of the contested key `stream`
 };
 enum Rule : uint8_t {
   kEventWithoutUp,
-  kSecondUp,
+  kUpTwice,
   kSequenceGoesBack,
   kGenerationGoesBack,
   kAcceptedGoesBack,

@@ -82,7 +82,7 @@ class EventRules {
     const uint64_t id = event.association;
     Association& association = associations_[id];
     if (event.type == HITLESS_UP)
-      Require(std::exchange(association.state, Association::kUp) == Association::kUnknown, kSecondUp, id);
+      Require(std::exchange(association.state, Association::kUp) == Association::kUnknown, kUpTwice, id);
     if (event.type != HITLESS_SEND_FAILED) Require(association.state == Association::kUp, kEventWithoutUp, id);
     if (event.type == HITLESS_DOWN) {
       association.state = Association::kDown;

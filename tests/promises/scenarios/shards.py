@@ -8,7 +8,8 @@ ALSO_WITH_SHARDS = """adoption plain shadowing twins workers relays flood large 
     multihomed hostile block spool resume at-once rated""".split()
 
 SCENARIOS = {
-    # With the pulses this is the rated load. Sixty peers lose and regain an address four times, each long enough for a notice.
+    # With the pulses this is the rated load. Sixty peers lose and regain an address four times,
+    # each long enough for a notice.
     **{
         f"addresses-on-{count}": Scenario(
             ["lose_address; pulses 27; unspoil; pulses 12"] * 4,

@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 ### Open
 
 - [burst-passes-for-a-fault](bug-burst-passes-for-a-fault.md): A burst at the rated load stalls sends, and passes for a fault.
+- [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalls the peers.
 - [exec-catches-up-slowly](bug-exec-catches-up-slowly.md): A program under `hitless exec` is slow to catch up.
 - [exec-signal-goes-to-another-thread](bug-exec-signal-goes-to-another-thread.md): A signal can miss the main thread, so that a Python server does not end.
 - [exec-sleeping-threads](bug-exec-sleeping-threads.md): A thread that sleeps over a message loses it, or has hundreds set aside.
@@ -155,7 +156,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
-- [choked-link-stalls-the-peers](bug-choked-link-stalls-the-peers.md): A choked link stalled the peers.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.
 - [damage-told-in-vain](bug-damage-told-in-vain.md): A spool said `damaged` though nothing was lost.
@@ -199,6 +199,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [shared-faults](bug-shared-faults.md): A standby blamed for what both machines share.
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
+- [site-loss-on-full-hosts](bug-site-loss-on-full-hosts.md): The loss of a site stalled pairs on overloaded hosts.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.

@@ -1,8 +1,8 @@
-# A choked link stalled the peers
+# A choked link stalls the peers
 
 **Found by** the rig's `choked-link`, and again by the outside test of the cluster under load.
 
-**How it showed.** The link falls from 200 to 20 Mbit/s for 7 s, while the peers offer 19. The busiest associations wait 6.9 s, and a carrier peer may abort a graceful close.
+**How it shows.** The link falls from 200 to 20 Mbit/s for 7 s, while the peers offer 19. The busiest associations wait 6.9 s, and a carrier peer may abort a graceful close.
 
 **Could the standby be kept within 3 s?** On paper the peers are only a sixth short, which would be 1.2 s if all waited alike. A capture of one run, on three cores, says otherwise.
 
@@ -18,18 +18,15 @@ Every association was down to the one chunk that it may always have in flight, s
 
 Nor would a fairer share mend the rule. The peers' payload, its headers and the mates' heartbeats are more than 20 Mbit/s, and a link can fall further.
 
-**Cause.** A link that had failed by slowing down was treated as an overload, in which messages may wait for any time.
+**The attempt that failed: to drop the standby only for a link that has slowed down.** The commits 8fddea96 and da218051 have it, as `node::Choke`. A link counted as choked while its queue stood, it carried under half of its measured rate, and the peers were held back.
+After 2 s the standby was dropped and lost its address, until the link carried the whole load. `choked-link` then passed with a worst wait of 2.4 s, and so did 50 seeds of the simulator's `chokes`.
 
-**Fix.** `node::Choke` tells the two apart. A link is choked while it has a standing queue or loses 2%, carries under half of the rate that was first measured on it, and the peers are throttled for it or commits take over 150 ms. After 2 s of that the standby is dropped, and the pair says that it is unprotected.
-Nothing then waits for the mate, so it returns only once the link carries the whole load. A load that outgrows a sound link still keeps its standby. So does a slowed link on which only the applications' sends wait. In `choked-link` the worst wait is now 2.4 s. `slowed-link` is on the edge, and may cost the standby too.
+| what went wrong | |
+| --- | --- |
+| The drop alone left waits of 4.6 s, since SACKs still left through the mate, behind its catch-up. | mended |
+| Any sign of a queue passed for a full link, so a simulated storm on a thin link cost the standby. | A stricter test of the queue still failed one seed of 60. |
+| A small probe fits in a shaper's bucket, and made a sound link of 60 Mbit/s look like 635. A mere overload then cost the standby, and one power cut ended 400 of 400 associations. 2.0.0 loses none. | With larger first probes the standby was still dropped. We did not trace which rule did that. |
 
-**What failed.** At first we did not build this, because `overloaded-link` slowed the link and then cut the primary's power. That is two failures. It now has a thin link from the start, and `choked-link-and-machine` keeps its former history.
-The drop alone still left waits of 4.6 s, since the mate kept its address, and SACKs queued behind its catch-up. The primary now adopts that address, and sends nothing through the mate. Our first form also never let the mate back.
-It took any sign of a queue for a full link, so in the simulator a storm on a thin link cost the standby in 2 runs of 60. The queue must now stand for most of the time, and exceed what the sound link would need for 32 KiB.
-It went by the best measure ever. But a small probe fits in a shaper's bucket, and made 60 Mbit/s look like 635. A connection's first measure now uses larger probes, and only that one counts.
+Dropped calls are worse than the stall, so the rule is out again. A short probe cannot show what a link sustains.
 
-**Cost.** A crash while the link is choked ends the associations. Their messages are on the primary's disk alone. A shaper whose bucket is over 256 KiB can still flatter a link, and a load beyond it then costs the standby.
-
-**What is left.** A link that keeps over half of its rate, or that slowed down before this primary's term, counts as a thin one. A close with carrier timers may not outlast the first two seconds.
-
-**Tests.** `ChokedLink.*`, `sim.meets_the_3_s_behind_a_choked_link`, and the rig's `choked-link`.
+**Left to try.** Compare only with a rate that the log has really carried, though `choked-link` has none before its fault. Or let the log name the payloads that the standby has relayed, which [would nearly fit](windows-of-one-packet.md#why-choked-link-still-fails).

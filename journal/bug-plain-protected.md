@@ -15,7 +15,7 @@
 
 The count had a fault of its own, which would now have shown everywhere. It called each association of a peer that takes one address exposed, though adoption covers it, and `drain` refused for that. Such a peer's probes now stand for the missing path.
 
-**The exit status and the fleet** still said plain "protected" after that. `status` and `fleet status` now exit with 5, and the fleet's `health` has `partly-protected`. A pair with no association still exits with 0: the guides wait for that at an installation, and only a peer can lift some caveats.
+**The fleet's `health`** still said "protected" for an untested way, and now has `partly-protected`. We also had `status` exit with 5, and took that back: 2.0.0's guide upgrades with `until hitless status`, which then never ended.
 We looked at the boolean again. 2.0.0's `fleet roll` waits for it after each restart, and takes a status in which it has another type for no status at all. So neither `false` nor `"partly"` can be rolled to, and it stays beside `verdict`.
 
 **Cost.** The loop looks at 32 associations every 4 ms, and rests for up to 0.7 s after each round. The count is that old.

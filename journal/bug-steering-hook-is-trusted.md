@@ -9,10 +9,11 @@
 | A takeover by `a` took two runs of the hook. | Side a always came first, though it was only taken again. | An address that has yet to be taken comes first, and releases last. |
 
 **Considered, and not built:** to repeat `take` now and then, as a trial. A hook may interrupt the address while it runs, and one on a machine that is cut off would draw the address back.
+So a hook that has broken since its last run still goes unseen.
 
-**A hook that had broken since its last run** therefore went unseen. Each machine now repeats `release` for its mate's addresses, which every start already does while the mate holds them. It rests a hundred times as long as the last run took, from 2 to 60 s.
-A takeover kills such a trial, and takes twice, in case the trial's request lands late. A fault that only `take` meets still goes unseen. To call every pair with a hook partly protected would have said nothing.
+**The attempt that failed.** Each machine repeated `release` for its mate's addresses every 2 to 60 s, and a takeover killed such a trial. An outside test broke it twice, with hooks that had worked.
+One whose `release` simply deletes the route took the mate's away, and stalled a sound pair for 8 s. One that was killed while it held a lock blocked every `take`. The trial is undone. A safe one needs a verb of its own, which existing hooks lack.
 
-**Cost.** One more check in the heartbeats. A hook starts 2 ms later, and up to 50 ms if it meets a trial.
+**Cost.** One more check in the heartbeats. A hook starts 2 ms later.
 
-**Tests.** `PairWithAHook.*`, `SteeringHook.*`, `HostChanges.HookThatFails*`, `HostChanges.HookTakesTheMatesAddress*`.
+**Tests.** `PairWithAHook.*`, `HostChanges.HookThatFails*`, `HostChanges.HookTakesTheMatesAddress*`.

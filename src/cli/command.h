@@ -9,11 +9,10 @@ namespace hitless::cli {
 
 enum class Exit {
   kDone = 0,
-  kFailed = 1,           // or refused
-  kBadUsage = 2,         // in the command line or the configuration
-  kUnprotected = 3,      // the two `status` commands: all answer, but some pair would not survive a failure
-  kUnserved = 4,         // likewise: messages wait for an application that is stalled, or for `status` not attached
-  kPartlyProtected = 5,  // likewise: a failure might stall some association for over 3 s
+  kFailed = 1,       // or refused
+  kBadUsage = 2,     // in the command line or the configuration
+  kUnprotected = 3,  // the two `status` commands: all answer, but some pair would not survive a failure
+  kUnserved = 4,     // likewise: messages wait for an application that is stalled, or for `status` not attached
 };
 
 enum class Format { kText, kJson };

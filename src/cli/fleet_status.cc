@@ -133,11 +133,7 @@ Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format
     PrintSpares(spares, format);
   }
   if (rows.front().first == Health::kStalled) return Exit::kUnserved;
-  if (rows.front().first <= Health::kUnprotected) return Exit::kUnprotected;
-  const auto risks_calls = [](const auto& row) {
-    return row.first != Health::kProtected && row.second.at("associations") != 0;
-  };
-  return std::ranges::any_of(rows, risks_calls) ? Exit::kPartlyProtected : Exit::kDone;
+  return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
 }
 
 }  // namespace hitless::cli

@@ -65,7 +65,7 @@ class CommandLine {
     app_.require_subcommand(1);
     app_.footer(
         "Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration. From status: 3 unprotected, "
-        "4 messages wait for an application that is not attached or have waited 10 s, 5 partly protected.");
+        "4 messages wait for an application that is not attached or have waited 10 s.");
     app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << host::Version() << '\n'; });
     AddSettingUp();
     AddArbiter();

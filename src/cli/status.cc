@@ -212,10 +212,7 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
   if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
-  if (MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool()) return Exit::kUnserved;
-  // An installation waits for this command before it has any peer, and only a peer can lift some caveats.
-  const bool risks_calls = self->at("protected") && self->at("associations") != 0 && !CaveatsOf(pair, *self).empty();
-  return risks_calls ? Exit::kPartlyProtected : Exit::kDone;
+  return MessagesWaitForNobody(pair) || pair.AbsentReaderOfSpool() ? Exit::kUnserved : Exit::kDone;
 }
 
 }  // namespace hitless::cli

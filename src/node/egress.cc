@@ -67,8 +67,7 @@ bool Egress::OfferToMate(const sctp::PacketList& packets) {
 bool Egress::MateServes() const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   const std::optional<Session> session = mate_ ? mate_->session() : std::nullopt;
-  return session && context_.mate.WorksBothWays(session->network) && mate.speaks && mate.holds_own_address &&
-         choke_.is_borne();
+  return session && context_.mate.WorksBothWays(session->network) && mate.speaks && mate.holds_own_address;
 }
 
 bool Egress::IsMateCutOff() const {

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "node/choke.h"
 #include "node/mate_feed.h"
 
 namespace hitless::node {
@@ -10,8 +9,8 @@ namespace hitless::node {
 // Chooses the machine by which a packet leaves, once the primary's gate has released it.
 class Egress {
  public:
-  Egress(Context& context, Epoch epoch, std::optional<MateFeed>& mate, const Choke& choke)
-      : context_(context), epoch_(epoch), mate_(mate), choke_(choke) {}
+  Egress(Context& context, Epoch epoch, std::optional<MateFeed>& mate)
+      : context_(context), epoch_(epoch), mate_(mate) {}
 
   void Transmit(sctp::Datagram datagram);
   void TransmitAll(const sctp::SharedPackets& packets);
@@ -39,7 +38,6 @@ class Egress {
   Context& context_;
   const Epoch epoch_;
   std::optional<MateFeed>& mate_;
-  const Choke& choke_;
   ByteBuffer emits_;
   std::deque<Samples> last_samples_;
 };

@@ -82,7 +82,7 @@ void MateFeed::EndTurn(bool gating) {
   context_.counters.back_pressure +=
       back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                   .delay = Delay(),
-                                  .round_trip = round_trip(),
+                                  .round_trip = round_trip_,
                                   .applications_wait = context_.load.applications_wait()});
 }
 
@@ -92,9 +92,11 @@ Duration MateFeed::Delay() const {
 }
 
 void MateFeed::MeasureLink() {
-  const transport::Quality before = std::exchange(link_, context_.environment.Measure(session_.connection));
-  if (before.carried_at_limit / kPiece < link_.carried_at_limit / kPiece) piece_carried_at_ = context_.watch.awake();
-  follower_.feed().pacer().Tolerate(link_.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip() : 0s);
+  const transport::Quality link = context_.environment.Measure(session_.connection);
+  round_trip_ = link.least_round_trip;
+  if (std::exchange(carried_, link.carried_at_limit) / kPiece < link.carried_at_limit / kPiece)
+    piece_carried_at_ = context_.watch.awake();
+  follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
 }
 
 bool MateFeed::HasRoomForPackets() const {
@@ -146,7 +148,7 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released, Durati
           .backlog = follower_.feed().backlog(),
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
-          .round_trip = round_trip(),
+          .round_trip = round_trip_,
           .pressed_for = back_pressure_.pressed_for(),
           .overfull = back_pressure_.HoldsPackets(backlog()),
           .in_transit = delay - std::min(delay, context_.watch.AwakeSince(piece_carried_at_)),

@@ -31,8 +31,7 @@ class MateFeed {
   const Follower& follower() const { return follower_; }
   void GuaranteeSnapshot(bool guaranteed) { follower_.feed().pacer().SetGuaranteed(guaranteed); }
   AwakeTime piece_carried_at() const { return piece_carried_at_; }
-  const transport::Quality& link() const { return link_; }
-  Duration round_trip() const { return link_.least_round_trip; }
+  Duration round_trip() const { return round_trip_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released, Duration packets_wait) const;
   // For those that the mate is to send for us.
@@ -62,9 +61,10 @@ class MateFeed {
   // For a mate of version 1: each batch that our disk lacks, with its index.
   std::deque<std::pair<replication::LogIndex, replication::Position>> unsaved_;
   link::Saved saved_;
-  std::optional<link::Saved> told_saved_;       // on this session
-  transport::Quality link_;                     // of this session
-  AwakeTime piece_carried_at_ = kLongAgoAwake;  // when what it carried at its limit last passed a whole piece
+  std::optional<link::Saved> told_saved_;  // on this session
+  Duration round_trip_{};
+  uint64_t carried_ = 0;                        // on this session, while the link was the limit
+  AwakeTime piece_carried_at_ = kLongAgoAwake;  // when that last passed a whole piece
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;
   replication::BackPressure back_pressure_{context_.watch.awake()};

@@ -191,7 +191,6 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   const Instant grace_ends = durability_.EndTurn();
   NoteCatchUp();
-  if (session()) WatchForChoke();
   const bool released = Release();
   ReportLoad();
 
@@ -262,10 +261,8 @@ pair::Progress Primary::progress() const {
   pair::Progress progress;
   if (mate_) progress.follower = mate_->progress(released_, ingress_->PacketsWait());
   if (mate_) progress.follower->is_starved = MateAloneIsStarved();
-  if (mate_) progress.follower->is_choked = choke_.costs_the_standby();
   durability_.Describe(progress);
-  // Behind a choked link the mate is of no use as a relay, so it loses its address.
-  progress.linked = progress.follower && progress.follower->linked && (choke_.is_borne() || rules().gating_mate());
+  progress.linked = progress.follower && progress.follower->linked;
   return progress;
 }
 
@@ -279,17 +276,6 @@ void Primary::NoteCatchUp() {
     catch_up_.Note(awake, mate_->follower().feed().Delay(awake), mate_->round_trip(), mate_->piece_carried_at());
   }
   if (mate_) mate_->GuaranteeSnapshot(catch_up_.paces());
-}
-
-// On a very thin link even the least backlog makes commits slow, and the peers' congestion windows then hold them back.
-void Primary::WatchForChoke() {
-  const AwakeTime awake = context_.watch.awake();
-  const bool throttles_for_link = engine_->throttles() && mate_->back_pressure().IsHalfFull(mate_->backlog());
-  const bool commits_are_slow = mate_->follower().feed().Delay(awake) > context_.config.pair.slow_standby;
-  const bool was_borne = choke_.is_borne();
-  choke_.Note(awake, mate_->link(), YieldsToMate() && (throttles_for_link || commits_are_slow),
-              durability_.mate_gates());
-  if (was_borne && !choke_.is_borne()) context_.environment.Write(Severity::kWarning, "link_choked", choke_.Describe());
 }
 
 void Primary::HandOverIfStarved() {

@@ -2,7 +2,6 @@
 
 #include "base/promise.h"
 #include "mailbox/server.h"
-#include "node/choke.h"
 #include "node/durability.h"
 #include "node/ingress.h"
 #include "node/overload_log.h"
@@ -85,9 +84,8 @@ class Primary final : private sctp::PacketSink {
   // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
   void ReportLoad();
   void NoteCatchUp();
-  void WatchForChoke();
   bool YieldsToMate() const {
-    return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved() && choke_.is_borne());
+    return durability_.mate_gates() || (session() && catch_up_.paces() && !MateAloneIsStarved());
   }
   bool PacketsYieldToMate() const;
   bool MateAloneIsStarved() const;
@@ -112,8 +110,7 @@ class Primary final : private sctp::PacketSink {
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::CatchUpPace catch_up_;
-  Choke choke_;
-  Egress egress_{context_, term_.epoch, mate_, choke_};
+  Egress egress_{context_, term_.epoch, mate_};
   Shards shards_{context_, log_, gate_};
   std::optional<sctp::Engine> engine_;
   std::optional<Ingress> ingress_;

@@ -222,8 +222,7 @@ void SelfTest::Measure(pair::Findings& findings) const {
   findings.Set(Check::kPort, port_.finding());
   findings.Set(Check::kWayIn, way_in_.finding());
   findings.Note(Check::kBfd, !host_.bfd);
-  if (context_.config.pair.moves_by_hook)
-    findings.Note(Check::kHook, !host_.hook, 0s, pair::kBetweenHookTrials + context_.config.pair.address_move);
+  if (context_.config.pair.moves_by_hook) findings.Note(Check::kHook, !host_.hook);
   if (has_sound_routers() && paired_as_ == pair::Role::kPrimary) findings.Set(Check::kOwnRoute, own_route_.finding());
   if (host_.route) return findings.Note(Check::kRoute, false, context_.watch.now() - host_.route_proven_at);
   if (host_.between_route_trials == 0s) return;

@@ -96,8 +96,6 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
     {"hook", true, Lack::kSafeguard, "the {0}'s steering hook fails", nullptr},
 });
 
-inline constexpr Duration kBetweenHookTrials = 60s;  // at most
-
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }
 
 enum class Result : uint8_t {

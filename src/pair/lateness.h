@@ -13,7 +13,7 @@ namespace hitless::pair {
 // Back-pressure fits the log to whatever the link and the standby carry, so no load makes a standby late. One is given
 // up only if the peers' timers would otherwise end their associations: when its log stands still, when commits take too
 // long, or when even the narrowest windows let in more than it takes. One that says that it is starved of its cores has
-// failed, and may make messages wait only within the promise of 3 s. So has one whose link is choked.
+// failed, and may make messages wait only within the promise of 3 s.
 class Lateness {
  public:
   // The rest of the 3 s is for working off what has waited.
@@ -36,8 +36,7 @@ class Lateness {
         follower.lateness() > longest || follower.delay > std::max(longest + config_.slow_standby, kLongestLargeCommit);
     if (!follower.is_starved) unstarved_at_ = awake;
     const bool starves_the_pair = std::min(follower.pressed_for, awake - unstarved_at_) > kLongestWaitForStarved;
-    return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair ||
-           follower.is_choked;
+    return stands_still || lags || peers_would_give_up || follower.packets_wait > longest || starves_the_pair;
   }
 
  private:

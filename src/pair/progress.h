@@ -23,7 +23,6 @@ struct FollowerProgress {
   Duration in_transit{};           // the part of `delay` in which the link was seen to carry all that it can
   Duration packets_wait{};         // the peers', for room in the log
   bool is_starved = false;         // of its cores, by its own word, and the primary is not
-  bool is_choked = false;          // Its link has slowed down, and the peers have waited for it as long as they may.
 
   Duration lateness() const { return delay - in_transit; }
 };

@@ -11,7 +11,6 @@ constexpr size_t kSmallestBurst = 16 * kKiB;
 constexpr size_t kLargestBurst = 512 * kKiB;
 constexpr uint32_t kBatchesInBurst = 4;
 constexpr Duration kLongEnoughToTime = 1ms;
-constexpr Duration kLongEnoughAtFirst = 3ms;
 constexpr Duration kWhileGrowing = 500ms;
 constexpr Duration kWaitForReport = 2s;
 constexpr Duration kBetweenBursts = 10s;
@@ -70,7 +69,7 @@ void CapacityProbe::OnReport(Instant now, const Header& report) {
   if (report.number != burst_) return;
   next_burst_at_ = now + kBetweenBursts;
   const Duration took = report.held_us * 1us;
-  if (took < (first_capacity_ == 0 ? kLongEnoughAtFirst : kLongEnoughToTime) && burst_size_ < kLargestBurst) {
+  if (took < kLongEnoughToTime && burst_size_ < kLargestBurst) {
     burst_size_ *= 2;
     next_burst_at_ = now + kWhileGrowing;
     return;
@@ -79,7 +78,6 @@ void CapacityProbe::OnReport(Instant now, const Header& report) {
   if (took == 0s) return;
   std::shift_right(rates_.begin(), rates_.end(), 1);
   rates_.front() = report.segment * 1e6 / report.held_us;
-  if (first_capacity_ == 0) first_capacity_ = capacity();
   // A fall is confirmed soon, so that the operator hears of it.
   if (rates_.back() == 0 || rates_.front() < kFallen * capacity()) next_burst_at_ = now + kWhileGrowing;
 }

@@ -25,8 +25,6 @@ class CapacityProbe {
   Instant deadline() const { return std::min(left_ > 0 ? kLongAgo : next_burst_at_, timing_.report_at); }
   // In bytes a second; zero until a burst has been timed.
   double capacity() const;
-  // It is measured with larger bursts. The later ones may fit in a shaper's bucket, and then time only the host.
-  double first_capacity() const { return first_capacity_; }
 
  private:
   // Of the other end's burst.
@@ -49,7 +47,6 @@ class CapacityProbe {
   uint32_t left_ = 0;
   Instant next_burst_at_;
   std::array<double, 3> rates_{};  // the latest first
-  double first_capacity_ = 0;
   Timing timing_;
 };
 

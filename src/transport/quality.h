@@ -12,8 +12,7 @@ struct Quality {
   Duration least_round_trip{};
   double loss = 0;  // the share of segments that had to be sent again
   double load = 0;
-  double capacity = 0;        // zero until it has been measured
-  double first_capacity = 0;  // see CapacityProbe
+  double capacity = 0;  // zero until it has been measured
   // Bytes in all, that arrived while others waited for the link: for room, or for a repeat.
   uint64_t carried_at_limit = 0;
 };

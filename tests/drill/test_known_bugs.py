@@ -52,7 +52,7 @@ def test_drill_passes(workload, seed):
         known("probation-leaves-a-hole", "lone-disk", 81408, shows="in_sacked_lost"),
         known("closes-that-meet-a-dead-path", "holding", 3101, shows="abort_from_peer x"),
         mended("slow-handshakes", 2),
-        known("choked-link-stalls-the-peers", "choked-link", 1, shows="abort_from_peer x"),
+        known("choked-link-stalls-the-peers", "choked-link", 1),
         mended("slowed-link", 1),
         mended("close-plain", 173105),
         mended("cuts-twins", 831),

@@ -4,11 +4,9 @@
 #include <sys/resource.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "host/kernel/hook.h"
 #include "host/kernel/inspection.h"
-#include "pair/checks.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -150,31 +148,12 @@ TEST_P(HostChanges, HookThatFailsIsReportedAndHasTakenNothing) {
 }
 
 // journal/bug-steering-hook-is-trusted.md
-TEST(SteeringHook, ThatHasBrokenSinceItsLastRunIsReported) {
+// Fails with: goes unseen
+TEST(SteeringHook, KnownBugThatHasBrokenSinceItsLastRunIsReported) {
   const std::string broken = testing::TempDir() + "broken-" + std::to_string(getpid());
   Config config;
   config.service[0] = {*IpNetwork::Parse("192.0.2.1/24")};
-  config.service[1] = {*IpNetwork::Parse("192.0.2.2/24")};
   config.hook = {"sh", "-c", "test ! -e $0", broken};
-  Fence fence(config);
-  fence.Claim(Side::kA, true);
-  RecordedLog log;
-  const Hook hook(config, fence, log);
-  while (!hook.HasTaken(Side::kA)) std::this_thread::sleep_for(10ms);
-  std::filesystem::create_directory(broken);
-  const Instant give_up = Now() + pair::kBetweenHookTrials + kHookTimeLimit;
-  while (!hook.has_failed() && Now() < give_up) std::this_thread::sleep_for(10ms);
-  EXPECT_TRUE(hook.has_failed()) << "it goes unseen";
-  std::filesystem::remove(broken);
-  EXPECT_TRUE(Site::Eventually([&] { return !hook.has_failed(); }));
-}
-
-// Fails with: goes unseen
-TEST(SteeringHook, KnownBugWhoseTakeAloneHasBrokenIsReported) {
-  const std::string broken = testing::TempDir() + "no-take-" + std::to_string(getpid());
-  Config config;
-  config.service = {{{*IpNetwork::Parse("192.0.2.1/24")}, {*IpNetwork::Parse("192.0.2.2/24")}}};
-  config.hook = {"sh", "-c", "[ $1 = release ] || test ! -e $0", broken};
   Fence fence(config);
   fence.Claim(Side::kA, true);
   RecordedLog log;
@@ -184,22 +163,6 @@ TEST(SteeringHook, KnownBugWhoseTakeAloneHasBrokenIsReported) {
   std::this_thread::sleep_for(3s);
   EXPECT_TRUE(hook.has_failed()) << "it goes unseen";
   std::filesystem::remove(broken);
-}
-
-TEST(SteeringHook, TakeoverEndsATrialAndTakesTwice) {
-  const std::string calls = testing::TempDir() + "tried-" + std::to_string(getpid());
-  Config config;
-  config.service[1] = {*IpNetwork::Parse("192.0.2.2/24")};
-  config.hook = {"sh", "-c", "echo $1 >> $0; [ $(wc -l < $0) != 2 ] || sleep 100", calls};
-  const auto read = [&] { return std::string(std::istreambuf_iterator(std::ifstream(calls).rdbuf()), {}); };
-  Fence fence(config);
-  RecordedLog log;
-  Hook hook(config, fence, log);
-  while (!read().starts_with("release\nrelease\n")) std::this_thread::sleep_for(10ms);
-  fence.Claim(Side::kB, true);
-  EXPECT_TRUE(Site::Eventually([&] { return read() == "release\nrelease\ntake\ntake\n"; })) << read();
-  EXPECT_FALSE(log.Has("hook_failed")) << "the trial has run into its time limit";
-  std::filesystem::remove(calls);
 }
 
 TEST_P(HostChanges, HookTakesTheMatesAddressBeforeItTakesItsOwnAgain) {

@@ -51,8 +51,6 @@ def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make
     )
     assert re.search(r"EXPOSED +100: turn on steering.adoption", site.a.text("status"))
     assert "PARTLY PROTECTED: 100 associations are EXPOSED" in site.a.text("status").splitlines()[0]
-    for gateway in (site.a, site.b):
-        eventually(lambda: gateway.host.run("hitless", "status", gateway.config).returncode == 5)
     assert metrics_of(site.a)["hitless_exposed_associations"] == 100
 
     exposed = site.b.ask("associations", "--exposed")

@@ -81,7 +81,7 @@ def disturbance():
 
 def play(site, scenario, rng):
     site.boot()
-    site.knob("load", int(scenario.starts_loaded))
+    site.knob("load", 1)
     if scenario.peers_loss_percent:
         sh(
             f'nft \'add rule bridge rig cuts iifname "peer*" ether type ip numgen random mod 10000 < {round(scenario.peers_loss_percent * 100)} drop;'

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "host/system/command.h"
-#include "pair/checks.h"
 
 namespace hitless::host::kernel {
 namespace {
@@ -11,8 +10,6 @@ namespace {
 constexpr Duration kHookRetry = 1s;
 constexpr Duration kLimitOfOvertakenHook = 1s;
 constexpr Duration kClaimsComeWithin = 2ms;  // A new primary claims both sides, one after the other.
-constexpr Duration kShortestRest = 2s;       // before a trial
-constexpr int kRestPerRun = 100;             // Trials take a hundredth of the time.
 
 }  // namespace
 
@@ -36,26 +33,8 @@ Instant Hook::Step(Instant now) {
     Tell(side);
     return now;
   }
-  if (TrialDueAt() <= now && !stopping_) {
-    Try();
-    return now;
-  }
   const auto due_at = [&](Side side) { return UrgencyOf(side) == Urgency::kNone ? kNever : retry_at_[Index(side)]; };
-  return std::min({due_at(Side::kA), due_at(Side::kB), TrialDueAt()});
-}
-
-Instant Hook::TrialDueAt() const {
-  const Side mate = Other(config_.side);
-  return told_[Index(mate)] == Told::kRelease && !fence_.IsClaimed(mate) ? trial_at_ : kNever;
-}
-
-// A takeover does not wait for a trial. What that has asked of a cloud may take effect late, so it takes twice.
-void Hook::Try() {
-  const Side mate = Other(config_.side);
-  Tell(mate, /*is_trial=*/true);
-  if (!fence_.IsClaimed(mate) || stopping_) return;
-  Tell(mate);
-  again_[Index(mate)] = true;
+  return std::min(due_at(Side::kA), due_at(Side::kB));
 }
 
 Hook::Urgency Hook::UrgencyOf(Side side) const {
@@ -65,15 +44,12 @@ Hook::Urgency Hook::UrgencyOf(Side side) const {
   return again_[Index(side)] ? Urgency::kTakeAgain : Urgency::kNone;
 }
 
-void Hook::Tell(Side side, bool is_trial) {
+void Hook::Tell(Side side) {
   again_[Index(side)] = false;
-  const bool take = !is_trial && fence_.IsClaimed(side);
+  const bool take = fence_.IsClaimed(side);
   std::atomic<Told>& told = told_[Index(side)];
   if (!take && HasTaken(side)) told = Told::kNothing;
-  const Instant began_at = Now();
-  const absl::Status status = Run(side, take, is_trial);
-  trial_at_ = Now() + std::clamp<Duration>(kRestPerRun * (Now() - began_at), kShortestRest, pair::kBetweenHookTrials);
-  if (is_trial && IsTrialOvertaken()) return;
+  const absl::Status status = Run(side, take);
   if (status.ok()) {
     told = take ? Told::kTake : Told::kRelease;
     return;
@@ -83,14 +59,11 @@ void Hook::Tell(Side side, bool is_trial) {
   log_.Write(Severity::kAlarm, "hook_failed", std::string(status.message()));
 }
 
-absl::Status Hook::Run(Side side, bool take, bool is_trial) const {
+absl::Status Hook::Run(Side side, bool take) const {
   std::vector<std::string> command = config_.hook;
   command.emplace_back(take ? "take" : "release");
   for (const IpNetwork& network : config_.service[Index(side)]) command.push_back(network.address.ToString());
-  return RunCommand(command, [&]() -> Duration {
-    if (is_trial && IsTrialOvertaken()) return 0s;
-    return stopping_ ? kLimitOfOvertakenHook : kHookTimeLimit;
-  });
+  return RunCommand(command, [this] { return stopping_ ? kLimitOfOvertakenHook : kHookTimeLimit; });
 }
 
 }  // namespace hitless::host::kernel

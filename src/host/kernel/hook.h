@@ -10,9 +10,6 @@ namespace hitless::host::kernel {
 
 // Tells the operator's command of each change in the addresses that this node claims, until the command succeeds.
 // It begins by releasing both sides', since it cannot know what an earlier process had taken.
-//
-// A command can break between two moves. So it is *tried*: the mate's addresses, once released, are released again.
-// To take an address again would be no safe trial, since this machine may die meanwhile and so outbid its survivor.
 class Hook {
  public:
   Hook(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
@@ -35,11 +32,8 @@ class Hook {
 
   Instant Step(Instant now);
   Urgency UrgencyOf(Side side) const;
-  Instant TrialDueAt() const;
-  bool IsTrialOvertaken() const { return stopping_ || fence_.IsClaimed(Other(config_.side)); }
-  void Try();
-  void Tell(Side side, bool is_trial = false);
-  absl::Status Run(Side side, bool take, bool is_trial) const;
+  void Tell(Side side);
+  absl::Status Run(Side side, bool take) const;
 
   const Config& config_;
   const Fence& fence_;
@@ -47,7 +41,6 @@ class Hook {
   std::array<std::atomic<Told>, 2> told_{};  // these three by Side
   std::array<Instant, 2> retry_at_{kLongAgo, kLongAgo};
   std::array<std::atomic<bool>, 2> again_{};
-  Instant trial_at_ = kNever;
   std::atomic<Instant> claimed_at_ = kLongAgo;
   std::atomic<bool> stopping_ = false;  // What the thread is running will be overtaken by the last try.
   Poller poller_{"hook", {}, [this](Instant now) { return Step(now); }};

@@ -106,7 +106,6 @@ Instant LinkCarrier::deadline() const { return std::min(channel_.deadline(), pro
 transport::Quality LinkCarrier::quality() const {
   transport::Quality quality = channel_.quality(Now());
   quality.capacity = probe_.capacity();
-  quality.first_capacity = probe_.first_capacity();
   return quality;
 }
 

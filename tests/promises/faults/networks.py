@@ -88,15 +88,6 @@ class Networks:
     def link_rate(self, mbit):
         self.site.shape_link("ab", mbit)
 
-    def slow_link(self, mbit):
-        """A failure of the link, which may cost the standby, but not the 3 s."""
-        self.link_rate(mbit)
-
-    def dropped_at_most_once(self):
-        drops = sum(self.since_mark(node).count("Dropped the standby") for node in "ab")
-        if drops > 1:
-            self.wrong("standby_flaps", f"{drops} drops")
-
     def sever(self, node, nets, way="both", verb="add"):
         ports = self.ports(node, nets)
         self.site.cut(mute=ports if way != "rx" else (), deaf=ports if way != "tx" else (), verb=verb)

@@ -32,7 +32,6 @@ class Scenario:
     wal: dict = field(default_factory=dict)  # the keys of that table
     etcd: bool = False
     link_mbit: int = 0
-    starts_loaded: bool = True  # Otherwise there is no traffic before the step `load 1`.
     lossy_link: bool = False
     peers_loss_percent: float = 0  # each way, from when the load begins
     clock_steps: bool = False

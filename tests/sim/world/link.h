@@ -28,11 +28,7 @@ class LinkEnd {
   Bytes OnLifelineClosed();
 
   size_t backlog() const { return unsent_.size(); }
-  transport::Quality quality(Instant now) const {
-    transport::Quality quality = channel_.quality(now);
-    quality.first_capacity = 1.0s / fabric_.weather(path_.wire).per_byte;  // in place of the host's probe
-    return quality;
-  }
+  transport::Quality quality(Instant now) const { return channel_.quality(now); }
 
  private:
   Fabric& fabric_;

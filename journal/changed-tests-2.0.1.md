@@ -43,7 +43,7 @@ This is a second reading of `git diff --diff-filter=MD fd0c6cd3 8a78886b -- test
 
 | Test | What changed | Verdict, and why |
 | --- | --- | --- |
-| The rig's `overloaded-link` (de65e697) | Its link is thin from the start. The old history, in which the link slows down, is `choked-link-and-machine`, marked `double`. | **Weaker.** The workload changed to admit a fix. No association could end there, and now all may, even if only the standby loses power. Three of its six faults no longer meet a slowed link. P72 gained an exception. [The journal](bug-choked-link-stalls-the-peers.md) has that cost, but the known issues do not. |
+| The rig's `overloaded-link` (de65e697) | Its link was made thin from the start. | **Weaker:** the workload had changed to admit a fix. 1a124b92 put it back, and took that fix out. |
 | `sim/site/gateway.cc`, `may_outrun_optional_wal` (9c43cad6) | `wal_given_up` sets `may_do_without_wal` again, if the plan has `wal.optional` and a narrow window. | **Weaker: a new excuse,** though [with a cause](bug-checker-overlooks-narrow-disks.md). It ends two checks of copies for the rest of the run, even after the WAL is back. Its one seed now takes another course, so no known seed needs it. Remedy: excuse only what was confirmed while the WAL was given up. |
 | `mailbox/many_releases_test.cc`, `SparesWhatABackupMayHold*` | It is no longer expected to fail. It demands the marks of messages and spools. | **Weaker.** The old case released only sends and checkpoints, which `ShedItems` still forgets. A WAL's backup might list them again. That has no expected failure and no known issue. |
 | `kernel/host_changes_test.cc`, `ThatHasBrokenSinceItsLastRun*` | It is no longer expected to fail, and has 65 s, not 3. | **Weaker.** The known issues name a broken `take`, which has a new expected failure, but not that minute. |
@@ -54,7 +54,7 @@ This is a second reading of `git diff --diff-filter=MD fd0c6cd3 8a78886b -- test
 | `pair/verdict_test.cc`, `ThatNeverLasts*` (9a05170c) | The role stops moving for repairs of 0.5 s, not 3. | **Weaker** about flapping, on purpose, and stricter about following a fault. It no longer tests the hour of calm. |
 | `monitoring/conftest.py` | It overwrites `hitless_starved` and `hitless_spare_capacity_ratio` in the real scrapes. | **Weaker,** with cause: other tests fill the cores. A sound pair that reported either wrongly would pass. |
 | `mailbox/table_copies_test.cc`, `WorkerThatIsSeatedAfterADeletion*` | It is no longer expected to fail. The first worker receives, and writes the key again, before it deletes it. | The assertion is the same, but the old history is not run. |
-| `drill/test_known_bugs.py`; the rig's `choked-link` | `slow-handshakes` must pass. `choked-link` may drop the standby once, and must fail by an abort, not a stall. | The first is stricter. The second is **weaker** about the standby, and a stall beside the abort goes unseen. |
+| `drill/test_known_bugs.py`; the rig's `choked-link` | `slow-handshakes` must pass. `choked-link` may drop the standby once, and must fail by an abort, not a stall. | The first is stricter. The second is **weaker** about the standby, and a stall beside the abort goes unseen. 1a124b92 put it back. |
 | `sim/world/link.h` | A link reports its true capacity. | Kinder than the host, whose probe can be late or wrong. |
 | `node/stalls_test.cc`, `FirstDial` | The expected failure passes with usrsctp's cookie. Another stack's dial must stay. | Narrower, to the stack that has the bug. |
 | `node/wal_test.cc`, `node/probed_pair.h`, `arbiter/contract_test.cc`, `operations/test_peers.py`, `mailbox/last_commits_test.cc`, `aside_test.cc`, `LeftoversAreLimited` | Either machine may begin the next lineage. The others gain a step or a setting, to reach their case after a fix. | As strict about what each is for. |

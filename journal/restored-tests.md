@@ -10,14 +10,14 @@ A test that is newer than d15bcc54 was compared with the row's account of it.
 
 | test | what was eased | what became of it | second reader |
 | --- | --- | --- | --- |
-| `choked-link` | It passed, and became an expected failure outside `make test`. | The simulator's class `chokes` has that fault and the 3 s, and `make test` runs it. It failed in 33 of 200 seeds, and passes since [the stall was **mended**](bug-choked-link-stalls-the-peers.md). The rig's run may cost the standby once, as in 1.0.0. It is still **expected to fail,** for a graceful close that a carrier peer aborts. | **Weaker** than at d15bcc54, where it passed. The row is true, but a run that shows the abort hides any stall beside it. The simulator is told the link's true rate, so it does not test the host's probe. Read, not run. |
+| `choked-link` | It passed, and became an expected failure outside `make test`. | The simulator's class `chokes` has that fault and the 3 s, and `make test` runs it. Both are **expected to fail,** since [the fix was taken back](bug-choked-link-stalls-the-peers.md). | **Weaker** than at d15bcc54, where it passed. Read before the fix was taken back, and not run. |
 | `Pair.LargeBatchThatMoves*` | The standby is awaited for 1 s, not 0.55. | **Replaced.** The 0.55 s stood for "no carrier peer aborts", from before peers got signs of life. That limit [dropped a sound standby](sharing-a-slow-link.md#large-commits), and half of the calls then ended. `LargeCommit.*` demands the old bound of what a peer sees: while such a commit crosses the link, it never goes unanswered for 550 ms. Linux ignores the answer to DATA, and gives up only after 1.3 s. No test of `make test` has that with Linux itself. | **Weaker,** and the row overstates. `LargeCommit.*` sends no large commit: it blanks the link, raises `slow_standby` to 2 s, and counts COOKIE ACKs. Read, not run. |
 | `resume.toml`; the rig's `resume`, `lone-power`, `block`, `moved-arbiter`; four of `TwoDisks` | A power cut became a kill, or excuses a restart. | **The old demand was wrong.** To resume a lone log after a boot [served a stale copy](resumption.md#the-options) in 132 of 1,000 seeds. Every power cut is run again, and must now give each SACKed message from a spool: `Boots/UnequalDisks.*` (the four), and the lone return in `moved-arbiter`. The rig's other three and `last-machine.toml` already did. | **Weaker** about calls, with cause, and as strict about messages. True, but the lone return is `moved-arbiter-alone`, which has lost the limit of 8 s. The four are newer than d15bcc54. Read, not run. |
 | `Stopping.*` (5) | The mate must return too. | Wrong for the same reason. `StoppingAndReturning.*` runs all five both ways. Alone, the machine must serve, and spool exactly the 20 messages. | **Weaker** about calls: alone, it resumed within 3 s, and now makes a cold start within 15. As strict about messages, of which there are 2,000, not 20. Read, not run. |
 | `BesideVersionOne.ThePrimarysWal*` | The mate must have been dropped first. | The old history is back, and must spool every message. With both machines back the calls should stay, and that is **expected to fail**. | It is newer than d15bcc54. True: both tests kill the two gateways at once. Read, not run. |
 | `upgrade-resume` | 15 s became 90. | It must be protected within 15 s again. As it was, it also counted the associations, and failed: they now restart, and an idle peer dials again only after its next heartbeat. So that count keeps its 90 s. The old node is still upgraded first, since 2.0.0 reads no spool beside it. | **Weaker,** as the row says. The 15 s also begin later, after a wait of 4 s and the upgrade. Read, not run. |
 | `Pressure.*`: two | The peers' load fell from two thirds of the link to a sixth. | **Put back,** beside the lighter ones. Both pass. They look at `PeersExcess`, by which the windows now close. | As strict, and true. They have the old loads, and watch the last 2 s, not just the end. Read, not run. |
-| `Pressure.*`: thirteen | Removed. | Their mechanism is gone: it told a slower link from a greater load, to drop the standby for the first. Its two outcomes are tested on whole pairs: the 3 s on a slowed link by `chokes`, and a standby that load does not cost by `surges`. | **Weaker, and no longer true:** `node::Choke` tells the two apart again, but only under half of the rate. The old tests also convicted a standby that was a little too slow. The known issue names `sim.known_bug_choked_link` for that, which does not exist. Read, not run. |
+| `Pressure.*`: thirteen | Removed. | Their mechanism is gone: it told a slower link from a greater load, to drop the standby for the first. Its two outcomes are tested on whole pairs: the 3 s on a slowed link by `chokes`, and a standby that load does not cost by `surges`. | **Weaker:** the old tests also convicted a standby that was a little too slow. Read, not run. |
 | `ReassemblyMemory.KnownBugQuietPeer*` | 1,000 became 4,096, and it passed. | **Put back, and expected to fail,** as it was in 1.0.0. It is `BehindAFlood.KnownBugQuietPeer*` now, since the mailbox sets the order. The message comes 2,049th. | As strict, and true: 5,000 messages, and the bound of 1,000. Read, not run. |
 | `Probes.LightLoss*` | 2 s became 4. | **Put back, and expected to fail.** The test with 4 s stays for its other demands. To clear the flaw after fewer answers would let a lossy port pass for sound. | It is newer than d15bcc54. True: the expected failure has the same loss and the 2 s. Read, not run. |
 | `Probing.*` | Two demanded only the flaw, one in 250 ms and not 200. | Both demand the giving way again. One passes as it was. The other takes 219 ms, so it is **expected to fail** at 200, and must pass at the manual's 230. | As strict, and true: 120 and 200 ms, now on whole nodes. Read, not run. |

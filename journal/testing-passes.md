@@ -13,14 +13,21 @@ Each pass is a fresh look at the real programs, by a tester that has seen neithe
 | 9c800170 | the fixes of the verdict and of steering | 0 | 0 | 0 | 3 | 0 |
 | 8296f342 | the fixes of the commands | 1 | 3 | 2 | 0 | 1 |
 | 8296f342 | the fixes of lineages and spares | 1 | 0 | 2 | 1 | 4 |
+| fd0c6cd3 | the core and its disks, with the record checked against every promise | 8 | 1 | 0 | 0 | part of one |
+| fd0c6cd3 | the libraries and `hitless exec` | 5 | 7 | 1 | 1 | 1 |
+| fd0c6cd3 | the operator's tools | 3 | 4 | 4 | 0 | see the leads |
+| e7b3236f | the second fixes of the libraries | 2 | 3 | 1 | 2 | 1, as a cost |
+| e7b3236f | the parity, and the check of removals | 3 | 2 | 1 | 2 | one, and part of one |
+| b18f6c8f | the second fixes of lineages, and of the commands | 1 | 6 | 3 | 0 | one, and parts of two |
+| 72146a9c | the second fixes of `hitless exec`, and of steering | 1 | 3 | 3 | 2 | see below |
 
 ## What the fixes broke
 
-Most of the 27 finds of the last six passes were made by the fixes themselves. The commits that mend those have had no pass of their own: 8f808e4f, f018155f, 4e89ccd1, 0ecc7581, 5321b1f1, c0e2e39d, 71d40693 and all after it.
+The last column says what was open when that pass's finds had been worked on. Most of the 27 finds of the six passes up to 8296f342 were made by the fixes themselves, and so were about two thirds of the 35 of the last four.
 
-One such find stays, with its fix. A machine whose copy is later than the record now ends that record's lineage at once, and so can end a sound primary's. Before, it gave that copy up for a stale primary, and about 1,000 SACKed messages were lost without a word.
-The cure to try: a joining machine first listens and searches, and stands down for a primary whose own record is not behind its copy.
-Two other open finds of that pass share a cause. `Tenure` heeds the search only when there is no record, so an older or former record gives a replaced machine its addresses back.
+Three fixes were taken back in 1a124b92, because what they broke was worse: the rule for [a choked link](bug-choked-link-stalls-the-peers.md), [the trial of the steering hook](bug-steering-hook-is-trusted.md), and [an exit status for partial protection](bug-plain-protected.md).
+
+The commits from 8803fe85 on that mend those finds have been run only against the finds' own scripts. Nor have these had a pass: fe5f6523 (the instances' reports), ade31004, dc92ba13, and what de65e697 and the three before it do for NATs, flapping faults, handshakes and closes.
 
 ## The project's own runs
 
@@ -34,14 +41,23 @@ All passed but `exec`, where one peer's messages waited 3.3 s in `deaf_peer end_
 `resume` had no message missing after 62 s of quiet. That is one run, so the 209 that an earlier one missed after 4 s are still not proved to have been only late.
 
 At 71d40693 the simulator passed 200 fresh seeds of each of its 29 classes, with and without `--shards`: 11,600 in all, from 2701100000 in steps of 10,000.
+It then ran 50,525 seeds at fd0c6cd3 and 58,175 at e64fe510, half with `--shards`, in runs of 250 from 2702100000 in steps of 1,000. `storms`, `surges` and `swarm` had runs of 25. Four failed:
+
+```sh
+hitless-sim --class disks --seed 2702224216      # a refusal on a full disk; by reading, the checker's gap
+hitless-sim --class verdicts --seed 2702268101   # unprotected 5 s after the repair; also 2702326024
+hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected while it tests a one-address peer
+```
 
 ## Leads
 
-- With an older arbiter and a stale primary, one run on overloaded cores at 8296f342 showed 20 rewritten TSNs. That case has had no clean run from outside since its fix.
-- `hitless-sim --class spares --seed 2210146523` once never regained redundancy, on a tree between commits. A spare had made a cold start, the arbiter was wiped, and a paused primary woke and restored its record.
+- One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
+- A WAL that is copied while it is being written may now count as damaged. The rig's `put-back` scenarios have not been run since the parity.
+- After etcd's restore, a second pair of the same name might take the live pair's record.
+- At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
+- `Wal::removal_failed_` is never cleared, and checkpoints seem to lie outside the disk's budget.
+- `fleet reload` fails while an idle spare runs 2.0.0.
+- `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left.
 - At the rated load, with 300 MB held and a power cut, sends once waited 8.5 s.
-- A second ASP Up drops registrations from the transcript that osmo-stp keeps.
-- A gNB's second association may fail its replay once its first has closed.
 - A deposed twin that wakes can write a few records out of order, and Kamailio's children outlive a killed `hitless exec`.
 - The WAL that a return to an earlier version leaves behind may repeat messages, or revive a block.
-- `tests/monitoring/watch_alerts.py` fails: `HitlessUnfit` fires in an outage of the arbiter, and `HitlessApplicationStalled` for a dead application.

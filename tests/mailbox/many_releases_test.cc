@@ -123,6 +123,15 @@ TEST_F(Forgetting, SparesWhatABackupMayHoldWhileThereIsRoom) {
   EXPECT_TRUE(spool::ReleaseFilter(releases(), label).HasMessage(3, {5})) << "and one of its WAL would repeat messages";
 }
 
+// Fails with: would repeat its sends
+TEST_F(Forgetting, KnownBugSparesTheSendsThatABackupMayHold) {
+  custody.are_all_present = true;
+  Settle({.lineage = Nth(1), .items = {SpoolDigest{777}}});
+  Release(1, 8);
+  EXPECT_TRUE(spool::ReleaseFilter(releases(), {.application = "app", .lineage = Nth(1)}).HasItem({777}))
+      << "a backup of its WAL would repeat its sends";
+}
+
 TEST_F(Forgetting, SnapshotRestatesThePiecesOneAtATimeWhileTheyChange) {
   Release(1, 9);
   Replica follower;

@@ -7,6 +7,7 @@ import signal
 import struct
 import subprocess
 
+import pytest
 from rig import PEER, await_protection, eventually
 
 TUNED_LISTENER = """
@@ -34,6 +35,16 @@ def sctp_ports_in(capture):
         (size,) = struct.unpack_from("=I", rest, 8)
         yield struct.unpack_from("!HH", rest, 16 + 14 + 20 + 8)
         rest = rest[16 + size :]
+
+
+@pytest.mark.xfail(shows="it is called protected")
+def test_a_pair_with_exposed_associations_is_not_called_protected_in_json(make_site):
+    site = make_site()
+    site.start()
+    site.start_peer([2905], "--asconf", "off")
+    site.await_associations(1)
+    status = eventually(lambda: (now := site.a.status())["verdict"] == "partly-protected" and now)
+    assert not status["protected"], "it is called protected"
 
 
 def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make_site):

@@ -40,6 +40,17 @@ tests/promises/run.py . OUT workers relays exec exec-twins spool chaos --set sec
 All passed but `exec`, where one peer's messages waited 3.3 s in `deaf_peer end_program crash`. c1eee994 passed with that seed, but has the same stall: four of that fault in a row gave 3.0 s there and 3.3 s here, and on both the script waited in vain for the program to catch up.
 `resume` had no message missing after 62 s of quiet. That is one run, so the 209 that an earlier one missed after 4 s are still not proved to have been only late.
 
+These ran side by side at cf82e116, on a host that stopped them now and then:
+
+```sh
+tests/promises/run.py . OUT addresses-on-2 addresses-on-4 --seed 270110
+tests/promises/run.py . OUT upgrade put-back --old CHECKOUT_OF_c1eee994 --seed 270110
+tests/promises/run.py . OUT slow-handshakes --seed 2
+python3 drill/exec_bench/bench.py build/bin guide --seconds 70 rate:30000 restart:30000:200 kill:30000:200
+```
+
+All passed but `put-back`, which is among the leads. osmo-stp carried 30,000 messages/s through its 400 ends, with none lost, repeated or set aside, and a longest wait of 1.3 s.
+
 At 71d40693 the simulator passed 200 fresh seeds of each of its 29 classes, with and without `--shards`: 11,600 in all, from 2701100000 in steps of 10,000.
 It then ran 50,525 seeds at fd0c6cd3 and 58,175 at e64fe510, half with `--shards`, in runs of 250 from 2702100000 in steps of 1,000. `storms`, `surges` and `swarm` had runs of 25. Four failed:
 
@@ -52,7 +63,7 @@ hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected w
 ## Leads
 
 - One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
-- A WAL that is copied while it is being written may now count as damaged. The rig's `put-back` scenarios have not been run since the parity.
+- In `put-back`, 5 of 10 faults gave `spool_damaged`. The rig copies a WAL while it is being written, so the copy may really have a hole. That is a guess.
 - After etcd's restore, a second pair of the same name might take the live pair's record.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
 - `Wal::removal_failed_` is never cleared, and checkpoints seem to lie outside the disk's budget.

@@ -1,5 +1,7 @@
 #include "core/inbox.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace hitless::client {
@@ -20,6 +22,17 @@ void Inbox::PushOwn(Event event) {
   Push(std::move(event));
   entries_.back().own = true;
   last_own_ = pushed_;
+}
+
+void Inbox::LeaveMessagesToSpool() {
+  const auto is_left = [](const Entry& entry) { return !entry.own && entry.event.As<Message>() != nullptr; };
+  absl::flat_hash_set<Association> cut_short;
+  for (Entry& entry : entries_) {
+    if (is_left(entry)) cut_short.insert(entry.event.association());
+    auto* const down = std::get_if<Down>(&entry.event.what);
+    if (down != nullptr && cut_short.contains(down->association)) down->inbound_may_be_missing = true;
+  }
+  entries_.EraseIf(is_left);
 }
 
 void Inbox::PushLost() {

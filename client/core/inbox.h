@@ -21,6 +21,8 @@ class Inbox {
 
   // `last_tsn` is that of a message's last fragment.
   void Push(Event event, uint64_t last_tsn = 0);
+  // Takes back the present lineage's messages that the application has not taken. PushLost must follow.
+  void LeaveMessagesToSpool();
   // All that has been pushed is then in no mailbox any more, so it outlasts a deposition.
   void PushLost();
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.

@@ -17,8 +17,9 @@ void Tally::Reset(mailbox::DeliveryNumber committed) {
 void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
   const mailbox::DeliveryNumber number{event.sequence};
   if (number > cursor_) {
+    HITLESS_ASSERT(number > cursor_ + consumed_.size());
+    consumed_.resize(number - cursor_ - 1, true);  // Those between were left to a spool.
     consumed_.push_back(false);
-    HITLESS_ASSERT(number == cursor_ + consumed_.size());
   }
   ++size_;
   const Message* const message = event.As<Message>();

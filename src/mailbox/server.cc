@@ -186,7 +186,9 @@ std::optional<Refusal> Server::Handle(Connection& connection, ReadFrame& read) {
           [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
           [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
           [&](const frame::LineageEnded& ended) {
-            if (service_ && ended.term == term_) OnLineageEnded(connection, ended);
+            if (!disputes_ || ended.term != term_) return Outcome();
+            connection.disputes = true;
+            disputes_->OnLineageEnded(connection.application, ended.successor, keys_, pair_);
             return Outcome();
           },
           [&](const auto& request) {
@@ -236,10 +238,11 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   const bool ahead =
       attach.received > position.offered || attach.accepted > last_request || HasForgotten(position, attach);
   if (ahead) {
-    OnDispute(connection, "later state than this node holds", Proves(attach, connection.application));
+    connection.disputes = true;
+    disputes_->OnLaterState(connection.application, attach);
     // What other workers are offered would catch up with it, and it could then resume past deliveries that it never
     // had.
-    if (share.is_workers() && !saw_later_state_) Regroup(connection.application, position.workers(), Ending::kAsked);
+    if (share.is_workers() && !saw_later_state()) Regroup(connection.application, position.workers(), Ending::kAsked);
   } else if (attach.worker != WorkerId{}) {
     OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {
@@ -287,68 +290,15 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   outbox_.SendNow(id, frame);
 }
 
-void Server::OnLineageEnded(Connection& connection, const frame::LineageEnded& ended) {
-  const bool proven = Proves(ended);
-  if (const Lineage& later = ended.successor.lineage; proven && later.cluster_id == service_->lineage.cluster_id)
-    later_lineage_began_ = std::max(later_lineage_began_, later.first_epoch);
-  OnDispute(connection, "the end of this node's lineage", proven);
-}
-
-bool Server::Proves(const frame::LineageEnded& ended) const {
-  const auto has_sealed_it = [&](const sctp::Secret& key) {
-    return SealsMatch(ended.successor.seal, SealOf(ended.successor, key, pair_));
-  };
-  return ended.successor.ShowsEndOf(service_->lineage) && std::ranges::any_of(keys_, has_sealed_it);
-}
-
-// A voucher has passed the gate, so every sound copy of the mailbox has got as far.
-bool Server::Proves(const frame::Attach& attach, const std::string& application) const {
-  const Position& position = service_->store.PositionOf(application);
-  const frame::MailboxVoucher& voucher = attach.voucher;
-  const RequestNumber last_request = position.LastRequestOf(attach.worker, attach.instance, voucher.generation);
-  const bool ahead = voucher.offered > position.offered || voucher.maybe_seen > position.maybe_seen ||
-                     voucher.accepted > last_request || voucher.generation > position.generation;
-  const sctp::Secret& secret = service_->associations.secret();
-  return ahead && SealsMatch(voucher.seal, SealOf(voucher, secret, application, attach.instance, attach.worker));
-}
-
-// An application may be lying. Its word ends the lineage only if a voucher bears it out, or if no application is left
-// that it could wrong. Otherwise it ends only that application's associations, and is not served on that connection.
-void Server::OnDispute(Connection& connection, std::string_view what, bool proven) {
-  connection.disputes = true;
-  if (proven) saw_later_state_ = true;
-  if (!disputers_.try_emplace(connection.application, AssociationId{}).second) return;
-  log_.Write(Severity::kAlarm, "stale_state",
-             fmt::format("Application '{}' {} that it has seen {}.", connection.application, proven ? "proves" : "says",
-                         what));
-}
-
-bool Server::DoAllDispute() const {
-  std::set<std::string_view> disputing;
+// Returns whether the next turn has more to do.
+bool Server::ReviewDisputes() {
+  if (!disputes_ || disputes_->empty()) return false;
+  std::set<std::string> disputing;
   for (const auto& [id, connection] : connections_) {
     if (connection->disputes) disputing.insert(connection->application);
   }
-  const auto disputes = [&](const std::string& application) { return disputing.contains(application); };
-  const auto its_owner_disputes = [&](const auto& named_mailbox) {
-    return disputes(named_mailbox.first) || AsideQueue::IsMailboxOfOne(named_mailbox.first);
-  };
-  return !disputing.empty() && std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
-         std::ranges::all_of(config_.Applications(), disputes);
-}
-
-// It may be right, so its next instance must hear that messages may be missing. Returns whether more are left.
-bool Server::EndDisputersAssociations() {
-  constexpr int kStepsPerTurn = 128;
-  for (auto& [application, last] : disputers_) {
-    for (int step = 0; last; ++step) {
-      if (step == kStepsPerTurn) return true;
-      last = service_->associations.NextAfter(*last);
-      if (last && service_->associations.SendingOf(*last).value().application == application) {
-        service_->engine.AbortInDoubt(*last);
-      }
-    }
-  }
-  return false;
+  disputes_->BelieveIfUnanimous(disputing, config_.Applications());
+  return disputes_->EndAssociations();
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
@@ -438,6 +388,7 @@ void Server::Depose(Connection& connection, Ending ending, bool until_it_receive
 void Server::Serve(Instant now, Service service) {
   if (service_) service_->store.Watch(nullptr);
   service_.emplace(service);
+  if (spooled_ == service.lineage) spooled_.reset();
   send_memory_ = SendMemory(service.associations.outbound_bytes());
   last_inherited_.clear();
   for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
@@ -454,17 +405,22 @@ void Server::Withdraw(Instant now) {
   ChangeTerm(now);
 }
 
+void Server::OnCopySpooled(const Lineage& lineage) {
+  spooled_ = lineage;
+  AnnounceToAll();
+}
+
 void Server::ChangeTerm(Instant now) {
   ++term_;
-  disputers_.clear();
+  disputes_.reset();
+  if (service_) disputes_.emplace(*service_, log_);
   regroupings_.clear();
   ages_.clear();
   orders_.clear();
   aside_queues_.clear();
   retained_reads_.clear();
   redeliveries_.clear();
-  saw_later_state_ = is_relaying_barred_ = false;
-  later_lineage_began_ = {};
+  is_relaying_barred_ = false;
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();
@@ -485,7 +441,8 @@ void Server::Announce(const Connection& connection) {
                    .endpoints = endpoints_,
                    .revision = frame::kRevision,
                    .spool = service_ ? spools_.List(connection.application).offer : std::nullopt,
-                   .table_room = TableRoomOf(connection.application)};
+                   .table_room = TableRoomOf(connection.application),
+                   .spooled = spooled_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (connection.attachment) {
@@ -519,8 +476,7 @@ Instant Server::Flush(Instant now) {
     AskAll(now);
     if (service_) FreeReplicatedCommits();
   }
-  if (!disputers_.empty() && DoAllDispute()) saw_later_state_ = true;
-  const bool more_to_end = !saw_later_state_ && EndDisputersAssociations();
+  const bool more_to_end = ReviewDisputes();
   const Instant sweeps_at = service_ ? KeepOrdersFair(now) : kNever;
   if (connections_.empty() && !more_to_end) return sweeps_at;
   Instant deadline = more_to_end ? now : std::min(sweeps_at, asked_at_ + frame::kRoleInterval);

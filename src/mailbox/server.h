@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "mailbox/aside_queue.h"
 #include "mailbox/counters.h"
+#include "mailbox/disputes.h"
 #include "mailbox/fair_order.h"
 #include "mailbox/frame_reader.h"
 #include "mailbox/protocol.h"
@@ -65,6 +66,8 @@ class Server {
   // has returned.
   void Serve(Instant now, Service service);
   void Withdraw(Instant now);
+  // That lineage has ended, and this node's whole copy of it has gone to its spool.
+  void OnCopySpooled(const Lineage& lineage);
 
   void OnSpoolsChanged() { AnnounceToAll(); }
   void OnSpoolAnswer(ConnectionId id, ByteView frame);
@@ -76,9 +79,9 @@ class Server {
 
   // An application has seen more of this lineage than the store holds, or its end, and is believed. The lineage
   // must end here too.
-  bool saw_later_state() const { return saw_later_state_; }
+  bool saw_later_state() const { return disputes_ && disputes_->is_believed(); }
   // The first epoch of the latest lineage of this cluster that a voucher has shown in this term; zero if none has.
-  Epoch later_lineage_began() const { return later_lineage_began_; }
+  Epoch later_lineage_began() const { return disputes_ ? disputes_->later_lineage_began() : Epoch{}; }
   // How long messages wait to be offered because we have yet to read their owner's commits, roughly.
   Duration DeliveriesWait() const;
   // Among the applications whose requests queue, the longest that those wait, or that a message stays unconsumed.
@@ -126,12 +129,7 @@ class Server {
   void SweepRetained(Instant now);
   bool DeliverTo(Connection& connection);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
-  void OnLineageEnded(Connection& connection, const frame::LineageEnded& ended);
-  bool Proves(const frame::LineageEnded& ended) const;
-  bool Proves(const frame::Attach& attach, const std::string& application) const;
-  void OnDispute(Connection& connection, std::string_view what, bool proven);
-  bool DoAllDispute() const;
-  bool EndDisputersAssociations();
+  bool ReviewDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void BeforeOwnerChanges(const std::string& application);
@@ -189,13 +187,11 @@ class Server {
   size_t retaining_applications_ = 0;
   Instant warned_of_retained_at_ = kLongAgo;
   std::map<std::string, Redeliveries> redeliveries_;
-  // The applications that have done so in this term, and how far the walk that ends their associations has got.
-  std::map<std::string, std::optional<AssociationId>> disputers_;
+  std::optional<Disputes> disputes_;  // while there is a service
+  std::optional<Lineage> spooled_;    // as in frame::Role
   std::set<uint64_t> told_of_spool_;  // instances, whichever try
-  bool saw_later_state_ = false;
-  bool is_relaying_barred_ = false;  // as of the last turn. A new term cannot tell yet.
+  bool is_relaying_barred_ = false;   // as of the last turn. A new term cannot tell yet.
   Duration unfinished_for_{};
-  Epoch later_lineage_began_;
 };
 
 }  // namespace hitless::mailbox

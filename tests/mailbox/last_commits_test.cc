@@ -179,20 +179,84 @@ TEST_P(PausedOwner, KeepsWhatMayBeTheLastCopyAndIsToldThatNoGatewayHasItsCommit)
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutATwin, PausedOwner, ::testing::Bool());
 
-// Its gateway has stepped aside with its copy, so the spool that the twin will read has the message too.
-// Fails with: both twins get it
-TEST_F(LastCommits, KnownBugDeposedPrimarysTwinLeavesItsUnreadMessagesToTheSpool) {
+// The owner's gateway steps aside with its copy, so the spool has the messages that wait in the owner's library too.
+class OwnerOfASpooledCopy : public LastCommits {
+ protected:
+  void StepAside() {
+    Run();
+    wal = a().replica->log;
+    a().Withdraw(now);
+    a().server.OnCopySpooled(kFirst);
+    Run();
+  }
+  void BeginAnew() {
+    b().former = kFirst;
+    b().Serve(now, kSecond, kSecond.first_epoch);
+  }
+  void OfferSpool() {
+    b().Spool(now, kFirst, {1}, wal, /*exact=*/true);
+    Run(600ms);
+  }
+
+  Bytes wal;
+};
+
+TEST_F(OwnerOfASpooledCopy, LeavesItsUnreadMessagesToTheTwinThatReadsTheSpool) {
   Application& first = StartOwner({.auto_commit = false});
   a().replica->Arrive(id, "one");
-  Run();
-  a().Withdraw(now);
-  Run();
+  StepAside();
+  EXPECT_THAT(first.Receive(), IsEmpty()) << "it reads on before it has heard of the next lineage";
   first.silent = true;
-  ColdStart();
-  StartOwner({.auto_commit = false});
+  BeginAnew();
+  Application& second = StartOwner({.auto_commit = false});
   first.silent = false;
   Run(100ms);
-  EXPECT_THAT(first.Receive(), ::testing::Not(::testing::Contains("one"))) << "both twins get it";
+  EXPECT_THAT(first.Drain(), ElementsAre("up 1", "lost", "down 1 inbound?"));
+  OfferSpool();
+  second.Drain();
+  EXPECT_THAT(Read(second), ElementsAre("up 1", "one"));
+}
+
+TEST_F(OwnerOfASpooledCopy, ReadsEachMessageOnceAndIsToldThatAClosedAssociationHasMore) {
+  Application& owner = StartOwner({.per_association = true});
+  for (const char* text : {"one", "two", "three"}) a().replica->Arrive(id, text);
+  a().End(id);
+  Run();
+  Consume(owner, "up");
+  Consume(owner, "one");
+  StepAside();
+  BeginAnew();
+  Run(100ms);
+  std::vector<client::Event> events;
+  owner.core.Receive(events, SIZE_MAX);
+  ASSERT_EQ(events.size(), 1);
+  ASSERT_NE(events[0].As<client::Down>(), nullptr);
+  EXPECT_TRUE(events[0].As<client::Down>()->inbound_may_be_missing);
+  ASSERT_EQ(owner.Commit({}, ""), Status::kOk);
+  owner.Drain();
+  OfferSpool();
+  owner.Drain();
+  EXPECT_THAT(Read(owner), ElementsAre("up 1 after one", "two", "three"));
+}
+
+TEST_F(OwnerOfASpooledCopy, GetsWhatMayBeTheLastCopyIfThatGatewayDies) {
+  Application& owner = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  StepAside();
+  machines[0].silent = true;
+  Run(2s);
+  ColdStart();
+  Run(100ms);
+  EXPECT_THAT(owner.Receive(), ::testing::Contains("one"));
+}
+
+TEST_F(OwnerOfASpooledCopy, MissesNothingIfTheMateGoesOnWithTheLineage) {
+  Application& owner = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  StepAside();
+  b().Serve(now, kFirst, Epoch{2}, wal);
+  Run(100ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("up 1", "one"));
 }
 
 }  // namespace

@@ -110,7 +110,10 @@ void HeartbeatSocket::Receive() {
       accepted_at_ = Now();
       handler_(heartbeat);
     } else {
-      if (sender == mate_) refused_mate_at_ = Now();
+      if (sender == mate_) {
+        refused_mate_at_ = Now();
+        last_refused_.assign(heartbeat.begin(), heartbeat.end());
+      }
       log_.Write(Severity::kWarning, "heartbeat_refused",
                  fmt::format("Refused a heartbeat from {}: it is a stranger's or another pair's, or the two machines "
                              "differ in `pair`, `key_file` or the names of [nodes].",

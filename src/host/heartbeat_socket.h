@@ -25,6 +25,7 @@ class HeartbeatSocket {
   void Receive();
   // Whether of late the mate's address has sent only heartbeats that our keys do not verify.
   bool refuses_mate() const;
+  ByteView last_refused() const { return last_refused_; }  // of those
 
   // These two are for any thread, and neither waits for the loop's.
   void Repeat() const;  // sends the latest heartbeat again
@@ -47,6 +48,7 @@ class HeartbeatSocket {
   std::atomic<Instant> sent_at_ = kLongAgo;
   Instant accepted_at_ = kLongAgo;
   Instant refused_mate_at_ = kLongAgo;
+  Bytes last_refused_;
   EventLog& log_;
   Handler handler_;
   Watch watch_;

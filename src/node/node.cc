@@ -94,9 +94,9 @@ void Node::OnBroadcast(Instant now, ByteView message) {
   context_.membership.OnBroadcast(message);
 }
 
-void Node::OnOtherKey(Instant now) {
+void Node::OnOtherKey(Instant now, ByteView unverified) {
   context_.watch.Advance(now);
-  context_.membership.OnOtherKey();
+  context_.membership.OnOtherKey(unverified);
 }
 
 void Node::OnSegmentAnswered(Instant now) {

@@ -55,6 +55,12 @@ bool ArbiterMove::must_hear_mate() const {
   return (former_ || lacks_past_) && !(context_.mate.alive() && has_told);
 }
 
+bool ArbiterMove::NamesakeMayRestore() const {
+  const Arbiter& arbiter = context_.arbiter;
+  return lacks_past_ && arbiter.reading().revision != 0 &&
+         arbiter.unchanged_for() < 2 * context_.config.knock_timeout();
+}
+
 bool ArbiterMove::settled() const { return HasShownRecord() && !offered_ && !moved_to_ && !former_; }
 
 uint64_t ArbiterMove::other_store() const {

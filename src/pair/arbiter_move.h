@@ -29,6 +29,9 @@ class ArbiterMove {
   bool settled() const;
   // This node may be asking another store than its mate, which may yet find the record in its own.
   bool must_hear_mate() const;
+  // The store holds something that is no valid record, and this machine has never seen one. It may be the restored
+  // record of a living pair of the same name, which is about to write it again.
+  bool NamesakeMayRestore() const;
   // While our store has been reset.
   bool MateMayAskAnother() const;
 

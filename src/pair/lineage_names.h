@@ -10,7 +10,9 @@
 // - It begins above every epoch that the machines which are present know of.
 // - Side A founds only in even epochs, and side B in odd ones. So an absent mate cannot have used the name.
 // - This side's own disk may have forgotten too. So the name is the time of day, in seconds since 2026.
-// - If that is not above the known epochs, or is absurd, the step is random.
+// - If that is not above the known epochs, or is absurd, the step is random. A founder that has heard nothing of its
+//   mate's epochs draws it from a far wider range, since only chance then keeps it from a name that both have
+//   forgotten.
 namespace hitless::pair {
 
 inline constexpr uint32_t kMostEpochsSkipped = 1000;
@@ -18,6 +20,6 @@ inline constexpr uint32_t kMostEpochsSkipped = 1000;
 inline constexpr uint32_t kEpochsLeftToLostStore = 10 * kMostEpochsSkipped;
 
 // Renames the lineage that `founding` begins. `latest_known` may be of any cluster, so that spools keep their order.
-void GiveUnusedName(Record& founding, Epoch latest_known, Duration unix_time);
+void GiveUnusedName(Record& founding, Epoch latest_known, Duration unix_time, bool has_heard_mate);
 
 }  // namespace hitless::pair

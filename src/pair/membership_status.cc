@@ -80,7 +80,8 @@ std::optional<std::string> Membership::WhyFollowerIsOutOfSync(bool linked) const
   if (role() == Role::kJoining && arbiter_move_.must_hear_mate())
     return "this node begins nothing until it has heard its mate, which may be asking another arbiter (if the mate "
            "is gone for good, create `begin-alone` in `state_dir`, and restart)";
-  if (!record() && search_.hears_other_key()) return "another machine of the pair has a `key_file` that this one lacks";
+  if (record() ? search_.hears_primary_of_other_key() && !context_.mate.alive() : search_.hears_other_key())
+    return "another machine of the pair has a `key_file` that this one lacks";
   if (tenure_.is_contested()) return "another machine serves this side";
   if (role() == Role::kJoining) return "this node is waiting to hear from its mate";
 

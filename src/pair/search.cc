@@ -7,11 +7,12 @@ namespace hitless::pair {
 void Search::OnBroadcast(ByteView bytes) {
   const auto raw = TakeRecord(bytes);
   if (!raw) return;
-  if (const auto query = DecodeRecordAs<Query>(*raw)) {
-    std::erase_if(unanswered_, [&](const Query& each) { return each.asker == query->asker; });
-    if (query->asker == self_) return;
-    if (unanswered_.size() < kMostMachines) unanswered_.push_back(*query);
-    if (!context_.mate.IsAliveAs(query->asker.incarnation)) sought_at_ = context_.watch.now();
+  if (const auto call = DecodeRecordAs<Call>(*raw)) {
+    const Query& query = call->query;
+    std::erase_if(unanswered_, [&](const Query& each) { return each.asker == query.asker; });
+    if (query.asker == self_) return;
+    if (unanswered_.size() < kMostMachines) unanswered_.push_back(query);
+    if (!context_.mate.IsAliveAs(query.asker.incarnation)) sought_at_ = context_.watch.now();
   }
   const auto answer = DecodeRecordAs<Answer>(*raw);
   if (!answer || !IsFresh(*answer)) return;
@@ -19,6 +20,16 @@ void Search::OnBroadcast(ByteView bytes) {
     return each.member.side == answer->member.side && each.machine == answer->machine;
   });
   if (answers_.size() < kMostMachines) answers_.push_back(*answer);
+}
+
+void Search::OnOtherKey(ByteView unverified) {
+  other_key_at_ = context_.watch.now();
+  const auto raw = TakeRecord(unverified);
+  if (!raw) return;
+  const auto call = DecodeRecordAs<Call>(*raw);
+  const auto heartbeat = DecodeRecordAs<Heartbeat>(*raw);
+  if ((call && call->role == Role::kPrimary) || (heartbeat && heartbeat->node_status.role == Role::kPrimary))
+    other_primary_at_ = other_key_at_;
 }
 
 bool Search::IsFresh(const Answer& answer) const {
@@ -37,7 +48,7 @@ std::optional<Bytes> Search::PollBroadcast(const Answer& ours) {
   if (!has_broadcast()) return std::nullopt;
   Bytes encoded;
   if (query_) {
-    AppendRecord(encoded, *std::exchange(query_, std::nullopt));
+    AppendRecord(encoded, Call{*std::exchange(query_, std::nullopt), ours.role});
     return encoded;
   }
   Answer answer = ours;

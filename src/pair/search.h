@@ -6,14 +6,15 @@
 
 namespace hitless::pair {
 
-// Looks for the pair's other machines on every Ethernet segment that this one has, the peers' too.
+// Looks for the pair's other machines on every network that this one has, the peers' too, whether that is routed or
+// not.
 //
 // Heartbeats need the link or the management network, and both sides' addresses there. A node that hears none may be
 // about to begin a lineage beside a living primary, or to take addresses that another machine uses. So it broadcasts a
 // query, which needs no address and passes the fence, and every gateway of the pair answers with where it stands.
 // An answer counts only for a moment after the query that it echoes, so a recording proves nothing.
 //
-// Silence proves nothing either: the machines may share no segment, and c1eee994 does not answer.
+// Silence proves nothing either: no network may be left between the machines, and c1eee994 does not answer.
 class Search {
  public:
   static constexpr Duration kBetweenQueries = 50ms;
@@ -21,12 +22,19 @@ class Search {
   static constexpr Duration kAnswerLasts = 5 * kBetweenQueries;
 
   struct Query {
-    static constexpr uint8_t kType = 4;
-
     Member asker;
     Instant sent_at;
 
     static void Fields(auto& self, auto&& visit) { visit(self.asker, self.sent_at); }
+  };
+  // A query as it is sent. The role is for a machine with another key, which can read it but gets no answer.
+  struct Call {
+    static constexpr uint8_t kType = 4;
+
+    Query query;
+    Role role = Role::kJoining;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.query, Appended(self.role)); }
   };
   struct Answer {
     static constexpr uint8_t kType = 5;
@@ -47,7 +55,7 @@ class Search {
 
   void OnBroadcast(ByteView bytes);
   // A broadcast or a heartbeat seems to be from a machine of this pair, but has a key that this one lacks.
-  void OnOtherKey() { other_key_at_ = context_.watch.now(); }
+  void OnOtherKey(ByteView unverified);
   void Step(const Member& self, bool asks);
   // Call it until there is none. `ours` lacks only its query.
   std::optional<Bytes> PollBroadcast(const Answer& ours);
@@ -58,6 +66,8 @@ class Search {
   bool FindsPrimary() const { return std::ranges::count(answers_, Role::kPrimary, &Answer::role) > 0; }
   // That machine may be a primary, or use any side. Anybody can fake this, so it may only make a node wait.
   bool hears_other_key() const { return context_.watch.now() < other_key_at_ + kAnswerLasts; }
+  // It says that it is a primary. So our record, if we have one, is older than a change of the key.
+  bool hears_primary_of_other_key() const { return context_.watch.now() < other_primary_at_ + kAnswerLasts; }
   // Some machine other than the mate is searching.
   bool is_sought() const { return context_.watch.now() < sought_at_ + kAnswerLasts; }
   // When this node last told the standby that the record still names it, which renews that machine's Tenure.
@@ -73,6 +83,7 @@ class Search {
   Instant asked_at_ = kLongAgo;
   Instant vouched_at_ = kLongAgo;
   Instant other_key_at_ = kLongAgo;
+  Instant other_primary_at_ = kLongAgo;
   Instant sought_at_ = kLongAgo;
   std::optional<Query> query_;  // ours, until it is polled
   std::vector<Query> unanswered_;

@@ -35,7 +35,7 @@ Record Successors::Next(const Member& self, Reason reason, const std::optional<L
 
 // The name in a record that merely ends a lineage is never served. A new cluster's id is new enough by itself.
 void Successors::NameLineage(Record& next, bool follows_end) {
-  const Epoch latest = std::max(furthest_.latest_epoch(), context_.mate.node_status().latest_epoch);
+  const Epoch mates = context_.mate.node_status().latest_epoch, latest = std::max(furthest_.latest_epoch(), mates);
   const bool begins_cluster = !record() || context_.config.single;
   if (begins_cluster) next.epoch = std::max(next.epoch, latest.next());
   if (!follows_end) {
@@ -43,7 +43,7 @@ void Successors::NameLineage(Record& next, bool follows_end) {
     next.skipped.before_lineage = 0;
   }
   if (!begins_cluster && (follows_end || next.reason != Reason::kEnded))
-    GiveUnusedName(next, latest, clock_origin_ + context_.watch.now().time_since_epoch());
+    GiveUnusedName(next, latest, clock_origin_ + context_.watch.now().time_since_epoch(), mates != Epoch{});
   if (next.same_holders.since == Epoch{}) next.same_holders.since = next.lineage.first_epoch;
   // A single gateway's epoch is only its WAL's word, so it may be one that an earlier lineage began with.
   if (context_.config.single) next.lineage.cluster_id = static_cast<uint32_t>(context_.random.Next());

@@ -15,6 +15,7 @@ void Tenure::Step(bool is_lone_primary) {
   WatchRivals(wants_side);
   const bool is_free = context_.watch.AwakeSince(unused_since_) >= Search::kAnswerLasts || (has_record && MateAgrees());
   until_ = wants_side && !is_contested_ && (holds() || is_free) ? wanted : kLongAgo;
+  has_held_ |= holds();
 }
 
 Duration Tenure::held_for() const {
@@ -39,7 +40,8 @@ Instant Tenure::ConfirmedAt() const {
 // The node searches for as long as it lacks the addresses.
 void Tenure::WatchRivals(bool wants_side) {
   const bool has_rival = std::ranges::any_of(search_.answers(), std::bind_front(&Tenure::Outranks, this));
-  const bool cannot_tell = !context_.arbiter.record() && search_.hears_other_key();
+  const bool cannot_tell =
+      context_.arbiter.record() ? !has_held_ && search_.hears_primary_of_other_key() : search_.hears_other_key();
   if (has_rival || cannot_tell || holds()) unused_since_ = context_.watch.awake();
   if (!std::exchange(is_contested_, wants_side && has_rival) && is_contested_) {
     context_.log.Write(Severity::kAlarm, "side_in_use",

@@ -38,6 +38,7 @@ class Tenure {
   Instant until_ = kLongAgo;
   AwakeTime lacked_at_ = context_.watch.awake();
   AwakeTime unused_since_ = context_.watch.awake();
+  bool has_held_ = false;
   bool is_contested_ = false;
 };
 

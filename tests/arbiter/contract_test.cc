@@ -192,6 +192,22 @@ TEST_P(ArbiterTest, ARestoredRecordWithAFormerKeyAndFormerAddressesCountsAsNone)
   EXPECT_EQ(Must(Must(Connect(config))->Read()).record, std::nullopt);
 }
 
+TEST_P(ArbiterTest, APairThatWasRefusedARecordIsRefusedItsRestoredCopy) {
+  Config config = server_->ConfigFor("pair");
+  config.key_names = {"owner's"};
+  const auto owner = Must(Connect(config));
+  const pair::Record of_another_store = RecordOfEpoch(1);
+  pair::Record live = of_another_store;
+  live.arbiter = empty_.arbiter;
+  const pair::Reading reading = Must(TrySwap(*owner, empty_, live));
+  config.key_names = {"namesake's"};
+  for (Machine& machine : config.machines) machine.admin += "0";
+  const auto namesake = Must(Connect(config));
+  ASSERT_TRUE(absl::IsFailedPrecondition(namesake->Read().status()));
+  Must(TrySwap(*owner, reading, of_another_store));
+  EXPECT_TRUE(absl::IsFailedPrecondition(namesake->Read().status()));
+}
+
 TEST_P(ArbiterTest, TheLargestRecordFits) {
   Config config = server_->ConfigFor(std::string(64, 'p'));
   const std::string address = "[2001:db8:1111:2222:3333:4444:5555:6666]:17412";

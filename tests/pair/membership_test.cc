@@ -2,6 +2,9 @@
 
 #include "pair/membership.h"
 
+#include <random>
+
+#include "pair/lineage_names.h"
 #include "pair_fixture.h"
 
 namespace hitless::pair {
@@ -565,7 +568,7 @@ TEST_F(Pair, KnownBugGoesOnWithoutItsStandbyIfTheArbiterDiesOverASwitchover) {
 
 class FounderThatHasForgottenToo : public Pair {
  protected:
-  // Each founder draws the same random numbers, as one in 500 does in effect.
+  // Each founder draws the same random numbers, as one in a million does in effect.
   Lineage Found(Duration clock_origin) {
     a_->running = false;
     earlier_.now = world_.now;
@@ -589,6 +592,34 @@ TEST_F(FounderThatHasForgottenToo, GivesALaterLineageALaterName) {
 TEST_F(FounderThatHasForgottenToo, KnownBugUsesNoNameTwiceThoughItsClockWasReset) {
   const Lineage first = Found(0s);
   EXPECT_NE(Found(0s), first) << "the name is used again";
+}
+
+TEST(LoneFoundersWithResetClocks, DrawDifferentNamesAndNeverUseUpTheEpochs) {
+  std::mt19937_64 dice;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run is to be the same
+  const auto found_after = [&](Epoch last) {
+    Record founding{.epoch = last.next(), .wal = {dice()}};
+    GiveUnusedName(founding, last, /*unix_time=*/0s, /*has_heard_mate=*/false);
+    return founding.epoch;
+  };
+  int reused = 0;
+  for (int trial = 0; trial < 100'000; ++trial) reused += found_after({1}) == found_after({1}) ? 1 : 0;
+  EXPECT_LE(reused, 1);
+  Epoch epoch{1};
+  for (int cold_start = 0; cold_start < 1'000'000; ++cold_start) {
+    const Epoch before = std::exchange(epoch, found_after(epoch));
+    ASSERT_GT(epoch, before);
+  }
+}
+
+TEST_F(Pair, ThatHasNeverHadARecordLeavesARestoredOneToItsOwnerForAWhile) {
+  world_.store = {.arbiter = 2, .revision = 7};
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  for (Machine* const each : {a_.get(), b_.get()}) each->membership.arbiter_move().RecallNothing();
+  Run(2500ms);
+  EXPECT_FALSE(world_.store.record);
+  Run(1s);
+  EXPECT_TRUE(world_.store.record);
 }
 
 TEST_F(Pair, SwitchoverSendsNoSwapToAnArbiterThatHasJustDied) {

@@ -25,7 +25,7 @@ class OneSegment : public Pair {
       for (Machine* const to : {a_.get(), b_.get(), third_.get()}) {
         if (!to || !to->running || !carries_broadcasts_) continue;
         const bool keys_differ = third_has_other_key_ && (to == third_.get()) != (&from == third_.get());
-        keys_differ ? to->membership.OnOtherKey() : to->membership.OnBroadcast(*message);
+        keys_differ ? to->membership.OnOtherKey(*message) : to->membership.OnBroadcast(*message);
       }
     }
   }
@@ -93,7 +93,7 @@ TEST_F(OneSegment, NobodyBeginsAClusterBesideALivingPrimaryButARecordingHoldsNob
 
 // It receives the same as if its mate and the arbiter were dead: journal/bug-two-primaries.md
 // Fails with: both_spoke_
-TEST_F(OneSegment, KnownBugPrimaryThatSharesNoSegmentStopsBeforeItsMateBeginsALineage) {
+TEST_F(OneSegment, KnownBugPrimaryThatSharesNoNetworkStopsBeforeItsMateBeginsALineage) {
   CutOffLonePrimaryAndRestartItsMate();
   carries_broadcasts_ = false;
   Pass(20s);
@@ -183,14 +183,22 @@ TEST_F(ReplacedMachine, ThatHasAFormerKeyAndNoRecordWaits) {
   EXPECT_FALSE(world_.other_store.record);
 }
 
-// journal/bug-missed-key-makes-a-second-primary.md
-// Fails with: Serves(third_)
-TEST_F(ReplacedMachine, KnownBugThatHasAFormerKeyAndAFormerRecordWaits) {
+TEST_F(ReplacedMachine, ThatHasAFormerKeyAndAFormerRecordWaits) {
   NameOwnMachineInOtherStore();
   third_ = Start(Side::kA, "");
   third_->asks_other_store = third_has_other_key_ = true;
   Pass(20s);
   EXPECT_FALSE(Serves(third_));
+  ExpectUndisturbed();
+}
+
+TEST_F(ReplacedMachine, ThatHasAFormerKeyAndWaitsPreventsNoColdStart) {
+  third_ = Start(Side::kA, "");
+  third_->asks_other_store = third_has_other_key_ = true;
+  a_->running = false;
+  b_ = Start(Side::kB, "");
+  Pass(20s);
+  EXPECT_TRUE(Serves(b_));
 }
 
 TEST_F(ReplacedMachine, ThatIsHeardInThePrimarysPlaceIsNotTakenForItsNextProcess) {

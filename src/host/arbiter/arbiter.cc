@@ -7,6 +7,7 @@
 
 #include "host/arbiter/record_json.h"
 #include "host/arbiter/store.h"
+#include "host/system/clock.h"
 #include "host/system/errors.h"
 
 namespace hitless::host::arbiter {
@@ -14,6 +15,7 @@ namespace {
 
 // Of reads and of swaps, counted apart, so that no number of stuck reads can keep a swap out.
 constexpr int kMaxWaiting = 32;
+constexpr Duration kOwnerRestoresWithin = 5s;
 
 bool AreOfOneCluster(const pair::Record& a, const pair::Record& b) {
   return a.lineage.cluster_id == b.lineage.cluster_id;
@@ -86,22 +88,30 @@ class JsonArbiter : public Arbiter {
   }
 
   absl::StatusOr<pair::Reading> ToReading(const Stored& stored) {
-    if (stored.revision == 0) return pair::Reading{stored.identity};
     // Nodes take that for a reset, and the primary writes its record again.
-    if (IsDamagedRecord(stored.record)) return pair::Reading{stored.identity, stored.revision};
+    if (stored.revision == 0 || IsDamagedRecord(stored.record)) return ToReadingOfNone(stored);
     const auto named = RecordFromJson(stored.record);
     if (!named.ok()) return named.status();
     const auto& [a, b] = named->machines;
     if (!IsOurs(*named)) {
       // A snapshot may be older than both our key and our addresses. No pair trusts a record that comes from one.
-      if (HasOurNodes(*named) && named->record.arbiter != stored.identity)
-        return pair::Reading{stored.identity, stored.revision};
+      // But a pair that has been refused must leave it to its owner, which will write it again.
+      if (HasOurNodes(*named) && named->record.arbiter != stored.identity && refused_until_.load() == kLongAgo)
+        return ToReadingOfNone(stored);
+      if (cluster_ == 0) refused_until_ = kNever;
       return absl::FailedPreconditionError(
           fmt::format("the record belongs to nodes {} and {}, at {} and {}: give each pair a name of its own", a.name,
                       b.name, a.admin, b.admin));
     }
     cluster_ = named->record.lineage.cluster_id;
+    refused_until_ = kLongAgo;
     return pair::Reading{stored.identity, stored.revision, named->record};
+  }
+
+  absl::StatusOr<pair::Reading> ToReadingOfNone(const Stored& stored) {
+    refused_until_ = std::min(refused_until_.load(), Now() + kOwnerRestoresWithin);
+    if (Now() >= refused_until_.load()) return pair::Reading{stored.identity, stored.revision};
+    return absl::FailedPreconditionError("another pair's record has just gone, and that pair may write it again");
   }
 
   bool HasOurNodes(const NamedRecord& named) const {
@@ -123,7 +133,8 @@ class JsonArbiter : public Arbiter {
 
   const Machines machines_;
   const std::vector<std::string> key_names_;
-  std::atomic<uint64_t> cluster_ = 0;  // of the last record that was ours
+  std::atomic<uint64_t> cluster_ = 0;              // of the last record that was ours
+  std::atomic<Instant> refused_until_ = kLongAgo;  // if none ever was, and we have seen another pair's
   std::atomic<int> reads_waiting_ = 0;
   std::atomic<int> swaps_waiting_ = 0;
   std::unique_ptr<Store> store_;  // last, so that its thread ends first

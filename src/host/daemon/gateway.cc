@@ -103,11 +103,11 @@ absl::Status Gateway::MeetMateAndArbiter() {
     heartbeats_.push_back(*std::move(socket));
   }
   RenewDeathNotice();
-  auto broadcasts = BroadcastSocket::Open(config_, loop_, [this](std::optional<ByteView> message) {
-    message ? node_.OnBroadcast(Now(), *message) : node_.OnOtherKey(Now());
+  auto search = SearchSockets::Open(config_, loop_, log_, [this](ByteView message, bool is_verified) {
+    is_verified ? node_.OnBroadcast(Now(), message) : node_.OnOtherKey(Now(), message);
   });
-  if (!broadcasts.ok()) return broadcasts.status();
-  broadcasts_ = *std::move(broadcasts);
+  if (!search.ok()) return search.status();
+  search_ = *std::move(search);
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
   if (arbiter.ok()) arbiter_ = std::move(*arbiter);
   return arbiter.status();
@@ -122,7 +122,7 @@ void Gateway::RenewDeathNotice() {
 
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
-  if (broadcasts_) broadcasts_->SetKeys(config_);
+  if (search_) search_->SetKeys(config_);
   RenewDeathNotice();
   node_.SetVoucherKeys(VoucherKeys(config_));
   spools_.SetPair(config_);
@@ -163,8 +163,10 @@ Instant Gateway::RunNode(Instant now) {
 }
 
 void Gateway::FollowHost(Instant now) {
-  if (node_.role() == pair::Role::kJoining && std::ranges::any_of(heartbeats_, &HeartbeatSocket::refuses_mate))
-    node_.OnOtherKey(now);
+  for (const auto& socket : heartbeats_) {
+    if (node_.role() != pair::Role::kPrimary && !node_.hears_mate() && socket->refuses_mate())
+      node_.OnOtherKey(now, socket->last_refused());
+  }
   constexpr size_t kAssociationsForHugePages = 5000;
   huge_pages_.set_wanted(node_.pace().heavy || node_.store().table().size() >= kAssociationsForHugePages);
   if (node_.holds_associations_over_ip() && !has_bare_ip_ && now >= bare_ip_tried_at_ + kSocketRetry) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "host/arbiter/arbiter.h"
-#include "host/broadcast_socket.h"
 #include "host/daemon/arbiter_complaints.h"
 #include "host/daemon/side_addresses.h"
 #include "host/death_watch.h"
@@ -11,6 +10,7 @@
 #include "host/loop/headroom.h"
 #include "host/loop/shard_threads.h"
 #include "host/packets/peer_network.h"
+#include "host/search/search_sockets.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
 #include "host/system/huge_pages.h"
@@ -73,7 +73,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void ProbeSegment() override { kernel_->ProbeSegment(); }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
   void Broadcast(ByteView message) override {
-    if (broadcasts_) broadcasts_->Send(message);
+    if (search_) search_->Send(message);
   }
   void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
@@ -136,7 +136,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
-  std::unique_ptr<BroadcastSocket> broadcasts_;
+  std::unique_ptr<SearchSockets> search_;
   ShardThreads shard_threads_{config_.node.shards - 1};
   CoreWatch cores_;
   HugePages huge_pages_;

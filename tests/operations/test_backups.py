@@ -58,16 +58,17 @@ def test_an_arbiter_that_missed_the_end_of_a_maintenance_does_not_revive_it(site
     assert site.b.status()["maintenance"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="only the lone primary's disk has it", shows="the block is not in force")
-def test_a_block_that_the_arbiter_has_missed_too_is_enforced_after_a_cold_start(site):
+def test_a_block_that_the_arbiter_has_missed_too_is_confirmed_only_once_it_would_outlast_a_cold_start(site):
     site.a.kill()
     eventually(lambda: site.b.get("/primary")[0] == 200)
     site.b.ask("reset", "--peer", BLOCKED)  # Its WAL is now one that the record names.
     site.arbiter.kill()
     site.arbiter.wait()
-    site.b.ask("block", "--peer", BLOCKED)
-    site.b.kill()
+    assert "is in force" in site.b.ask("block", "--peer", BLOCKED, expect=1)["error"]
+    assert site.b.ask("peers")["blocks"]
     site.start_arbiter()
+    eventually(lambda: "error" not in site.b.ask("block", "--peer", BLOCKED, expect=None))
+    site.b.kill()
     site.a.config.write_text(site.a.config.read_text().replace("[failover]", "[failover]\ncold_start_after_ms = 2500"))
     site.a.start()
     eventually(lambda: site.a.get("/primary")[0] == 200, 30)

@@ -39,11 +39,15 @@ void Backups::Look(Instant now, arbiter::Arbiter& arbiter, const pair::Reading& 
 }
 
 bool Backups::KeepBlocks(const sctp::Blocks& blocks) {
-  if (blocks == sctp::Blocks{} || !reading_.record || reading_.record->primary.side != side_) return true;
+  has_blocks_ = blocks == sctp::Blocks{};
+  if (has_blocks_ || !reading_.record || reading_.record->primary.side != side_) return true;
   Bytes bytes;
   Encoder{bytes}(blocks);
-  const std::string text = absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
-  return Keep(blocks_[Index(side_)], HeadOfBlockBackup(*reading_.record) + text, "the blocks");
+  const std::string text =
+      HeadOfBlockBackup(*reading_.record) + absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
+  BackupSlot& slot = blocks_[Index(side_)];
+  has_blocks_ = slot.text() != nullptr && *slot.text() == text;
+  return Keep(slot, text, "the blocks");
 }
 
 bool Backups::KeepMaintenance(const Reason& reason) {

@@ -24,6 +24,7 @@ class Backups {
   // Each returns false while the arbiter is yet to answer, and true once it has that or has failed.
   bool KeepBlocks(const sctp::Blocks& blocks);  // for a primary
   bool KeepMaintenance(const Reason& reason);
+  bool has_blocks() const { return has_blocks_; }  // the last that were to be kept
 
   // For a node that is neither primary nor standby.
   sctp::Blocks RecallBlocks();
@@ -37,6 +38,7 @@ class Backups {
   EventLog& log_;
   std::array<BackupSlot, 2> blocks_;  // by Side
   BackupSlot maintenance_;
+  bool has_blocks_ = false;
   Instant now_;
   arbiter::Arbiter* arbiter_ = nullptr;
   pair::Reading reading_;

@@ -52,6 +52,8 @@ class Daemon {
 
   // For other threads. It gives up soon, since a command must work without the arbiter. The backup is then made later.
   void AwaitBackups();
+  // Whether the standby or the arbiter has the blocks, or soon does. Not for the loop's thread.
+  bool AwaitSecondCopyOfBlocks();
 
   // These are for the loop's thread.
   void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable

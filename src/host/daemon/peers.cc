@@ -149,7 +149,11 @@ AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::s
   if (reply.status != 200) return reply;
   if (const auto noted = daemon.OnLoop([&daemon] { return daemon.LearnBlocks(); })) noted->wait_for(kNoteTimeout);
   daemon.AwaitBackups();
-  return reply;
+  const bool lasts = directive == sctp::Directive::kBlock || directive == sctp::Directive::kUnblock;
+  if (!lasts || daemon.AwaitSecondCopyOfBlocks()) return reply;
+  return AdminReply::Error(503,
+                           "the change is in force, but neither a standby nor the arbiter has it yet, so a cold start "
+                           "of the other machine would lack it");
 }
 
 AdminReply TellBlocks(Daemon& daemon, const std::string& body) {

@@ -346,9 +346,9 @@ struct Role {
   // How much the requests after `last_read` may add to the table. Nothing beside a mate of version 1.
   std::optional<uint64_t> table_room;
   bool is_watching = false;  // A message may be deadly, so the application should show that it lives.
-  // The last lineage to end while this process had a whole copy. Its spool has each message that it delivered unless
-  // that was consumed.
-  std::optional<Lineage> spooled;
+  // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
+  // spool has each unconsumed message.
+  std::optional<Lineage> stepped_aside_from;
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -356,7 +356,7 @@ struct Role {
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
           Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
-          Appended(self.table_room), Appended(self.is_watching), Appended(self.spooled));
+          Appended(self.table_room), Appended(self.is_watching), Appended(self.stepped_aside_from));
   }
 };
 

@@ -388,7 +388,7 @@ void Server::Depose(Connection& connection, Ending ending, bool until_it_receive
 void Server::Serve(Instant now, Service service) {
   if (service_) service_->store.Watch(nullptr);
   service_.emplace(service);
-  if (spooled_ == service.lineage) spooled_.reset();
+  if (stepped_aside_from_ == service.lineage) stepped_aside_from_.reset();
   send_memory_ = SendMemory(service.associations.outbound_bytes());
   last_inherited_.clear();
   for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
@@ -405,8 +405,8 @@ void Server::Withdraw(Instant now) {
   ChangeTerm(now);
 }
 
-void Server::OnCopySpooled(const Lineage& lineage) {
-  spooled_ = lineage;
+void Server::OnSteppedAside(const Lineage& lineage) {
+  stepped_aside_from_ = lineage;
   AnnounceToAll();
 }
 
@@ -442,7 +442,7 @@ void Server::Announce(const Connection& connection) {
                    .revision = frame::kRevision,
                    .spool = service_ ? spools_.List(connection.application).offer : std::nullopt,
                    .table_room = TableRoomOf(connection.application),
-                   .spooled = spooled_};
+                   .stepped_aside_from = stepped_aside_from_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (connection.attachment) {

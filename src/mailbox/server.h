@@ -66,8 +66,8 @@ class Server {
   // has returned.
   void Serve(Instant now, Service service);
   void Withdraw(Instant now);
-  // That lineage has ended, and this node's whole copy of it has gone to its spool.
-  void OnCopySpooled(const Lineage& lineage);
+  // After Withdraw, if the node has not handed that lineage over.
+  void OnSteppedAside(const Lineage& lineage);
 
   void OnSpoolsChanged() { AnnounceToAll(); }
   void OnSpoolAnswer(ConnectionId id, ByteView frame);
@@ -187,10 +187,10 @@ class Server {
   size_t retaining_applications_ = 0;
   Instant warned_of_retained_at_ = kLongAgo;
   std::map<std::string, Redeliveries> redeliveries_;
-  std::optional<Disputes> disputes_;  // while there is a service
-  std::optional<Lineage> spooled_;    // as in frame::Role
-  std::set<uint64_t> told_of_spool_;  // instances, whichever try
-  bool is_relaying_barred_ = false;   // as of the last turn. A new term cannot tell yet.
+  std::optional<Disputes> disputes_;           // while there is a service
+  std::optional<Lineage> stepped_aside_from_;  // as in frame::Role
+  std::set<uint64_t> told_of_spool_;           // instances, whichever try
+  bool is_relaying_barred_ = false;            // as of the last turn. A new term cannot tell yet.
   Duration unfinished_for_{};
 };
 

@@ -49,6 +49,7 @@ void Node::ChangeRole(Role former) {
   const Replica* const copy = replica_->associations.founded() ? replica_.get() : nullptr;
   switch (role()) {
     case Role::kJoining:
+      if (former == Role::kPrimary) server_.OnSteppedAside(replica_->lineage);
       if (const auto end = context_.membership.PollEnd()) SpoolCopies(*end);
       context_.membership.has_remains() ? StopWork() : DiscardState();
       break;
@@ -170,7 +171,6 @@ void Node::SpoolCopies(pair::LineageEnd end) {
         "Nobody can continue the associations that this node has a copy of. What is left of them goes to the spool.");
   }
   if (!end.lineage_lives) context_.revealed.OnEnded(replica_->lineage);
-  if (!end.lineage_lives && replica_->whole) server_.OnCopySpooled(replica_->lineage);
   const size_t held = copies().size();
   std::vector<Spooler::Ended> ended;
   for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});

@@ -186,7 +186,7 @@ class OwnerOfASpooledCopy : public LastCommits {
     Run();
     wal = a().replica->log;
     a().Withdraw(now);
-    a().server.OnCopySpooled(kFirst);
+    a().server.OnSteppedAside(kFirst);
     Run();
   }
   void BeginAnew() {

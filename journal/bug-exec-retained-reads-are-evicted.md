@@ -17,9 +17,19 @@ The admin port is in clear, so those calls are sealed with the pair's key. A mat
 | Each machine writes from its own copy of the state. | A machine that was away would never get those files, and a power cut is just when a program ends. |
 | Spools. | They belong to ended lineages, are fetched whole into memory, and raise an alarm. |
 | Move every ended program's copies at once. | It is a burst of 550 MB just when a successor catches up. A surplus moves at the rate of the traffic, and most pairs never have one. |
-| Keep every copy for as long as there is a sign. | An STP that has dropped one message owes an answer for ever, and so does an AMF that reads more than it writes. Any disk would fill, and a sound program would be stopped. |
 
-So a sign prolongs 128 MiB of copies, and twice the program's memory. A queue behind a backend that hangs grows with its messages, so none of those expires, and that program is stopped when the disk is full.
+## While there is a sign
+
+At first any sign prolonged 128 MiB of copies and twice the program's memory, which we took for more than it could queue. That holds only for a queue of all its reads.
+A program that queued every tenth of 4,002 messages of 64 KiB lost the copies of its first 961 reads (`tests/exec_pair/soak_queue.py`).
+
+`Expiry` now knows a queue by two things that grow together: the reads that no write has matched, and the memory. Nothing expires then, and at the disk's bound the program is not fed.
+Its cost is that a program whose heap grows while it ignores a sixteenth of its reads keeps up to 32 times that growth for a while.
+
+## A drop after a change of roles
+
+A new primary did not know the owner's run, and spared the latest. That was an ended program's if the successor was idle. If a deposed twin's block had come last, the drop even took the copies of the program at work.
+The run and its owner are now in the mailbox's checkpoint (`ADropJustAfterATakeover*`, `test_a_drop_after_a_switchover*`).
 
 ## What it costs
 
@@ -40,3 +50,4 @@ python3 drill/exec_bench/bench.py build/bin guide --room 2G --option=--retain-fo
 ```
 
 `tests/exec_pair/test_archive.py`, `tests/host/archive_test.cc` and `tests/mailbox/retained_test.cc`.
+`tests/operations/test_retained_on_spares.py` replaces both machines by spares. With `HITLESS_EARLIER`, `test_archive.py` has a mate and then a primary of 2.0.0. Both passed with no change to the product.

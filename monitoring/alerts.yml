@@ -197,6 +197,20 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} has set messages of {{ $labels.application }} aside."
 
+      - alert: HitlessRetainedReadsFilling
+        expr: hitless_retained_reads_filling == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Retained reads have half of their room on the disk of {{ $labels.pair }}/{{ $labels.node }}."
+
+      - alert: HitlessRetainedReadsFull
+        expr: max by (pair, application) (hitless_retained_reads_full) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }} has no room for the reads of {{ $labels.application }}, which is given no messages."
+
       - alert: HitlessSpoolWaiting
         expr: sum by (pair, node) (hitless_spools{state!="in-memory"}) > 0
         for: 2m

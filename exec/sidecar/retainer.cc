@@ -7,19 +7,15 @@ namespace hitless::exec {
 namespace {
 
 constexpr size_t kBytesInBlock = 256 * kKiB, kMostUnansweredBytes = 32 * kMiB;
-// A program that ignores one message, or never rests, shows a sign for ever. But it cannot queue more than fits into
-// its memory. So a sign prolongs only the latest copies: these, and so many for each byte of that memory.
-constexpr size_t kLeastProlongedBytes = 128 * kMiB, kProlongedForEachByte = 2;
 constexpr Duration kLongestTick = 250ms;  // Of a pause only this counts, since the program may have stood still too.
 
 }  // namespace
 
-Retainer::Retainer(Context& context) : context_(context), last_tick_(context.now) { BeginRun(); }
+Retainer::Retainer(Context& context) : context_(context), expiry_(context.settings.retain_for), last_tick_(context.now) { BeginRun(); }
 
 void Retainer::BeginRun() {
   change_ = {.run = static_cast<uint32_t>(context_.random() | 1), .second = change_.second};
-  retained_.clear();
-  retained_bytes_ = 0;
+  expiry_.KeepAll();
 }
 
 void Retainer::OnRead(const Record& record) {
@@ -36,18 +32,23 @@ void Retainer::OnRead(const Record& record) {
                        .payload_protocol = ntohl(info.sinfo_ppid),
                        .unordered = (info.sinfo_flags & SCTP_UNORDERED) != 0,
                        .payload = record.payload});
+  ++in_block_.reads;
+  in_block_.bytes += record.payload.size();
   if (change_.block.size() >= kBytesInBlock) Send();
+}
+
+void Retainer::Undo() {
+  change_.block.clear();
+  in_block_ = {};
 }
 
 void Retainer::Save() {
   if (!change_.block.empty()) Send();
-  if (!context_.unfinished.may_hold_any()) holds_none_before_ = change_.second;
+  if (!context_.unfinished.may_hold_any()) expiry_.OnNoDoubt(change_.second);
 }
 
 void Retainer::Send() {
-  if (retained_.empty() || retained_.back().number != change_.second) retained_.push_back({change_.second});
-  retained_.back().bytes += change_.block.size();
-  retained_bytes_ += change_.block.size();
+  expiry_.OnCopied(change_.second, std::exchange(in_block_, {}));
   Bytes encoded;
   Encoder{encoded}(mailbox::AsideChange{.retention = change_});
   PollRoom();
@@ -85,24 +86,19 @@ void Retainer::KeepAll() {
 void Retainer::Tick() {
   awake_ += std::min(context_.now - std::exchange(last_tick_, context_.now), kLongestTick);
   const auto second = static_cast<uint32_t>(awake_ / 1s);
-  const bool has_news = std::exchange(change_.second, second) != second && retained_bytes_ != 0;
+  const bool is_new_second = std::exchange(change_.second, second) != second;
+  const bool has_news = is_new_second && !expiry_.empty();
   PollRoom();
   if (!context_.can_commit() || context_.succession.is_leaving()) return;
-  if (has_news) ReleaseOutlived();
+  if (is_new_second) Review();
   if (has_news || (lacks_room_ && unanswered_.empty())) Send();
 }
 
-void Retainer::ReleaseOutlived() {
-  if (!context_.unfinished.may_hold_any()) holds_none_before_ = change_.second;
-  const size_t memory = retained_bytes_ > kLeastProlongedBytes ? context_.threads.Memory() : 0;
-  const size_t most_prolonged = kLeastProlongedBytes + kProlongedForEachByte * memory;
-  for (; !retained_.empty(); retained_.pop_front()) {
-    const Second& oldest = retained_.front();
-    const bool may_be_held = oldest.number >= holds_none_before_ && retained_bytes_ - oldest.bytes <= most_prolonged;
-    if (may_be_held || awake_ < (oldest.number + 1) * 1s + context_.settings.retain_for) break;
-    change_.released_before = oldest.number + 1;
-    retained_bytes_ -= oldest.bytes;
-  }
+void Retainer::Review() {
+  if (!context_.unfinished.may_hold_any()) expiry_.OnNoDoubt(change_.second);
+  const Counters& counters = context_.counters;
+  const auto unanswered = static_cast<int64_t>(counters.messages_read - counters.messages_written);
+  change_.released_before = expiry_.Review(awake_, {unanswered, context_.threads.Memory()});
 }
 
 }  // namespace hitless::exec

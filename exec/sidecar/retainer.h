@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mailbox/aside_item.h"
+#include "sidecar/expiry.h"
 #include "sidecar/pipe.h"
 
 namespace hitless::exec {
@@ -12,25 +13,20 @@ struct Context;
 // Has the pair keep a copy of each message that the program reads (see mailbox::RetainedReads).
 //
 // All that the sidecar infers about a finished message may be wrong. It decides what a successor reads and what is set
-// aside, but it frees no last copy. A copy is released only when the program has outlived it by `retain_for`, and has
-// since been seen without a sign of holding any message, or has read more than it could queue. While the pair has no
-// room for copies, or is behind in taking them, the program is not fed.
+// aside, but it frees no last copy. Only the Expiry releases those. While the pair has no room for copies, or is behind
+// in taking them, the program is not fed.
 class Retainer {
  public:
   explicit Retainer(Context& context);
 
   void OnRead(const Record& record);
   void Save();  // It must come before the commit that has those reads.
-  void Undo() { change_.block.clear(); }
+  void Undo();
   void KeepAll();  // The program has lost a process or its place, so no copy so far is ever released.
   void Tick();
   bool lacks_room() const;
 
  private:
-  struct Second {
-    uint32_t number = 0;
-    size_t bytes = 0;
-  };
   struct Request {
     uint64_t number = 0;
     size_t bytes = 0;
@@ -39,15 +35,14 @@ class Retainer {
   void BeginRun();
   void Send();
   void PollRoom();
-  void ReleaseOutlived();
+  void Review();
 
   Context& context_;
-  mailbox::Retention change_;    // the next
-  std::deque<Second> retained_;  // of this run
-  size_t retained_bytes_ = 0;
+  mailbox::Retention change_;  // the next
+  Expiry::Copies in_block_;    // of that change
+  Expiry expiry_;
   Instant last_tick_;
   Duration awake_{};
-  uint32_t holds_none_before_ = 0;  // a second
   std::deque<Request> unanswered_;
   size_t unanswered_bytes_ = 0;
   bool lacks_room_ = false;

@@ -41,13 +41,17 @@ void RetainedReads::Walk(DeliveryNumber& after, auto&& visit) const {
   }
 }
 
+uint32_t RetainedReads::OwnersTag() const { return AsideQueue::TagOf(service_.store.PositionOf(application_).owner); }
+
 void RetainedReads::Change(InstanceId instance, const Retention& change) {
-  // A deposed instance may not know yet that it has ended, so its release does not count.
-  if (AsideQueue::TagOf(instance) == AsideQueue::TagOf(service_.store.PositionOf(application_).owner)) {
-    if (change.run != owners_run_.number) owners_run_ = {instance, change.run};
-    owners_run_.released_before = change.released_before;
-  }
   if (!change.block.empty()) Add(change);
+  // A deposed instance may not know yet that it has ended, so its release does not count.
+  const uint32_t owner = OwnersTag();
+  if (change.run == 0 || AsideQueue::TagOf(instance) != owner || !service_.store.Find(mailbox_)) return;
+  if (const Stored known = stored(); known.owner != owner || known.run != change.run)
+    Remove({}, Stored{known.moved, owner, change.run});
+  if (change.run != owners_run_.number) owners_run_ = {change.run};
+  owners_run_.released_before = change.released_before;
 }
 
 size_t RetainedReads::bytes() const {
@@ -88,7 +92,7 @@ void RetainedReads::OnSaved(Instant now, uint64_t id, Disks disks) {
   if (disks == Disks::kNone) leaving_.erase(parcel, leaving_.end());
 }
 
-// A mate whose disk takes nothing must not stop the program. The mailbox's checkpoint counts the parcels.
+// A mate whose disk takes nothing must not stop the program.
 void RetainedReads::RemoveSaved(Instant now, bool has_mate) {
   if (leaving_.empty() || leaving_.front().disks == Disks::kNone) return;
   Leaving& oldest = leaving_.front();
@@ -96,16 +100,16 @@ void RetainedReads::RemoveSaved(Instant now, bool has_mate) {
   if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return;
   const DeliveriesAside& blocks = service_.store.Find(mailbox_)->aside();
   std::erase_if(oldest.numbers, [&](DeliveryNumber number) { return !blocks.contains(number); });
-  Bytes count;
-  Encoder{count}(moved() + 1);
-  Remove(std::move(oldest.numbers), std::move(count));
+  Stored counted = stored();
+  ++counted.moved;
+  Remove(std::move(oldest.numbers), counted);
   leaving_.pop_front();
 }
 
-uint64_t RetainedReads::moved() const {
-  uint64_t count = 0;
-  Decoder(service_.store.PositionOf(mailbox_).checkpoint)(count);
-  return count;
+RetainedReads::Stored RetainedReads::stored() const {
+  Stored stored;
+  Decoder(service_.store.PositionOf(mailbox_).checkpoint)(stored);
+  return stored;
 }
 
 void RetainedReads::Add(const Retention& change) {
@@ -118,8 +122,10 @@ void RetainedReads::Add(const Retention& change) {
   log.Record(Committed{mailbox_, number, std::nullopt, {.set_aside = {number}}, log.unreplicated_commits()});
 }
 
-void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<Bytes> checkpoint) {
-  if (numbers.empty()) return;
+void RetainedReads::Remove(std::vector<DeliveryNumber> numbers, std::optional<Stored> stored) {
+  if (numbers.empty() && !stored) return;
+  std::optional<Bytes> checkpoint;
+  if (stored) Encoder{checkpoint.emplace()}(*stored);
   Recorder& log = service_.recorder;
   log.Record(
       Committed{mailbox_, {}, std::move(checkpoint), {.released = std::move(numbers)}, log.unreplicated_commits()});
@@ -178,20 +184,9 @@ std::vector<Bytes> RetainedReads::List(DeliveryNumber& after, DeliveryNumber thr
   return page;
 }
 
-// A new primary has not been told of the owner's run, so it takes the latest for that.
 uint32_t RetainedReads::RunAtWork() const {
-  if (owner_ == Owner::kEnded) return 0;
-  const InstanceId owner = service_.store.PositionOf(application_).owner;
-  if (owners_run_.number != 0) {
-    return AsideQueue::TagOf(owners_run_.instance) == AsideQueue::TagOf(owner) ? owners_run_.number : 0;
-  }
-  uint32_t latest = 0;
-  DeliveryNumber after{last().value - 1};
-  Walk(after, [&](DeliveryNumber, const sctp::Send& block) {
-    latest = RunOf(block);
-    return true;
-  });
-  return latest;
+  const Stored known = stored();
+  return owner_ != Owner::kEnded && known.owner == OwnersTag() ? known.run : 0;
 }
 
 void RetainedReads::Drop(DeliveryNumber& after, DeliveryNumber through) {

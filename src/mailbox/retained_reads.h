@@ -52,7 +52,7 @@ class RetainedReads {
   Parcel TakeSurplus(uint64_t id);
   void OnSaved(Instant now, uint64_t id, Disks disks);
   void RemoveSaved(Instant now, bool has_mate);
-  uint64_t moved() const;  // the parcels that have left this lineage's state
+  uint64_t moved() const { return stored().moved; }  // the parcels that have left this lineage's state
 
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }
   // Each of these takes a page of the blocks up to `through`, and moves `after` past it.
@@ -61,8 +61,15 @@ class RetainedReads {
 
  private:
   enum class Owner { kAttached, kAway, kEnded };
+  // The mailbox's checkpoint, so that a new primary knows it.
+  struct Stored {
+    uint64_t moved = 0;
+    uint32_t owner = 0;  // the tag of the last that has named its run
+    uint32_t run = 0;
+
+    static void Fields(auto& self, auto&& visit) { visit(self.moved, Appended(self.owner), Appended(self.run)); }
+  };
   struct Run {
-    InstanceId instance;
     uint32_t number = 0;
     uint32_t released_before = 0;  // a second
     DeliveryNumber swept_through;
@@ -81,8 +88,10 @@ class RetainedReads {
     uint32_t run_at_work = 0;
   };
 
+  Stored stored() const;
+  uint32_t OwnersTag() const;
   void Add(const Retention& change);
-  void Remove(std::vector<DeliveryNumber> numbers, std::optional<Bytes> checkpoint = std::nullopt);
+  void Remove(std::vector<DeliveryNumber> numbers, std::optional<Stored> stored = std::nullopt);
   // Visits a page of the blocks after `after`, and moves that past each for which `visit` returns true.
   void Walk(DeliveryNumber& after, auto&& visit) const;
   void SweepReleased();

@@ -1,15 +1,18 @@
 """Retained reads that outgrow their room in memory move to both disks. When those are full, the program waits."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import lab as labs
 import pytest
 from lab import eventually
 
+EARLIER = [each for each in os.environ.get("HITLESS_EARLIER", "").split(":") if each]  # as in test_upgrades.py
 DISK_BYTES = 256 << 20
 ANSWER_WITH_THE_NUMBER = """
 ours = listening().accept()[0]
@@ -45,6 +48,13 @@ def exchange(peer, association, numbers):
 
 def files(lab, node):
     return {each.name for each in (lab.folder / node / "state").glob("retained-lab/[0-9]*")}
+
+
+def gauge(name):
+    """Its sum over both machines."""
+    addresses = [f"http://203.0.113.{each}:7412/metrics" for each in (1, 2)]
+    lines = subprocess.check_output(["curl", "-s", "--noproxy", "*", *addresses], text=True).splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"hitless_{name}{{"))
 
 
 def test_the_reads_of_ended_programs_outlast_each_disk_in_turn(lab, run, peer, port, aside):
@@ -93,8 +103,56 @@ def test_a_program_waits_while_no_disk_has_room(lab, run, peer, port, aside):
         eventually(lambda: len(peer.got()) == count or "no room for more retained reads" in program.log())
     assert len(aside.retained()) < 100
     assert any("retained_reads_full" in (lab.folder / f"{node}.log").read_text() for node in "ab")
+    assert gauge("retained_reads_full") == 1 and gauge("retained_reads_bytes") > 1 << 20
 
     for each in obstacles:
         subprocess.run(["umount", "--lazy", each], check=True)
     assert peer.await_messages(200) == [each[:4] for each in messages(range(200))]
     assert aside.retained() == messages(range(200))
+    eventually(lambda: gauge("retained_reads_full") == 0)
+
+
+def test_a_program_whose_queue_fills_the_disks_is_not_fed_until_it_has_caught_up(lab, run, peer, port, aside):
+    text = """
+ours, queue = listening().accept()[0], []
+while sys.stdin not in select.select([ours, sys.stdin], [], [])[0]: queue.append(ours.recv(1 << 16))
+for message in queue: ours.send(message[:4])
+while message := ours.recv(1 << 16): ours.send(message[:4])
+"""
+    for node in "ab":
+        folder = lab.folder / node / "state/retained-lab"
+        subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", "size=8M", "small", folder], check=True)
+    program, association = run(text, "--retain-for", 0.1), peer.connect(port)
+    for each in messages(range(380)):
+        peer.send(association, each)
+    eventually(lambda: any("retained_reads_unsaved" in (lab.folder / f"{node}.log").read_text() for node in "ab"))
+    eventually(lambda: (gauge("retained_reads_filling"), gauge("retained_reads_full")) == (2, 1))
+    eventually(lambda: "no room for more retained reads" in program.log())
+    peer.send(association, *messages([380]))
+    time.sleep(2.5)
+    kept = aside.retained()
+    assert kept == messages(range(len(kept))) and 0 < len(kept) <= 380
+
+    program.tell()
+    peer.await_messages(381)
+    eventually(lambda: (gauge("retained_reads_filling"), gauge("retained_reads_full")) == (0, 0))
+
+
+@pytest.mark.parametrize("earlier", EARLIER)
+def test_the_reads_outlast_a_mate_and_a_primary_of_an_earlier_release(lab, run, peer, port, aside, earlier):
+    def restart(node, **which):
+        lab.kill(node)
+        lab.primary()
+        lab.start(node, **which)
+        lab.await_protection()
+
+    restart("b", program=earlier)
+    program = run(ANSWER_WITH_THE_NUMBER)
+    exchange(peer, peer.connect(port), range(200))
+    program.crash()
+    restart("a")
+    restart("b")
+    eventually(lambda: files(lab, "a") == files(lab, "b") != set())
+    assert aside.retained() == messages(range(200))
+    aside.command("drop", "--retained")
+    assert aside.retained() == []

@@ -82,3 +82,16 @@ def test_a_drop_takes_the_copies_of_a_program_that_has_no_successor(run, peer, p
     program.stop()
     aside.command("drop", "--retained")
     assert aside.retained() == []
+
+
+def test_a_drop_after_a_switchover_takes_the_copies_of_a_program_whose_successor_is_idle(lab, run, peer, port, aside):
+    first = run(ECHO % "")
+    peer.send(peer.connect(port), b"last")
+    peer.await_messages(1)
+    first.stop()
+    run(ECHO % "").await_turn()
+    lab.await_protection()
+    lab.command(former := lab.primary(), "switchover")
+    eventually(lambda: lab.primary() != former)
+    aside.command("drop", "--retained")
+    assert aside.retained() == []

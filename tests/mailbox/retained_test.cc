@@ -75,6 +75,20 @@ TEST_F(Retaining, ADropJustAfterATakeoverSparesTheLatestRun) {
   EXPECT_THAT(Retained(b()), ElementsAre("at work"));
 }
 
+TEST_F(Retaining, ADropJustAfterATakeoverSparesTheOwnersRunThoughADeposedTwinsBlockCameLast) {
+  Application& twin = Start({});
+  Retain(owner, {.run = 3}, "at work");
+  Run();
+  Retain(twin, {.run = 1}, "ended");
+  Run();
+  TakeOver();
+  Run(500ms);
+  RetainedReads& reads = *b().server.RetainedOf("app");
+  DeliveryNumber after;
+  reads.Drop(after, reads.last());
+  EXPECT_THAT(Retained(b()), ElementsAre("at work"));
+}
+
 TEST_F(Retaining, ADropTakesTheRunOfAnOwnerThatHasStayedAway) {
   Retain(owner, {.run = 1}, "ended");
   Run();

@@ -37,6 +37,8 @@ _TROUBLES = {
     "HitlessApplicationDetached": {"a hitless_application_attached": later(1, 0)},
     "HitlessApplicationBehind": {"a hitless_application_uncommitted": later(0, 60000)},
     "HitlessMessagesSetAside": {"a hitless_application_set_aside": later(0, 1)},
+    "HitlessRetainedReadsFilling": {"b hitless_retained_reads_filling": later(0, 1)},
+    "HitlessRetainedReadsFull": {"a hitless_retained_reads_full": later(0, 1)},
     "HitlessApplicationStalled": {"a hitless_application_oldest_unconsumed_seconds": later(0, 20)},
     "HitlessAssociationsFailing": {"a hitless_sctp_associations_failed_total": later(0, 10)},
     "HitlessRetransmitting": {

@@ -24,8 +24,8 @@ PEER = "http://127.0.0.1:2380"
 
 
 class SparedFleet:
-    def __init__(self, folder, pairs, spares, settings=""):
-        self.folder, self.settings = folder, settings
+    def __init__(self, folder, pairs, spares, settings="", tables=""):
+        self.folder, self.settings, self.tables = folder, settings, tables
         self.pairs = [f"pair{number}" for number in range(pairs)]
         self.spares = dict.fromkeys(f"spare{number}" for number in range(spares))  # Their own addresses.
         self.gateways = {}
@@ -80,7 +80,7 @@ class SparedFleet:
         for node, address in zip("ab", management.split(",")):
             config = self.folder / pair / node / "hitless.toml"
             text = config.read_text().replace("[spares]", f'[spares]\nname = "{pair}-{node}"\n{self.settings}')
-            config.write_text(f"realtime_priority = 0\nio_threads = 1\n{text}")
+            config.write_text(f"realtime_priority = 0\nio_threads = 1\n{text}\n{self.tables}")
             self.gateways[pair, node] = Gateway(self._add_machine()[0], config, address)
         for node in "ab":
             self.gateways[pair, node].start()

@@ -140,6 +140,18 @@ void AddLoad(const node::Status& status, Scrape& scrape) {
   }
 }
 
+void AddRetainedReads(const Report& report, Scrape& scrape) {
+  auto applications = report.retained.applications;
+  for (const mailbox::ApplicationStatus& each : report.status.applications) applications.try_emplace(each.name);
+  for (const auto& [name, reads] : applications) {
+    const prometheus::Labels labels = {{"application", name}};
+    scrape.Gauge("retained_reads_bytes", "What the copies of its program's reads take in memory", reads.bytes, labels);
+    scrape.Gauge("retained_reads_full", "Whether those lack room, so that its program is not fed", reads.is_full, labels);
+  }
+  scrape.Gauge("retained_reads_filling", "Whether such copies have half of their room on this disk",
+               report.retained.is_disk_filling);
+}
+
 void AddSpools(std::span<const spool::Status> spools, Scrape& scrape) {
   for (size_t state = 0; state < kSpoolStateNames.size(); ++state) {
     scrape.Gauge("spools", "What is left of ended lineages and has not been released",
@@ -224,6 +236,7 @@ std::string MetricsText(const Report& report, const std::optional<Census>& censu
   AddProcess(report, scrape);
   AddPair(report, scrape);
   AddLoad(report.status, scrape);
+  AddRetainedReads(report, scrape);
   AddSpools(report.status.spools, scrape);
   if (census) AddCensus(*census, scrape);
   if (census) AddPeers(peers, *census, report.status, scrape);

@@ -139,7 +139,8 @@ Report Report::Of(Daemon& daemon) {
                 .packets_received = gateway.peers().packets_received(),
                 .packets_sent = gateway.peers().sender().packets_queued(),
                 .packets_not_sent = gateway.peers().sender().packets_lost(),
-                .validities = daemon.config().validities()};
+                .validities = daemon.config().validities(),
+                .retained = daemon.archivist().Measure(gateway.node())};
   if (report.mate_refused && !report.status.is_protected) report.status.why_unprotected = kWhyMateIsRefused;
   return report;
 }

@@ -32,6 +32,7 @@ struct Report {
   uint64_t packets_sent = 0;
   uint64_t packets_not_sent = 0;
   std::vector<Validity> validities;
+  Archivist::Figures retained;
 
   static Report Of(Daemon& daemon);
   std::string ToJson() const;

@@ -64,6 +64,15 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
     follower_.Push([this, config] { FollowMate(config); });
 }
 
+Archivist::Figures Archivist::Measure(node::Node& node) const {
+  Figures figures{.is_disk_filling = is_filling_};
+  for (const std::string& application : RetainedReads::ApplicationsIn(node.copies().front()->mailboxes)) {
+    if (const RetainedReads* const reads = node.server().RetainedOf(application))
+      figures.applications[application] = {reads->bytes(), reads->is_full()};
+  }
+  return figures;
+}
+
 std::optional<Archivist::Surplus> Archivist::StepPrimary(Instant now, node::Node& node, std::span<const Saved> saved,
                                                          bool can_write, Sight& sight) {
   std::optional<Surplus> surplus;
@@ -120,7 +129,8 @@ void Archivist::Tidy() {
   Warn(archive_.Apply(Now(), at_work));
   archive_.Expire(Now());
   has_files_ = !archive_.empty();
-  if (archive_.IsFilling() && Now() >= warned_of_filling_at_ + 1h) {
+  is_filling_ = archive_.IsFilling();
+  if (is_filling_ && Now() >= warned_of_filling_at_ + 1h) {
     warned_of_filling_at_ = Now();
     log_.Write(Severity::kWarning, "retained_reads_filling",
                "The retained reads have half of their room on this disk. When that is full, the program is not fed.");

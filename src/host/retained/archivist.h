@@ -15,10 +15,21 @@ namespace hitless::host {
 // many disks have each parcel, and those decide when it leaves the state.
 class Archivist {
  public:
+  struct Figures {
+    struct InMemory {
+      size_t bytes = 0;
+      bool is_full = false;  // so its program is given no messages
+    };
+
+    std::map<std::string, InMemory> applications;  // on the primary
+    bool is_disk_filling = false;
+  };
+
   Archivist(const Config& config, EventLog& log);
 
   // For the loop's thread.
   void Step(Instant now, node::Node& node, const Config& config);
+  Figures Measure(node::Node& node) const;
 
   // For the admin's threads.
   AdminReply Answer(const AdminRequest& request);
@@ -59,6 +70,7 @@ class Archivist {
   Archive archive_{folder_};
   std::atomic<bool> is_open_ = false;
   std::atomic<bool> has_files_ = false;
+  std::atomic<bool> is_filling_ = false;
   std::atomic<Instant> write_at_ = kLongAgo;
   std::atomic<Instant> changed_at_ = kLongAgo;  // either machine's files
   std::atomic<Instant> follow_at_ = kLongAgo;

@@ -1,0 +1,85 @@
+"""Retained reads that have moved to the disks follow a side from machine to machine."""
+
+import json
+import secrets
+import subprocess
+import sys
+
+from rig import eventually
+from spared_fleet import SparedFleet
+
+MESSAGES = 200
+APPLICATION = '[[application]]\nname = "app"\nkey_file = "{key}"\n[[permit]]\napplication = "app"\n'
+PEER = """
+pair = "peer"
+node = "p"
+state_dir = "p/state"
+run_dir = "p/run"
+key_file = "peer.key"
+realtime_priority = 0
+io_threads = 1
+nodes.p = { service = "10.1.255.1", management = "10.3.255.1" }
+"""
+PRELUDE = "import socket; ours = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP)\n"
+SERVER = """
+ours.bind(("", 7000)); ours.listen(); link = ours.accept()[0]
+while message := link.recv(1 << 16): link.send(message[:4])
+"""
+CLIENT = f"""
+while ours.connect_ex(("10.1.0.1", 7000)): pass
+for number in range({MESSAGES}): ours.send(number.to_bytes(4, "big") * 4096); ours.recv(4)
+"""
+
+
+def _run(office, gateways, text):
+    options = "-a", "app", "-g", gateways, "--key-file", "app.key", "--aside", f"{gateways}.sqlite"
+    return office.start("hitless", "exec", *options, "--", sys.executable, "-c", PRELUDE + text, stdin=subprocess.PIPE)
+
+
+def _files(machine):
+    return {each.name for each in machine.glob("state/**/retained-pair0/[0-9]*")}
+
+
+def _retained(gateway):
+    export = gateway.host.run("hitless", "mailbox", "export", "--retained", "-a", "app", "--config", gateway.config)
+    assert export.returncode == 0, export.stderr
+    return [int(json.loads(line)["payload"][:8], 16) for line in export.stdout.splitlines()]
+
+
+def _await_protection(fleet):
+    eventually(lambda: all(fleet.metric(f"10.3.0.{side}:7412", "hitless_protected") for side in (1, 2)), 30)
+
+
+def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(folder):
+    for name in "app.key", "peer.key":
+        (folder / name).write_text(secrets.token_hex(32))
+    application = APPLICATION.format(key=folder / "app.key")
+    tables = application + "[limits]\nreceive_memory = 8388608"
+    fleet = SparedFleet(folder, pairs=1, spares=2, settings="vacant_after_ms = 2500", tables=tables)
+    try:
+        fleet.start()
+        (folder / "p.toml").write_text(PEER + application)
+        fleet.office.shell("ip address add 10.1.255.1/16 dev switch")
+        fleet.office.start("hitless", "run", "p.toml")
+        server = _run(fleet.office, "10.3.0.1,10.3.0.2", SERVER)
+        assert _run(fleet.office, "10.3.255.1", CLIENT).wait(60) == 0
+        server.kill()
+        eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
+
+        for count, node in enumerate("ab", 1):
+            fleet.power_off(("pair0", node))
+            moved = _files(folder / "pair0" / node)
+            eventually(lambda: sum(_files(folder / spare) >= moved for spare in fleet.spares) == count, 30)
+            _await_protection(fleet)
+        returned = fleet.gateways["pair0", "a"]
+        fleet.power_on(("pair0", "a"))
+        eventually(lambda: fleet.spare_states().get("pair0-a") == "idle", 30)
+        assert _retained(returned) == list(range(MESSAGES))
+
+        returned.host.shell(f"hitless mailbox drop --retained -a app --config {returned.config}")
+        returned.host.shell(f"hitless reclaim {returned.config}")
+        _await_protection(fleet)
+        eventually(lambda: not _files(folder / "pair0/a"))
+        assert _retained(returned) == []
+    finally:
+        fleet.close()

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <string>
 
@@ -8,6 +10,8 @@
 
 namespace hitless::mailbox {
 
+bool HasMessage(const Mailbox& mailbox, DeliveryNumber after, DeliveryNumber through);
+
 // The messages of which a primary's absent mate may have a copy.
 //
 // A mate that has given the primary up makes a spool of its copy, and the application may have read and released that.
@@ -15,7 +19,7 @@ namespace hitless::mailbox {
 // the mate left is in no other copy, so an application that has kept up notices nothing.
 //
 // Once the arbiter or a follower confirms the primary, they come flagged. That arbiter may have gone back in time, and
-// that follower may be another machine.
+// that follower may be another machine. The Doubt is a fact, so it outlasts this primary.
 class CopiedMessages {
  public:
   // What the primary knows of its lineage.
@@ -25,25 +29,35 @@ class CopiedMessages {
     kCutOff,  // It has. The copied messages are withheld, and so is all behind them.
   };
 
-  CopiedMessages(const Store& store, EventLog& log) : store_(store), log_(log) {}
+  // `was_long_away`: before this term began, the mate had the time to give the lineage up.
+  CopiedMessages(const Store& store, const sctp::Store& associations, EventLog& log, bool was_long_away);
 
   // In each turn, before any instance is admitted.
   void Step(bool is_followed, bool may_be_given_up);
 
   // From an instance that has had all of its deliveries through `delivered`.
   bool AreWithheld(const std::string& application, DeliveryNumber delivered);
-  // A new instance is to be told that it may have seen everything up to here.
-  DeliveryNumber MaybeSeenThrough(const std::string& application) const;
-  void OnOvertaken(const Overtaken& step);
+  // Before anything that has arrived is offered or reordered.
+  void RecordDoubts(Recorder& recorder);
+  void OnOvertaken(const Overtaken& step) { step.MoveBack(marks_[step.application].last); }
 
  private:
+  // By association, the last TSN of some chunks that were acknowledged, and wait for a missing one.
+  using Held = absl::flat_hash_map<AssociationId, sctp::Tsn>;
   struct Marks {
-    DeliveryNumber last;      // when the mate left
-    DeliveryNumber in_doubt;  // `last`, when the primary was last cut off
-    DeliveryNumber offered;   // by then
+    DeliveryNumber last;     // of the copied messages that are in the mailbox
+    DeliveryNumber offered;  // when the primary was last cut off
+    DeliveryNumber seen;     // by the search for held ones
+    Held copied, doubted;
+    bool is_doubt_due = false;
   };
 
+  void MarkCopies();
+  void DoubtCopies();
+  void FollowHeld(const Mailbox& mailbox, DeliveryNumber after, Held& held, DeliveryNumber& last) const;
+
   const Store& store_;
+  const sctp::Store& associations_;
   EventLog& log_;
   Standing standing_ = Standing::kWithMate;
   std::map<std::string, Marks> marks_;  // by application

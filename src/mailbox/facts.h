@@ -13,6 +13,15 @@
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
 
+// Which deliveries any instance may have had already, from the spool of a mate: see CopiedMessages.
+struct Doubt {
+  DeliveryNumber through;
+  bool covers_held = false;  // Some such messages are not in the mailbox yet, since they wait for a missing chunk.
+
+  friend bool operator==(const Doubt&, const Doubt&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.through, self.covers_held); }
+};
+
 // Where an application stands: all of a mailbox but its deliveries.
 struct Position {
   InstanceId owner;            // zero while there are workers
@@ -27,6 +36,7 @@ struct Position {
   std::vector<Seat> seats;
   std::vector<FormerSeat> former_seats;  // the latest, oldest first
   std::vector<WorkersConnect> connects;  // by association
+  Doubt doubt;
 
   // A sole owner's, if that worker has no seat.
   Share ShareOf(WorkerId worker) const {
@@ -64,7 +74,7 @@ struct Position {
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
           self.aside, Appended(self.generation), Appended(self.seats), Appended(self.former_seats),
-          Appended(self.connects));
+          Appended(self.connects), Appended(self.doubt));
   }
 };
 
@@ -104,7 +114,8 @@ struct Offered {
   static constexpr uint8_t kType = 65;
   std::string application;
   DeliveryNumber through;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+  std::optional<Doubt> doubt;  // if that changes. Versions up to 2.0.0 pass over it.
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, Appended(self.doubt)); }
 };
 
 // Requests were carried out. What they did is in other facts of the same turn.
@@ -166,6 +177,11 @@ struct Overtaken {
   std::string application;
   DeliveryNumber after;            // They now follow this one.
   std::vector<DeliveryNumber> by;  // their former numbers, ascending
+
+  // So that a mark still covers all that it did. Each later delivery that overtakes it moves it by a place.
+  void MoveBack(DeliveryNumber& mark) const {
+    if (mark > after) mark.value += by.end() - std::ranges::upper_bound(by, mark);
+  }
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.after, self.by); }
 };
 

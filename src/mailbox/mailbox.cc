@@ -69,9 +69,10 @@ bool Mailbox::TakeSeat(uint32_t seat, InstanceId instance) {
   return true;
 }
 
-bool Mailbox::Offer(DeliveryNumber through) {
-  if (through < position_.offered || through > position_.last) return false;
-  position_.offered = through;
+bool Mailbox::Offer(const Offered& fact) {
+  if (fact.through < position_.offered || fact.through > position_.last) return false;
+  position_.offered = fact.through;
+  if (fact.doubt) position_.doubt = *fact.doubt;
   return true;
 }
 
@@ -89,9 +90,9 @@ bool Mailbox::Reorder(const Overtaken& fact) {
       std::ranges::adjacent_find(by, std::greater_equal()) != by.end())
     return false;
   for (const auto& bookmark : bookmarks_) {
-    if (const auto number = bookmark.lock(); number && *number > fact.after)
-      number->value += by.end() - std::ranges::upper_bound(by, *number);
+    if (const auto number = bookmark.lock()) fact.MoveBack(*number);
   }
+  fact.MoveBack(position_.doubt.through);
   const auto behind = [&](DeliveryNumber number) {
     return deliveries_.begin() + static_cast<ptrdiff_t>(std::max(number, before_first()) - before_first());
   };

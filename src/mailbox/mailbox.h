@@ -43,7 +43,7 @@ class Mailbox {
   void Regroup(std::span<const WorkerId> workers);
   [[nodiscard]] bool PassSeat(uint32_t seat, WorkerId worker);
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
-  [[nodiscard]] bool Offer(DeliveryNumber through);
+  [[nodiscard]] bool Offer(const Offered& fact);
   [[nodiscard]] bool Reorder(const Overtaken& fact);
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
   [[nodiscard]] bool BeginConnect(AssociationId id, uint32_t seat);

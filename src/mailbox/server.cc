@@ -354,11 +354,10 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
 }
 
-// A WAL may have forgotten what was offered to the last owner. And the mate's spool may have been read.
+// A WAL may have forgotten what was offered to the last owner.
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
-  DeliveryNumber maybe_seen = service_->from_wal ? last_inherited_[application] : DeliveryNumber{};
-  if (service_->copied) maybe_seen = std::max(maybe_seen, service_->copied->MaybeSeenThrough(application));
+  const DeliveryNumber maybe_seen = service_->from_wal ? last_inherited_[application] : DeliveryNumber{};
   if (maybe_seen > service_->store.PositionOf(application).offered)
     service_->recorder.Record(Offered{application, maybe_seen});
   CountCrashes(application);
@@ -477,6 +476,7 @@ Instant Server::Flush(Instant now) {
     if (service_) FreeReplicatedCommits();
   }
   const bool more_to_end = ReviewDisputes();
+  if (service_ && service_->copied) FlagCopiedMessages(now);
   const Instant sweeps_at = service_ ? KeepOrdersFair(now) : kNever;
   if (connections_.empty() && !more_to_end) return sweeps_at;
   Instant deadline = more_to_end ? now : std::min(sweeps_at, asked_at_ + frame::kRoleInterval);

@@ -128,6 +128,8 @@ class Server {
   void Retain(const Connection& connection, const Retention& change);
   void SweepRetained(Instant now);
   bool DeliverTo(Connection& connection);
+  bool IsWithheldFrom(const Connection& connection);
+  void FlagCopiedMessages(Instant now);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
   bool ReviewDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);

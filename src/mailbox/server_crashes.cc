@@ -31,7 +31,7 @@ void Server::CountCrashes(const std::string& application) {
 
 bool Server::DeliverTo(Connection& connection) {
   Attachment& attachment = *connection.attachment;
-  if (service_->copied && service_->copied->AreWithheld(connection.application, attachment.delivered())) {
+  if (IsWithheldFrom(connection) || attachment.WouldLackFlags()) {
     attachment.ExcuseIdleness();
     return false;
   }

@@ -47,7 +47,7 @@ bool Store::Change(const SeatPassed& fact) {
   return Find(fact.application) && Open(fact.application).PassSeat(fact.seat, fact.worker);
 }
 
-bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
+bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact); }
 
 bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through, fact.seat) &&

@@ -88,7 +88,10 @@ void Node::BecomePrimary(Role former) {
   if (resuming) kept_.ReplaceWith(*replica_);
   FollowMatesVersion();
   mailbox::Service service = primary()->service();
-  if (!context_.config.pair.single) service.copied = &copied_.emplace(service.store, context_.environment);
+  if (!context_.config.pair.single) {
+    service.copied = &copied_.emplace(service.store, service.associations, context_.environment,
+                                      context_.membership.was_long_away());
+  }
   server_.Serve(context_.watch.now(), service);
 }
 

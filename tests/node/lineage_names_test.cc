@@ -153,6 +153,31 @@ class PrimaryWithoutMateAndArbiter : public TwoDisks {
     pair.arbiter_away = true;
     pair.RunFor(20s);
   }
+  void BringBackArbiter() {
+    pair.arbiter_away = false;
+    pair.RunFor(2s);
+  }
+  void SwitchOverToNewMachine() {
+    pair.wal(Side::kB).clear();
+    pair.Start(Side::kB);
+    pair.RunFor(2s);
+    ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+    pair.RunFor(1s);
+  }
+  // One of the first two ordered messages.
+  void SendOrdered(Side to, uint16_t sequence) {
+    const uint32_t own = tsn + 1 + sequence;
+    pair.FromPeer(to, tag,
+                  {sim::ChunkType::kData, fuzz::kWholeMessage,
+                   sim::Writer{}.U32(own).U16(0).U16(sequence).U32(3).U32(own).bytes});
+    pair.RunFor(100ms);
+  }
+  void ExpectAllFlagged(Side primary, size_t messages) {
+    pair.Bid(primary, {1}, 65536);
+    pair.RunFor(1s);
+    ASSERT_EQ(pair.messages_delivered, messages);
+    EXPECT_EQ(pair.maybe_seen, pair.node(primary).copies().back()->mailboxes.PositionOf("echo").last);
+  }
 };
 
 TEST_F(PrimaryWithoutMateAndArbiter, GoesOnDeliveringToAnApplicationThatHasKeptUp) {
@@ -199,16 +224,69 @@ TEST_F(PrimaryWithoutMateAndArbiter, GivesASuccessorWhatItsPredecessorLeftUncons
   EXPECT_EQ(pair.maybe_seen.value, 3U);
 }
 
-// Fails with: they come without a flag
-TEST_F(PrimaryWithoutMateAndArbiter, KnownBugFlagsThemForAnInstanceThatWasAttachedAllAlong) {
+// It gets nothing more on that connection, and its library dials again.
+TEST_F(PrimaryWithoutMateAndArbiter, FlagsThemForAnInstanceThatWasAttachedAllAlong) {
   pair.Bid(Side::kA, {1}, /*credit=*/0);
   LoseBoth();
-  pair.arbiter_away = false;
-  pair.RunFor(2s);
+  BringBackArbiter();
   pair.FromApplication(Side::kA, mailbox::frame::Credit{65536});
   pair.RunFor(1s);
-  ASSERT_EQ(pair.messages_delivered, 2U);
-  EXPECT_EQ(pair.maybe_seen.value, 3U) << "they come without a flag";
+  ASSERT_EQ(pair.messages_delivered, 0U) << "they come without a flag";
+  ASSERT_EQ(pair.node(Side::kA).status().applications.at(0).connections, 0U);
+  ExpectAllFlagged(Side::kA, 2);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, LeavesThemFlaggedThroughAChangeOfRoles) {
+  LoseBoth();
+  BringBackArbiter();
+  SwitchOverToNewMachine();
+  ExpectAllFlagged(Side::kB, 2);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, LeavesThemFlaggedThroughItsOwnRestart) {
+  LoseBoth();
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  BringBackArbiter();
+  ExpectAllFlagged(Side::kA, 2);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, FlagsThemIfItHasWaitedThatLongToResume) {
+  pair.PowerOff(Side::kB);
+  pair.RunFor(2s);
+  pair.arbiter_away = true;
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  pair.RunFor(20s);
+  BringBackArbiter();
+  ExpectAllFlagged(Side::kA, 2);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, FlagsOneThatHasWaitedBehindAGap) {
+  SendOrdered(Side::kA, 1);
+  LoseBoth();
+  BringBackArbiter();
+  SendOrdered(Side::kA, 0);
+  ExpectAllFlagged(Side::kA, 4);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, HasItsSuccessorFlagOneThatStillWaitsBehindAGap) {
+  SendOrdered(Side::kA, 1);
+  LoseBoth();
+  BringBackArbiter();
+  SwitchOverToNewMachine();
+  SendOrdered(Side::kB, 0);
+  ExpectAllFlagged(Side::kB, 4);
+}
+
+TEST_F(PrimaryWithoutMateAndArbiter, FlagsNothingThatOnlyItHasHad) {
+  LoseBoth();
+  BringBackArbiter();
+  Receive(3);
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 5U);
+  EXPECT_EQ(pair.maybe_seen.value, 3U);
 }
 
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {

@@ -11,7 +11,7 @@ After a power cut, the same sector in the last batch lost messages, and `Spooled
 A sum of the blocks' checksums finds the block, so a flipped bit or noise is mended too.
 
 - A WAL's file ends with two blocks of parity, which the syncs write in turn. A restored block is written back. If the older parity cannot be met, something synced is lost, and the application is told.
-- A log that has been quiet for a second or two, or is closed, syncs once more. The outside test of this fix had found that two bad blocks in its last sync passed for a torn write. They still do if the power fails sooner.
+- A log that has been quiet for a second or two, or is closed, syncs once more. The outside test of this fix had found that two bad blocks in its last sync passed for a torn write. [A later fix](#damage-to-the-very-last-sync) covers a power cut that comes sooner.
 - A spool has its parity after each 4 MiB.
 
 | option | why not |
@@ -30,3 +30,23 @@ Those are medians of 1,000 syncs each, taken in turn on one shared ext4 disk. We
 A WAL that is copied while it is being written may now count as damaged, since its parity is later than its blocks. It is then spooled, and not resumed.
 
 Version 2.0.0 reads both kinds of file, and ignores the parity. Its own files have none, so a bad sector in them is salvaged as before. So are two bad blocks within 4 MiB.
+
+## Damage to the very last sync
+
+Two bad blocks in the last sync before a power cut still passed for a torn write, so their messages were lost untold. We had thought that only a second sync before each SACK could tell the two apart.
+But a torn write leaves what was there before, and damage leaves something else. They looked alike only because new files were filled with zeros.
+
+The files of the stock are now *primed*: each sector bears a stamp before its use, either of an earlier use or of the filler. A sync whose parity cannot be met, and which has no such sector left, has ended. So its loss is told.
+If the latest parity is one of the two bad blocks, zeros or noise behind the older one are told too.
+A file that grows, or comes from the backlog's reserve, reads as zeros. There the only WAL writes its other parity after the sync, and before it confirms anything.
+
+| option | why not |
+| --- | --- |
+| A second sync for every file | It doubles the disk's part of each message's wait, for a lone primary and a single gateway. |
+| To tell of every unmet parity | Under load most power cuts tear a write. Each would then be called damage, and a pair would resume nothing. |
+
+**Tests.** `BadSector.TwoInTheVeryLastSyncAreTold`, and `BadSectorInAPrimedFile.*` with every pair of blocks and 60 torn writes.
+
+**Cost.** One more synchronous write of 4 KiB for each sync of a lone WAL, while its stock is empty. One read of each recycled file, and one rewrite of each that 2.0.0 has left in the stock.
+If the older parity and the stream's last block both go bad, the WAL now counts as damaged though the block can be restored: the lost parity might have been the later one.
+A disk that gives a block's former content back has lied about its sync, and still looks like a torn write.

@@ -97,6 +97,7 @@ struct WalAppend {
   SharedBytes facts;
   Bytes tail;
   std::optional<size_t> checked_from;  // where in `head` the fields begin, of a record that lacks its checksum
+  bool is_sole = false;                // No other disk counts for it.
 };
 
 // Returns nothing if the record is damaged.

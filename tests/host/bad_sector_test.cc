@@ -124,12 +124,54 @@ TEST_F(BadSector, IsMendedOnTheDiskSoThatTheNextOneCostsNothingEither) {
   EXPECT_TRUE(Load() == sound);
 }
 
-// To tell them from a torn write would take a second sync before each SACK.
-// Fails with: the loss is not reported
-TEST_F(BadSector, KnownBugTwoInTheVeryLastSyncAreTold) {
+TEST_F(BadSector, TwoInTheVeryLastSyncAreTold) {
   AppendAndSync(Noise(100));
   const Bytes sound = AppendAndSync(Noise(10'000));
   EXPECT_FALSE(RecoverFrom(Spoilt(sound, kDiskBlockSize, 2 * kDiskBlockSize), 0)) << "the loss is not reported";
+}
+
+class BadSectorInAPrimedFile : public BadSector {
+ protected:
+  // The file is full of zeros at first, as in the stock of version 2.0.0.
+  BadSectorInAPrimedFile() {
+    std::filesystem::remove(file_.path());
+    const auto path = folder_.Write(NewWalFilePath(folder_.path()).filename().string(), std::string(WalFile::kSize, 0));
+    EXPECT_TRUE(Prime(path).ok());
+    file_ = *WalFile::Overwrite(path, {1, 0}, WalFile::Ground::kPrimed);
+    AppendAndSync(Noise(3000));
+    before_ = AppendAndSync(Noise(3000));
+    synced_ = stream_;
+    after_ = AppendAndSync(Noise(7000));
+  }
+
+  static constexpr std::array kOfLastSync{kDiskBlockSize, 2 * kDiskBlockSize, 3 * kDiskBlockSize, kParityOffset};
+  Bytes before_;
+  Bytes synced_;
+  Bytes after_;
+};
+
+TEST_F(BadSectorInAPrimedFile, AnyTwoOfTheVeryLastSyncAreTold) {
+  for (const Harm harm : {Harm::kZeros, Harm::kNoise}) {
+    for (const size_t one : kOfLastSync) {
+      for (const size_t other : kOfLastSync) {
+        const Bytes spoilt = Spoilt(Spoilt(after_, one, kDiskBlockSize, harm), other, kDiskBlockSize, harm);
+        const std::optional<Bytes> expected = one == other ? std::optional(stream_) : std::nullopt;
+        EXPECT_TRUE(RecoverFrom(spoilt, stream_.size()) == expected) << one << ", " << other;
+      }
+    }
+  }
+}
+
+TEST_F(BadSectorInAPrimedFile, IsNotWhatATornWriteIsCalled) {
+  for (unsigned round = 0; round < 60; ++round) {
+    Bytes torn = after_;
+    for (const size_t block : kOfLastSync) {
+      for (size_t at = block; at < block + kDiskBlockSize; at += kDiskSector) {
+        if (dice_() % (2 + round % 15) == 0) std::copy_n(&before_[at], kDiskSector, &torn[at]);
+      }
+    }
+    ASSERT_TRUE(RecoverFrom(torn, synced_.size()) == synced_) << round;
+  }
 }
 
 TEST_F(BadSector, ThatIsOneOfManyAtTheEndDoesNotPassForATornWrite) {

@@ -420,6 +420,20 @@ TEST_F(RolledBack, StartThatWritesNothingLeavesTheEarlierVersionItsFiles) {
   EXPECT_EQ(*ListPlainSegments(folder_.path()), (std::set<uint64_t>{1, 2}));
 }
 
+TEST_F(RolledBack, RemovalThatAFailedAdoptionHasPutOffIsMadeAndVouchedForLater) {
+  Live([&](Wal& wal) {
+    const std::filesystem::path obstacle = AdoptedSegmentPath(folder_.path(), Survey().unadopted.front());
+    std::filesystem::create_directory(obstacle);
+    wal.Remove(0, 6);
+    wal.SyncRemovals(7);
+    while (!log_.Has("wal_not_removed")) std::this_thread::yield();
+    std::filesystem::remove(obstacle);
+    wal.Restock();
+  });
+  EXPECT_EQ(synced_.back(), 7U);
+  EXPECT_TRUE(HoldsNothing());
+}
+
 TEST_F(RolledBack, CrashInTheAdoptionKeepsTheOrder) {
   ASSERT_TRUE(AdoptPlainSegment(folder_.path(), Survey().unadopted.front()).ok());
   EXPECT_EQ(Live(), all_);

@@ -61,7 +61,7 @@ absl::Status FileStock::Settle() {
   absl::Status synced = SyncFolder(folder_);
   if (synced.ok()) for_backlog_.OnFolderSynced();
   for (std::filesystem::path& path : std::exchange(renamed_, {})) {
-    if (synced.ok()) {
+    if (synced.ok() && Prime(path).ok()) {
       const std::lock_guard lock(mutex_);
       ready_.push_back(std::move(path));
     } else {
@@ -81,8 +81,7 @@ bool FileStock::Grow() {
     unfinished_ = {std::move(path), std::move(file)};
   }
   const int file = unfinished_->file.get();
-  const Bytes zeros(kPiece);
-  if (write(file, zeros.data(), kPiece) != std::ssize(zeros) || fdatasync(file) != 0) {
+  if (write(file, Primer(kPiece).data(), kPiece) != kPiece || fdatasync(file) != 0) {
     if (unfinished_->file.valid()) RemoveFile(unfinished_->path).IgnoreError();
     unfinished_.reset();
     limit_ = 0;  // until the next Trim()

@@ -7,8 +7,8 @@
 
 namespace hitless::host {
 
-// Files that are ready to be overwritten: each has its full size on the disk, and a durable name that has never been
-// used. Space that is merely allocated would gain nothing. The stock grows only to a small share of the free
+// Files that are ready to be overwritten: each is primed, and has its full size on the disk and a durable name that has
+// never been used. Space that is merely allocated would gain nothing. The stock grows only to a small share of the free
 // room, and there is none in memory, where a sync costs nothing.
 //
 // It is also the WAL's reserve. When other files fill the disk, the WAL goes on in the files that it has.

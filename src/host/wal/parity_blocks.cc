@@ -6,10 +6,10 @@
 
 namespace hitless::host {
 
-Bytes ParityBlocks::Encode(uint32_t salt, PlaceInWal place, const Parity& parity) {
+Bytes ParityBlocks::Encode(uint32_t salt, PlaceInWal place, bool is_primed, const Parity& parity) {
   Bytes block;
   block.reserve(kDiskBlockSize);
-  Encoder{block}(parity, place.segment, place.offset);
+  Encoder{block}(parity, place.segment, place.offset, is_primed);
   Encoder{block}(Crc32c(block, salt));
   block.resize(kDiskBlockSize);
   return block;
@@ -20,25 +20,41 @@ ParityBlocks::ParityBlocks(uint32_t salt, ByteView blocks) {
     Decoder decoder(blocks.first(kDiskBlockSize));
     Parity parity(0);
     PlaceInWal place;
-    decoder(parity, place.segment, place.offset);
+    bool is_primed = false;
+    decoder(parity, place.segment, place.offset, is_primed);
     const uint32_t due = Crc32c(blocks.first(kDiskBlockSize - decoder.rest().size()), salt);
     uint32_t checksum = 0;
     decoder(checksum);
     if (!decoder.ok() || checksum != due) continue;
     place_ = place;
+    is_primed_ = is_primed;
     parities_.push_back(std::move(parity));
   }
   std::ranges::sort(parities_, std::greater(), &Parity::size);
 }
 
-ParityBlocks::Outcome ParityBlocks::Mend(Bytes& stream) const {
+// The older parity is met, or the only one.
+bool ParityBlocks::HasLostLastSync(const Outcome& outcome, Sectors sectors_from) const {
+  if (!is_primed_) return false;
+  const std::span<const Sector> rest = sectors_from(parities_.back().size());
+  const auto untouched = std::ranges::find(rest, Sector::kUntouched);
+  // The parity that is lost may have been the latest.
+  if (!are_both_sound()) return std::find(rest.begin(), untouched, Sector::kStrange) != untouched;
+  return !outcome.has_all && untouched > sectors_from(latest_size() - 1).begin();
+}
+
+ParityBlocks::Outcome ParityBlocks::Mend(Bytes& stream, Sectors sectors_from) const {
   if (parities_.empty()) return {};
   const size_t read = stream.size();
   const size_t latest = latest_size();
   for (const Parity& parity : parities_) {
     stream.resize(std::max<size_t>(read, parity.size()));
     const Parity::Verdict verdict = parity.Mend(std::span(stream).first(parity.size()));
-    if (verdict.is_whole) return {.has_all = parity.size() == latest, .mended_block = verdict.mended_block};
+    if (!verdict.is_whole) continue;
+    Outcome outcome{.has_all = parity.size() == latest, .mended_block = verdict.mended_block};
+    outcome.has_lost = HasLostLastSync(outcome, sectors_from);
+    outcome.has_all &= !outcome.has_lost;
+    return outcome;
   }
   stream.resize(read);
   // A sync begins only when the one before has ended.

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/parity.h"
 
 // The last two blocks of a WAL's file hold the parity of its stream, as of the last two syncs. Each sync writes the one
 // that the last did not. So a power cut that tears a write leaves the parity of all that was synced.
+//
+// A sync that has ended and was then damaged must not pass for such a write. In a *primed* file every sector bore some
+// other file's stamp beforehand. A torn write leaves those, and damage does not.
 //
 // They bear no stamps, so version 2.0.0 takes them for unused. Its own files have none.
 namespace hitless::host {
@@ -15,18 +20,27 @@ struct PlaceInWal {
   auto operator<=>(const PlaceInWal&) const = default;
 };
 
+// What a sector of the file was found to be.
+enum class Sector : uint8_t {
+  kWritten,
+  kUntouched,  // It bears the stamp of an earlier use.
+  kStrange,    // zeros or noise
+};
+
 class ParityBlocks {
  public:
   static constexpr size_t kSize = 2 * kDiskBlockSize;
+  // Takes the offset of a byte in the stream, and describes the sectors from that one's on.
+  using Sectors = absl::FunctionRef<std::span<const Sector>(size_t offset)>;
 
   struct Outcome {
     bool has_all = false;   // that the latest parity knows of
-    bool has_lost = false;  // something that was certainly synced
+    bool has_lost = false;  // something that may have been synced, and not to a torn write
     std::optional<size_t> mended_block;
   };
 
   // One block, for the file of that salt and place.
-  static Bytes Encode(uint32_t salt, PlaceInWal place, const Parity& parity);
+  static Bytes Encode(uint32_t salt, PlaceInWal place, bool is_primed, const Parity& parity);
   // Takes those of `blocks` that are sound.
   ParityBlocks(uint32_t salt, ByteView blocks);
 
@@ -36,9 +50,12 @@ class ParityBlocks {
   bool are_both_sound() const { return parities_.size() == 2; }
   size_t latest_size() const { return parities_.front().size(); }
   // `stream` is what was read of the file.
-  Outcome Mend(Bytes& stream) const;
+  Outcome Mend(Bytes& stream, Sectors sectors_from) const;
 
  private:
+  bool HasLostLastSync(const Outcome& outcome, Sectors sectors_from) const;
+
+  bool is_primed_ = false;
   std::optional<PlaceInWal> place_;
   std::vector<Parity> parities_;  // the latest first
 };

@@ -104,6 +104,7 @@ absl::Status Wal::AdoptPlainSegments() {
 // A file is synced before the next is begun. So the next is begun between two syncs if that can be, when it costs none.
 absl::Status Wal::Write(const replication::WalAppend& append) {
   absl::Status status;
+  if (append.is_sole) unsynced_copy_ = WalFile::Copy::kOnly;
   if (unsynced_tickets_.empty() && !file_->empty() && (file_->grows() || file_->room() < kSmallSync)) {
     if (const auto path = stock_.Take()) status = BeginFile(file_->end(), path);
   }
@@ -119,7 +120,7 @@ absl::Status Wal::WritePiece(ByteView bytes) {
     const size_t fitting = file_->room();
     status = file_->Append(bytes.first(fitting));
     bytes = bytes.subspan(fitting);
-    if (status.ok()) status = file_->Sync();
+    if (status.ok()) status = file_->Sync(unsynced_copy_);
     if (status.ok()) status = BeginFile(file_->end(), stock_.Take());
   }
   return status.ok() ? file_->Append(bytes) : status;
@@ -128,9 +129,9 @@ absl::Status Wal::WritePiece(ByteView bytes) {
 // Somebody may have tidied a file of the stock away.
 absl::Status Wal::BeginFile(PlaceInWal place, const std::optional<std::filesystem::path>& from_stock) {
   absl::StatusOr<WalFile> file;
-  if (from_stock) file = WalFile::Overwrite(*from_stock, place);
+  if (from_stock) file = WalFile::Overwrite(*from_stock, place, WalFile::Ground::kPrimed);
   if (const auto reserved = file.ok() ? std::nullopt : stock_.for_backlog().Take())
-    file = WalFile::Overwrite(*reserved, place);
+    file = WalFile::Overwrite(*reserved, place, WalFile::Ground::kAllocated);
   if (!file.ok()) file = WalFile::Create(folder_, place);
   if (!file.ok()) return file.status();
   HITLESS_ASSERT(segments_[place.segment].chain.emplace(place.offset, file->path()).second);
@@ -145,11 +146,24 @@ void Wal::Perform(const Removing& removing) {
   auto segment = segments_.lower_bound(removing.first);
   if (segment == segments_.end() || segment->first >= removing.end) return;
   // The keeper may remove a file after the next segment has begun, and until then it must not pass for the last.
-  if (const absl::Status adopted = AdoptPlainSegments(); !adopted.ok()) return keeper_.Push(FailedRemoval{adopted});
+  if (const absl::Status adopted = AdoptPlainSegments(); !adopted.ok()) {
+    if (!removing.is_retry) WarnOfRemoval(adopted);
+    return put_off_.push_back({removing.first, removing.end, /*is_retry=*/true});
+  }
   for (; segment != segments_.end() && segment->first < removing.end; segment = segments_.erase(segment)) {
     if (current_ == segment->first) file_.reset();
     keeper_.Push(Removal{std::move(segment->second), segment->first});
   }
+}
+
+void Wal::Perform(RetryingRemovals) {
+  for (const Removing& removing : std::exchange(put_off_, {})) Perform(removing);
+  if (put_off_.empty() && awaited_removals_) keeper_.Push(*std::exchange(awaited_removals_, std::nullopt));
+}
+
+void Wal::Perform(SyncingRemovals syncing) {
+  awaited_removals_ = syncing;
+  Perform(RetryingRemovals{});
 }
 
 void Wal::Perform(Preserving preserving) {
@@ -163,12 +177,13 @@ void Wal::Perform(Vouching vouching) {
   if (!file_ || !unsynced_tickets_.empty() || last_sync_ == LastSync::kVouchedFor) return;
   if (std::exchange(last_sync_, LastSync::kQuiet) == LastSync::kNew && !vouching.at_once) return;
   last_sync_ = LastSync::kVouchedFor;
-  if (const absl::Status synced = file_->Sync(); !synced.ok()) Fail(synced);
+  if (const absl::Status synced = file_->Sync(unsynced_copy_); !synced.ok()) Fail(synced);
 }
 
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
-  if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
+  if (const absl::Status synced = file_->Sync(unsynced_copy_); !synced.ok()) return Fail(synced);
+  unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   last_sync_ = LastSync::kNew;
   for (FileBegun& begun : std::exchange(unsynced_files_, {})) keeper_.Push(std::move(begun));
   reports_.synced(std::exchange(unsynced_tickets_, {}));
@@ -194,15 +209,11 @@ void Wal::AsKeeper(const Removal& removal) {
   unfinished_.push_back(removal);
 }
 
-void Wal::AsKeeper(const FailedRemoval& failed) {
-  adoption_failed_ = true;
-  WarnOfRemoval(failed.why);
-}
-
 void Wal::AsKeeper(SyncingRemovals syncing) {
   const absl::Status synced = stock_.Settle();
-  if (!synced.ok()) WarnOfRemoval(synced);
-  if (synced.ok() && !adoption_failed_ && unfinished_.empty()) reports_.synced({syncing.ticket});
+  if (!synced.ok() && !unreported_) WarnOfRemoval(synced);
+  unreported_ = synced.ok() && unfinished_.empty() ? std::nullopt : std::optional(syncing);
+  if (!unreported_) reports_.synced({syncing.ticket});
 }
 
 // A later segment may build on the one that has lost a file, so the latest is given up.
@@ -231,6 +242,7 @@ void Wal::AsKeeper(Restocking restocking) {
   LookForLostFiles();
   std::erase_if(unfinished_,
                 [&](const Removal& one) { return RemoveSegment(folder_, one.segment, one.files, stock_, log_).ok(); });
+  if (unreported_) AsKeeper(*unreported_);
   if (restocking.stopping) stock_.GiveUpReserve();
   stock_.Trim();
   if (const auto wanted = restocking.stopping ? 0 : restocking.for_backlog) stock_.for_backlog().Fit(*wanted);

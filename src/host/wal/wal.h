@@ -43,11 +43,13 @@ class Wal {
   void Restock(bool stopping = false, std::optional<size_t> for_backlog = {}) {
     keeper_.Push(Restocking{stopping, for_backlog});
     writer_.Push(Vouching{});
+    writer_.Push(RetryingRemovals{});
   }
   // The room that it has beyond the disk's free room. For any thread.
   size_t reserve() const { return stock_.bytes(); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
   void Preserve(uint64_t segment) { writer_.Push(Preserving{segment}); }
+  // The ticket is reported once every removal so far is durable. If that takes retries, only the latest ticket is.
   void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
  private:
@@ -59,7 +61,9 @@ class Wal {
   struct Removing {
     uint64_t first;
     uint64_t end;
+    bool is_retry = false;
   };
+  struct RetryingRemovals {};
   struct SyncingRemovals {
     uint64_t ticket;
   };
@@ -69,7 +73,7 @@ class Wal {
   struct Vouching {
     bool at_once = false;
   };
-  using Operation = std::variant<Appending, Vouching, Removing, Preserving, SyncingRemovals>;
+  using Operation = std::variant<Appending, Vouching, Removing, RetryingRemovals, Preserving, SyncingRemovals>;
 
   struct Removal {
     SegmentFiles files;
@@ -82,21 +86,19 @@ class Wal {
     uint64_t segment;
     std::filesystem::path path;
   };
-  struct FailedRemoval {
-    absl::Status why;
-  };
   struct Restocking {
     bool stopping;
     std::optional<size_t> for_backlog;
   };
   struct Growing {};
-  using Chore = std::variant<Removal, Recovered, FileBegun, FailedRemoval, SyncingRemovals, Restocking, Growing>;
+  using Chore = std::variant<Removal, Recovered, FileBegun, SyncingRemovals, Restocking, Growing>;
 
   void Perform(const Appending& appending);
   void Perform(const Removing& removing);
   void Perform(Preserving preserving);
   void Perform(Vouching vouching);
-  void Perform(SyncingRemovals syncing) { keeper_.Push(syncing); }
+  void Perform(RetryingRemovals);
+  void Perform(SyncingRemovals syncing);
   absl::Status AdoptPlainSegments();
   absl::Status Write(const replication::WalAppend& append);
   absl::Status WritePiece(ByteView bytes);
@@ -108,7 +110,6 @@ class Wal {
   void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
   void LookForLostFiles();
   void AsKeeper(const Recovered& recovered) { recovered_ = recovered.segments; }
-  void AsKeeper(const FailedRemoval& failed);
   void AsKeeper(SyncingRemovals syncing);
   void AsKeeper(Restocking restocking);
   void AsKeeper(Growing);
@@ -126,15 +127,18 @@ class Wal {
   // The writer's own.
   std::map<uint64_t, SegmentFiles> segments_;
   std::deque<SegmentNumbers> unadopted_;
+  std::vector<Removing> put_off_;                    // until those are adopted
+  std::optional<SyncingRemovals> awaited_removals_;  // likewise
   std::optional<uint64_t> current_;
   std::optional<WalFile> file_;  // nothing once the current segment has failed
   std::vector<uint64_t> unsynced_tickets_;
   size_t unsynced_bytes_ = 0;
+  WalFile::Copy unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   std::vector<FileBegun> unsynced_files_;  // They have their full size only from their first sync on.
   enum class LastSync : uint8_t { kVouchedFor, kNew, kQuiet } last_sync_ = LastSync::kVouchedFor;
 
   // The keeper's own.
-  bool adoption_failed_ = false;
+  std::optional<SyncingRemovals> unreported_;
   std::map<uint64_t, SegmentFiles> recovered_;  // and not yet removed. They may stand in for a spool.
   std::vector<Removal> unfinished_;             // They are tried again at each Restock.
   std::map<uint64_t, std::vector<std::filesystem::path>> written_;  // by this process, and still part of the WAL

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <bit>
 #include <thread>
@@ -44,6 +45,24 @@ bool BearsStamp(ByteView sector, ByteView stamp) {
   int differences = 0;
   for (size_t i = 0; i < kStampSize; ++i) differences += std::popcount(static_cast<uint8_t>(sector[i] ^ stamp[i]));
   return differences == 1;
+}
+
+// The salt of an earlier use is forgotten. But its two numbers were small, and noise hardly ever makes such.
+bool BearsAnyStamp(ByteView sector) {
+  constexpr uint64_t kPlausible = uint64_t{1} << 44;
+  PlaceInWal place;
+  Decoder{sector}(place.segment, place.offset);
+  return place != PlaceInWal{} && place.segment < kPlausible && place.offset < kPlausible;
+}
+
+std::vector<Sector> SectorsOf(ByteView file, ByteView stamp) {
+  std::vector<Sector> sectors(kParityOffset / kSectorSize, Sector::kStrange);
+  for (size_t number = 0; number < std::min(sectors.size(), file.size() / kSectorSize); ++number) {
+    const ByteView sector = file.subspan(number * kSectorSize, kSectorSize);
+    if (BearsAnyStamp(sector)) sectors[number] = Sector::kUntouched;
+    if (BearsStamp(sector, stamp)) sectors[number] = Sector::kWritten;
+  }
+  return sectors;
 }
 
 absl::Status Lost(const std::string& doing) { return absl::DataLossError(SystemError(doing).message()); }
@@ -181,6 +200,33 @@ bool IsFilled(const std::filesystem::path& path) {
   return file.valid() && lseek(file.get(), 0, SEEK_HOLE) == WalFile::kSize;
 }
 
+Bytes Primer(size_t size) {
+  const Bytes stamp = Stamp(0, {.offset = 1});
+  Bytes sectors(size);
+  for (size_t at = 0; at < size; at += kSectorSize) std::ranges::copy(stamp, &sectors[at]);
+  return sectors;
+}
+
+// Every use begins at the start, so only the end can be blank. That must hold after a crash in here too.
+absl::Status Prime(const std::filesystem::path& path) {
+  constexpr size_t kPiece = 73 * kBlockSize;
+  static_assert(kParityOffset % kPiece == 0);
+  const FileDescriptor file(open(path.c_str(), O_RDWR | O_DSYNC | O_CLOEXEC));
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  size_t primed = kParityOffset;
+  for (Bytes stamp(kStampSize); primed > 0; primed -= kPiece) {
+    if (pread(file.get(), stamp.data(), kStampSize, static_cast<off_t>(primed - kSectorSize)) < 0)
+      return SystemError("read " + path.string());
+    if (BearsAnyStamp(stamp)) break;
+  }
+  for (; primed < kParityOffset; primed += kPiece) {
+    if (pwrite(file.get(), Primer(kPiece).data(), kPiece, static_cast<off_t>(primed)) != kPiece)
+      return absl::UnavailableError("cannot prime " + path.string());
+  }
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return absl::OkStatus();
+}
+
 // Any sector tells. It looks at doubling distances, so that damage to the first ones does not hide the file.
 absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem::path& path) {
   const absl::StatusOr<FileDescriptor> file = OpenToRead(path);
@@ -212,7 +258,9 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
   const Bytes stamp = Stamp(SaltOf(path), place);
   Bytes stream = StreamIn(file, stamp);
   const ParityBlocks parity(SaltOf(path), ByteView(file).subspan(std::min(kParityOffset, file.size())));
-  const ParityBlocks::Outcome outcome = parity.Mend(stream);
+  const std::vector<Sector> sectors = SectorsOf(file, stamp);
+  const ParityBlocks::Outcome outcome =
+      parity.Mend(stream, [&](size_t offset) { return std::span(sectors).subspan(offset / kBytesPerSector); });
   has_end = parity.are_both_sound() && stream.size() >= parity.latest_size();
   if (outcome.has_lost)
     status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
@@ -237,22 +285,22 @@ absl::StatusOr<WalFile> WalFile::Create(const std::filesystem::path& folder, Pla
   const std::filesystem::path path = NewWalFilePath(folder);
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.valid()) return SystemError("create " + path.string());
-  return WalFile(std::move(file), path, place, true);
+  return WalFile(std::move(file), path, place, Ground::kEmpty);
 }
 
-absl::StatusOr<WalFile> WalFile::Overwrite(const std::filesystem::path& path, PlaceInWal place) {
+absl::StatusOr<WalFile> WalFile::Overwrite(const std::filesystem::path& path, PlaceInWal place, Ground ground) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.valid()) return SystemError("open " + path.string());
-  return WalFile(std::move(file), path, place, false);
+  return WalFile(std::move(file), path, place, ground);
 }
 
-WalFile::WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, bool grows)
+WalFile::WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, Ground ground)
     : file_(std::move(file)),
       path_(std::move(path)),
       place_(place),
       stamp_(Stamp(SaltOf(path_), place)),
-      grows_(grows),
-      name_is_durable_(!grows),
+      ground_(ground),
+      name_is_durable_(!grows()),
       parity_(kBytesPerBlock) {
   static_assert(sizeof(Block) == kBlockSize);
   fcntl(file_.get(), F_SETFL, O_DIRECT);
@@ -299,11 +347,17 @@ absl::Status WalFile::WriteAt(size_t offset, ByteView bytes) {
   return absl::OkStatus();
 }
 
+Bytes WalFile::Encode(const Parity& parity) const {
+  return ParityBlocks::Encode(SaltOf(path_), place_, ground_ == Ground::kPrimed, parity);
+}
+
+size_t WalFile::TakeParitySlot() { return kParityOffset + syncs_++ % 2 * kBlockSize; }
+
 // It goes through the cache, so that the disk takes it beside the stream's blocks, and not before them.
 absl::Status WalFile::BeginToWriteParity() {
-  Bytes blocks = ParityBlocks::Encode(SaltOf(path_), place_, parity_);
-  if (syncs_ == 0) hitless::Append(blocks, ParityBlocks::Encode(SaltOf(path_), place_, Parity(kBytesPerBlock)));
-  const size_t offset = kParityOffset + syncs_++ % 2 * kBlockSize;
+  Bytes blocks = Encode(parity_);
+  if (syncs_ == 0) hitless::Append(blocks, Encode(Parity(kBytesPerBlock)));
+  const size_t offset = TakeParitySlot();
   const int flags = fcntl(file_.get(), F_GETFL);
   fcntl(file_.get(), F_SETFL, 0);
   absl::Status written = WriteAt(offset, blocks);
@@ -321,12 +375,23 @@ absl::Status WalFile::WriteBlocks() {
   return absl::OkStatus();
 }
 
-absl::Status WalFile::Sync() {
+// The other parity then says that this sync has ended.
+absl::Status WalFile::VouchForSync() {
+  Block block;
+  std::ranges::copy(Encode(parity_), block.bytes.begin());
+  const iovec whole{block.bytes.data(), kBlockSize};
+  const ssize_t written = pwritev2(file_.get(), &whole, 1, static_cast<off_t>(TakeParitySlot()), RWF_DSYNC);
+  return written == kBlockSize ? absl::OkStatus() : SystemError("write " + path_.string(), written < 0 ? errno : EIO);
+}
+
+absl::Status WalFile::Sync(Copy copy) {
   if (syncs_ > 0 && lseek(file_.get(), 0, SEEK_END) != kSize)
     return absl::NotFoundError(path_.string() + " has been cut short");
   if (absl::Status begun = BeginToWriteParity(); !begun.ok()) return begun;
   if (absl::Status written = WriteBlocks(); !written.ok()) return written;
   if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
+  const bool could_pass_for_torn = copy == Copy::kOnly && ground_ != Ground::kPrimed;
+  if (absl::Status vouched = could_pass_for_torn ? VouchForSync() : absl::OkStatus(); !vouched.ok()) return vouched;
   // To ask for the file's times would have each later write log finer ones.
   if (struct statx facts{}; statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 && facts.stx_nlink == 0)
     return absl::NotFoundError(path_.string() + " has been removed");

@@ -43,6 +43,10 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
                          const TakePiece& take, EventLog& log, bool& has_end);
 // Whether it has all its blocks on the disk, so that it needs no more room.
 bool IsFilled(const std::filesystem::path& path);
+// So many bytes of a primed file that has never been used. See parity_blocks.h.
+Bytes Primer(size_t size);
+// Of a filled file that is no part of the WAL. Version 2.0.0 filled its files with zeros.
+absl::Status Prime(const std::filesystem::path& path);
 
 // A file that is being written, past the page cache if that can be. After any failure it must be given up: the kernel
 // may have thrown away what it could not write, and would let the next sync succeed.
@@ -50,21 +54,26 @@ class WalFile {
  public:
   static constexpr size_t kSize = 4 * kMiB;
 
+  // What the file was before its first write.
+  enum class Ground : uint8_t { kEmpty, kAllocated, kPrimed };
+  // Whether another disk takes the same log.
+  enum class Copy : uint8_t { kOnly, kOneOfTwo };
+
   // One that grows as it is written, and is slow to sync.
   static absl::StatusOr<WalFile> Create(const std::filesystem::path& folder, PlaceInWal place);
   // One of kSize, whose name is durable and has not been used.
-  static absl::StatusOr<WalFile> Overwrite(const std::filesystem::path& path, PlaceInWal place);
+  static absl::StatusOr<WalFile> Overwrite(const std::filesystem::path& path, PlaceInWal place, Ground ground);
 
   // At most room().
   absl::Status Append(ByteView bytes);
   // Makes all appends durable, and the file's name with them. NotFound, if somebody has removed the file.
-  absl::Status Sync();
+  absl::Status Sync(Copy copy = Copy::kOnly);
 
   const std::filesystem::path& path() const { return path_; }
   PlaceInWal end() const { return {place_.segment, place_.offset + size_}; }
   bool empty() const { return size_ == 0; }
   size_t room() const;
-  bool grows() const { return grows_; }
+  bool grows() const { return ground_ == Ground::kEmpty; }
 
  private:
   // Only whole ones are written, or the kernel would first have to read what they replace.
@@ -72,17 +81,20 @@ class WalFile {
     std::array<uint8_t, 4 * kKiB> bytes;
   };
 
-  WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, bool grows);
+  WalFile(FileDescriptor file, std::filesystem::path path, PlaceInWal place, Ground ground);
   void AddBlock();
   absl::Status WriteAt(size_t offset, ByteView bytes);
   absl::Status WriteBlocks();
+  Bytes Encode(const Parity& parity) const;
+  size_t TakeParitySlot();  // its offset
   absl::Status BeginToWriteParity();
+  absl::Status VouchForSync();
 
   FileDescriptor file_;
   std::filesystem::path path_;
   PlaceInWal place_;
   Bytes stamp_;
-  bool grows_;
+  Ground ground_;
   bool name_is_durable_;
   size_t size_ = 0;  // of the stream
   // Those that have yet to be written, or to be filled. A block is written again whenever it has gained bytes.

@@ -4,8 +4,8 @@
 #include <optional>
 #include <variant>
 
-// Nothing is destroyed without proof. A segment of the WAL or a spool leaves the disk only when its owner has said so,
-// or a whole successor is safe. A guess, a timeout, a failed read or a lack of room is no proof.
+// Nothing is destroyed without proof. A segment of the WAL, a spool or a set-aside message goes only when its owner has
+// said so, or a whole successor is safe. A guess, a timeout, a failed read or a lack of room is no proof.
 //
 // Whatever removes one takes a Permit, and only PermitRemoval makes those.
 namespace hitless {
@@ -29,9 +29,14 @@ struct CopiesSaved {
   bool is_any_unsaved = true;  // that was read from them, or that they stand for
 };
 
-// For a spool: the application's release in the log, or the operator's command.
+// For a spool or a set-aside message: the application's release, or the operator's command.
 struct OwnersWord {
   bool is_given = false;
+};
+
+// For a set-aside message that is fed back, or set aside anew. A turn's facts reach every copy together.
+struct SuccessorInTurn {
+  bool is_taken = false;  // by its association, or by the same queue
 };
 
 // For a spool whose lineage lives on.
@@ -48,7 +53,7 @@ struct NoOtherPart {
 }  // namespace proof
 
 using Proof = std::variant<proof::WholeWal, proof::MemoryInstead, proof::CopiesSaved, proof::OwnersWord,
-                           proof::LaterCopy, proof::NoOtherPart>;
+                           proof::SuccessorInTurn, proof::LaterCopy, proof::NoOtherPart>;
 
 class Permit {
   explicit Permit() = default;

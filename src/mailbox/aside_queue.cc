@@ -69,7 +69,7 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
     const Mailbox* const mailbox = service_.store.Find(mailbox_);
     if (const auto place = places_.find(digest); place != places_.end()) {
       if (place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by)) continue;
-      Remove({&item.name, 1});
+      Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
     } else if (!RoomLeft(most_bytes).Take(item)) {
       return false;
     }
@@ -85,7 +85,7 @@ bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, Instan
   return true;
 }
 
-void AsideQueue::Remove(std::span<const std::string> names) {
+void AsideQueue::Remove(std::span<const std::string> names, Permit) {
   Selection selection;
   for (const std::string& name : names) {
     const auto place = places_.extract(DigestOfName(name));
@@ -139,15 +139,17 @@ AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationI
                            : "that association cannot be the successor of");
   }
   const sctp::Message message{Payload(item->payload), item->payload_protocol, item->stream, item->unordered};
-  if (item->reason == AsideItem::Reason::kUnsent) {
-    if (service_.associations.TakingOf(*id, application_, item->stream) == sctp::Store::Taking::kNo)
-      return fmt::format("the association of {} is closing, or has no stream {}", name, item->stream);
+  const bool is_send = item->reason == AsideItem::Reason::kUnsent;
+  const std::optional<Permit> permit = PermitRemoval(proof::SuccessorInTurn{
+      !is_send || service_.associations.TakingOf(*id, application_, item->stream) != sctp::Store::Taking::kNo});
+  if (!permit) return fmt::format("the association of {} is closing, or has no stream {}", name, item->stream);
+  if (is_send) {
     // It is relayed from a seat that no worker has, so it disturbs no owner's count of its own sends.
     service_.engine.Send(*id, {sctp::RelayedNumber(kMaxWorkers, {number.value}), kFedBackContext, message});
   } else {
     service_.recorder.Record(FedBack{application_, {*id, message, {{number.value}, {number.value}}}});
   }
-  Remove({&name, 1});
+  Remove({&name, 1}, *permit);
   return std::nullopt;
 }
 

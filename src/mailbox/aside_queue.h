@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/removal.h"
 #include "mailbox/aside_item.h"
 #include "mailbox/service.h"
 
@@ -39,7 +40,7 @@ class AsideQueue {
 
   // One whose name is there changes nothing, unless that is parked. Returns false if there is no room for all.
   bool Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by = {});
-  void Remove(std::span<const std::string> names);
+  void Remove(std::span<const std::string> names, Permit permit);
   // Puts it at the end of the application's mailbox, or of the send queue if it is unsent, on the association that has
   // its peer's address and both its ports. Only the operator can tell a link's `successor` with another port from a
   // parallel link.

@@ -27,7 +27,7 @@ std::optional<frame::Refusal> Server::OnSetAside(const Connection& connection, c
   }
   if (!service_) return std::nullopt;
   Retain(connection, retention);
-  AsideOf(connection.application)->Remove(withdrawn);
+  AsideOf(connection.application)->Remove(withdrawn, *PermitRemoval(proof::OwnersWord{.is_given = true}));
   const bool has_all = SetAside(connection.application, added, are_parked ? connection.instance : InstanceId{});
   const bool has_room_for_reads = retention.run == 0 || !RetainedOf(connection.application)->is_full();
   Bytes answer;

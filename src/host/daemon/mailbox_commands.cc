@@ -97,7 +97,7 @@ class MailboxCommands {
   // {"names": [NAME, ...]}
   AdminReply Drop(const Body& body) {
     return Change(body, [names = body.at("names").get<std::vector<std::string>>()](Target target) {
-      target.queue.Remove(names);
+      target.queue.Remove(names, *PermitRemoval(proof::OwnersWord{.is_given = true}));  // by this very command
       return Objections();
     });
   }

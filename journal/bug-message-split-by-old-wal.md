@@ -31,3 +31,8 @@ Those of two machines that were away in turn were never joined. A crash between 
 
 **Later.** Those bounds of the leftovers dropped fragments without proof. A leftover now has all of its spool's fragments, and stays while any absent machine may hold that lineage. Only then do the bounds apply, and only the primary applies them
 (`SplitSpools.LeftoverKeepsFragmentsOfAnySize` and `LeftoversOfAnyNumberStay*`). The store's 2 MiB of orphans are as they were: a snapshot restates them in one fact, and a mate of 2.0.0 applies the same bound.
+
+**The orphans.** The store now keeps 32 MiB of them, of any number of associations, as the leftovers do for a backup. A snapshot restates them one fact at a time, and its end has the newest 2 MiB as before. A mate of 2.0.0 gets only those.
+The tests are `ResumedWal.*`. A salvage had the same bound, and gains too.
+Some bound must stay. A log is resumed without proof only when both machines have compared theirs, or at an upgrade from 1.0.0. So the other part is as a rule in a backup, and nothing ever says that the last backup has come.
+Version 2.0.0 takes a WAL with more than 2 MiB of orphans for damaged, so drain a machine before it goes back.

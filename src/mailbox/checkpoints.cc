@@ -13,6 +13,7 @@ void Checkpoints::Set(const AssociationCheckpoint& checkpoint) {
 void Checkpoints::Resize(const AssociationCheckpoint& checkpoint) {
   const auto& [id, bytes] = checkpoint;
   Group& group = Find(id) ? *groups_.Find(GroupOf(id)) : groups_.Add(GroupOf(id), std::make_unique<Group>());
+  bytes_ = bytes_ - Find(id)->size() + bytes.size();
   Value(bytes.begin(), bytes.end()).swap(*Find(id));
   bytes.empty() ? void(ids_.erase(id)) : void(ids_.insert(id));
   if (std::ranges::all_of(group, &Value::empty)) groups_.Erase(GroupOf(id));

@@ -27,6 +27,7 @@ class Checkpoints {
   void Expect(AssociationId id) const { PrefetchLine(Find(id)); }
   const absl::btree_set<AssociationId>& ids() const { return ids_; }
   size_t size() const { return ids_.size(); }
+  size_t bytes() const { return bytes_; }
   bool empty() const { return ids_.empty(); }
 
   friend bool operator==(const Checkpoints& a, const Checkpoints& b);
@@ -46,6 +47,7 @@ class Checkpoints {
 
   sctp::IdMap<Group> groups_;
   absl::btree_set<AssociationId> ids_;
+  size_t bytes_ = 0;
 };
 
 }  // namespace hitless::mailbox

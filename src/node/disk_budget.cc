@@ -47,16 +47,18 @@ bool DiskBudget::FollowRoom(DiskRoom disk) {
 }
 
 bool DiskBudget::FollowCopy(const Replica& copy) {
-  if (!copy.mailboxes.has_tables() && all_table_bytes_ == 0) return false;
+  const size_t standing = copy.standing_bytes();
   const size_t ignored = *most_room_ / kRoomPerIgnoredByteHeld;
+  if (!copy.mailboxes.has_tables() && standing_bytes_ == 0 && standing <= ignored) return false;
   const auto has_changed = [&](const std::string& name) {
     return Difference(TableBytesOf(copy, name), table_bytes_[name]) > ignored / applications_.size();
   };
   const size_t inbound = copy.associations.inbound_bytes();
-  if (Difference(inbound, inbound_bytes_) <= ignored && std::ranges::none_of(applications_, has_changed)) return false;
+  const size_t change = std::max(Difference(inbound, inbound_bytes_), Difference(standing, standing_bytes_));
+  if (change <= ignored && std::ranges::none_of(applications_, has_changed)) return false;
   inbound_bytes_ = inbound;
   for (const std::string& name : applications_) table_bytes_[name] = TableBytesOf(copy, name);
-  all_table_bytes_ = copy.mailboxes.table_bytes();
+  standing_bytes_ = standing;
   return true;
 }
 
@@ -64,7 +66,7 @@ bool DiskBudget::FollowCopy(const Replica& copy) {
 // less.
 size_t DiskBudget::receive_memory() const {
   const size_t step = room_ / kRoomPerIgnoredByteHeld + 1;
-  const size_t tables = all_table_bytes_ / 5 * 4 / step * step;
+  const size_t tables = standing_bytes_ / 5 * 4 / step * step;
   return Lowered(configured_.receive_memory, Surplus(room_ / kRoomPerByteReceived, tables));
 }
 
@@ -75,7 +77,7 @@ void DiskBudget::LimitGrants(sctp::Config& config) const {
   config.table_memory = configured_.table_memory;
   if (room >= enough_) return;
   const size_t shared = std::max(room / kRoomPerByteReceived, kLeastLimit);
-  const size_t unused = Surplus(shared, all_table_bytes_);
+  const size_t unused = Surplus(shared, standing_bytes_);
   const size_t free =
       std::min(unused, Surplus(unused + shared / 4 + room / kRoomPerByteOfTablesReserve, inbound_bytes_));
   for (const std::string& name : applications_) {

@@ -15,8 +15,8 @@ struct DiskRoom {
 // all that is held, so that must stay under half of the WAL's room. A WAL that has outgrown its room takes no more
 // facts, not even the commits that would shrink it.
 //
-// So the room lowers the three limits of memory. Received messages and tables share a quarter of it, and their reserves
-// take another tenth. Sends have a tenth too.
+// So the room lowers the three limits of memory. Received messages, tables and checkpoints share a quarter of it, and
+// their reserves take another tenth. Sends have a tenth too.
 class DiskBudget {
  public:
   explicit DiskBudget(const sctp::Config& configured) { Configure(configured); }
@@ -45,7 +45,7 @@ class DiskBudget {
   // As of the last change that was followed.
   size_t inbound_bytes_ = 0;
   std::map<std::string, size_t> table_bytes_;
-  size_t all_table_bytes_ = 0;
+  size_t standing_bytes_ = 0;
 };
 
 }  // namespace hitless::node

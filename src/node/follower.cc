@@ -33,7 +33,7 @@ size_t Follower::snapshot_size() const {
   constexpr size_t kImageSize = 256;
   const sctp::Store& store = log_.replica().associations;
   return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize +
-         log_.replica().mailboxes.table_bytes();
+         log_.replica().standing_bytes();
 }
 
 const SharedBytes& Follower::Unsealed() const {
@@ -100,13 +100,21 @@ bool Follower::StepUrgent() {
   return true;
 }
 
+bool Follower::StepOrphans() {
+  if (!takes_all_orphans_) return false;
+  const bool is_first = snapshot_->orphans == 0;
+  const auto* const next = log_.replica().associations.orphans().NextToRestate(snapshot_->orphans);
+  if (next != nullptr) Restate(OrphansRestated{is_first, *next});
+  return next != nullptr;
+}
+
 void Follower::AdvanceSnapshot() {
   for (int step = 0; step < steps_per_turn_ && restated_ < feed_.pacer().allowance_for_images(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings() || restated_ >= feed_.snapshot_allowance()) return;
-    if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
+    if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads() || StepOrphans()) continue;
     Restate(SnapshotEnded{{},
-                          log_.replica().associations.orphans(),
+                          log_.replica().associations.orphans().Newest(),
                           log_.replica().mailboxes.releases().Image(),
                           {},
                           {log_.replica().associations.accounts().ReplicatedCounters()}});

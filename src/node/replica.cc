@@ -25,6 +25,12 @@ void Replica::ExpectNext(ByteView facts) const {
   associations.table().Expect(ids);
 }
 
+size_t Replica::standing_bytes() const {
+  size_t bytes = mailboxes.table_bytes() + associations.orphans().bytes();
+  for (const auto& [name, mailbox] : mailboxes.mailboxes()) bytes += mailbox.checkpoints().bytes();
+  return bytes;
+}
+
 bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
   for (size_t count = 0; !facts.empty(); ++count) {
     if (count % sctp::kLookAhead == 0) ExpectNext(facts);
@@ -36,7 +42,8 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
     if (raw->type == SnapshotEnded::kType) {
       auto ended = DecodeRecordAs<SnapshotEnded>(*raw);
       if (!ended) return false;
-      associations.RestateOrphans(std::move(ended->orphans));
+      for (sctp::Orphans::OfAssociation& orphans : ended->orphans) restated_orphans.Add(std::move(orphans));
+      associations.RestateOrphans(std::exchange(restated_orphans, {}));
       mailboxes.RestateReleases(std::move(ended->releases));
       for (const auto& [name, counters] : ended->named_counters) ended->counters.peers.push_back({name, {}, counters});
       if (!associations.Apply(ended->counters)) return false;
@@ -46,6 +53,11 @@ bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
       auto restated = DecodeRecordAs<ReleasesRestated>(*raw);
       if (!restated) return false;
       mailboxes.RestateReleases(std::move(restated->releases));
+    } else if (raw->type == OrphansRestated::kType) {
+      auto restated = DecodeRecordAs<OrphansRestated>(*raw);
+      if (!restated) return false;
+      if (restated->is_first) restated_orphans = {};
+      restated_orphans.Add(std::move(restated->orphans));
     } else if (raw->type == RangeReused::kType) {
       const auto reused = DecodeRecordAs<RangeReused>(*raw);
       if (!reused || reused->range.copy >= earlier.size()) return false;

@@ -10,8 +10,8 @@ namespace hitless::node {
 // The node's own fact: the follower that has applied it holds everything.
 struct SnapshotEnded {
   static constexpr uint8_t kType = 128;
-  std::vector<spool::WalReach> resumptions;  // Only version 1 fills it.
-  sctp::Orphans orphans;
+  std::vector<spool::WalReach> resumptions;           // Only version 1 fills it.
+  std::vector<sctp::Orphans::OfAssociation> orphans;  // the newest
   mailbox::ReleasesImage releases;  // here, and not in facts of their own, so that a mate of version 1 can skip them
   std::vector<sctp::NamedCounters> named_counters;  // only read
   sctp::PeersCounted counters;
@@ -28,6 +28,14 @@ struct ReleasesRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.releases, Appended(self.releases.pieces)); }
 };
 
+// Some that the end of its snapshot has no room for. Version 2.0.0 cannot read it.
+struct OrphansRestated {
+  static constexpr uint8_t kType = 140;
+  bool is_first = false;  // of that snapshot
+  sctp::Orphans::OfAssociation orphans;
+  static void Fields(auto& self, auto&& visit) { visit(self.is_first, self.orphans); }
+};
+
 struct Replica;
 using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
 
@@ -41,6 +49,8 @@ struct Replica {
   [[nodiscard]] bool Apply(ByteView facts, EarlierCopies earlier = {});
   // Asks the cache for what the first sctp::kLookAhead of them will touch.
   void ExpectNext(ByteView facts) const;
+  // What a snapshot restates beside the messages, the sends and their associations, and no reader can work off.
+  size_t standing_bytes() const;
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
@@ -48,6 +58,7 @@ struct Replica {
   bool is_salvaged = false;              // It is what a WAL had behind a flaw, and that WAL has lost something.
   std::optional<uint64_t> loss_ends_at;  // as in spool::Head
   spool::Deletions deletions;            // until it is whole
+  sctp::Orphans restated_orphans;        // by the snapshot that is under way
   // Of the log that its last fact came from.
   Lineage lineage;
   Epoch epoch;

@@ -127,6 +127,22 @@ TEST(SmallDisk, LetsOneTableGrowIntoTheRoomThatIsFreeAndThenTakesFewerMessages) 
   EXPECT_LT(copy.mailboxes.table_bytes() + budget.receive_memory(), kRoom / 3);
 }
 
+TEST(SmallDisk, TakesFewerMessagesBesideManyCheckpoints) {
+  constexpr size_t kRoom = 40 * kMiB;
+  constexpr size_t kAssociations = 1000;
+  sctp::Config config;
+  config.listeners.push_back({.application = "a"});
+  DiskBudget budget(config);
+  Replica copy;
+  ASSERT_TRUE(copy.mailboxes.Apply(mailbox::PositionRestated{"a"}));
+  const Bytes checkpoint(mailbox::kMaxAssociationCheckpointSize);
+  for (uint64_t id = 1; id <= kAssociations; ++id) {
+    ASSERT_TRUE(copy.mailboxes.Apply(mailbox::CheckpointRestated{"a", {id}, checkpoint}));
+    budget.Follow({kRoom}, copy);
+  }
+  EXPECT_LT(kAssociations * checkpoint.size() + budget.receive_memory(), kRoom / 3);
+}
+
 TEST_F(TwoDisks, StandbyKeepsItsWalIfNoSnapshotWouldFitInItsPlace) {
   Receive(200);
   pair.RunFor(1s);

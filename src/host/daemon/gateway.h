@@ -95,8 +95,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void PreserveWal(uint64_t segment) override { wal_.Preserve(segment); }
   void SyncWalRemovals(uint64_t ticket) override { wal_.SyncRemovals(ticket); }
   void TryDisk(size_t room) override {
-    // The tables count for the reserve, but a disk without that much room for them is still fit.
-    const size_t for_tables = 3 * node_.copies().front()->mailboxes.table_bytes();
+    // Tables and checkpoints count for the reserve, but a disk without that much room for them is still fit.
+    const size_t for_tables = 3 * node_.copies().front()->standing_bytes();
     wal_.Restock(node_.stopping(), room - std::min(room, config_.node.wal_slack) + for_tables);
     disk_trials_.Push(room);
   }

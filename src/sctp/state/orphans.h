@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "sctp/state/reassembly_queue.h"
@@ -8,15 +9,18 @@ namespace hitless::sctp {
 
 // The fragments that associations held as they ended, soon after a resumption from a WAL.
 //
-// If that WAL was put back, a standby that is away may have the rest of their messages. Its return ends the lineage,
-// and both parts go to the spools. Nobody can tell when it is too late for that, so the oldest make room.
+// If that WAL was put back, some other copy may have the rest of their messages, and the spools can then join them.
+// Nobody can tell when it is too late for that, so the oldest make room.
 class Orphans {
  public:
+  static constexpr size_t kMostBytes = 32 * kMiB;  // as of the fragments that spools leave
+
   struct Fragment {
     Tsn tsn;
     HeldChunk chunk;
     static void Fields(auto& self, auto&& visit) { visit(self.tsn, self.chunk); }
   };
+  // It fits one fact, so an association may leave several.
   struct OfAssociation {
     std::string application;
     AssociationInfo info;
@@ -24,13 +28,21 @@ class Orphans {
     static void Fields(auto& self, auto&& visit) { visit(self.application, self.info, self.fragments); }
   };
 
-  void Add(const std::string& application, AssociationInfo info, const ReassemblyQueue& held);
-  const std::vector<OfAssociation>& all() const { return all_; }
+  void Add(const std::string& application, const AssociationInfo& info, const ReassemblyQueue& held);
+  void Add(OfAssociation orphans);
+  const std::deque<OfAssociation>& all() const { return all_; }
+  size_t bytes() const { return bytes_; }
 
-  static void Fields(auto& self, auto&& visit) { visit(self.all_); }
+  // A snapshot restates them one at a time, until the rest fit its last fact. `restated` is its cursor, from zero.
+  const OfAssociation* NextToRestate(uint64_t& restated) const;
+  std::vector<OfAssociation> Newest() const { return {FirstOfNewest(), all_.end()}; }
 
  private:
-  std::vector<OfAssociation> all_;  // the oldest first
+  std::deque<OfAssociation>::const_iterator FirstOfNewest() const;
+
+  std::deque<OfAssociation> all_;  // the oldest first
+  size_t bytes_ = 0;
+  uint64_t dropped_ = 0;
 };
 
 }  // namespace hitless::sctp

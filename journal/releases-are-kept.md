@@ -35,13 +35,13 @@ Five places had relied on the bound, and each now works piece by piece.
 A lineage can be on the two machines that hold the sides, and on any machine that has lost a side since it began. The record notes the first lineage since the last such change (`same_holders_since`).
 If that note is lost, as when 1.0.0 writes the record, more is kept. A pair without spares needs none.
 
-While both holders are present and have no spool of a later lineage, only a backup can bring it back. Of those lineages the newest 5 MiB are kept whole, so memory and snapshots shrink again after a large spool.
+While both holders are present and have no spool of a later lineage, only a backup can bring it back. Those lineages are kept whole too, within the memory below and a 32nd of the smaller disk, and always the newest 5 MiB.
 Older ones were forgotten, and a spool from a backup then repeated its messages. They now shed only the digests of sends, checkpoints and entries. Their ranges of messages and the names of their spools stay while there is room, at 24 bytes for each association.
-To keep the digests too would have left gigabytes in every snapshot. A WAL from a backup can therefore repeat notices of sends, as it does those of confirmed ones.
+At first only 5 MiB were kept whole, for fear of large snapshots, and a WAL from a backup then repeated sends and checkpoints (`Forgetting.SparesTheSendsThatABackupMayHold`). The price of keeping them is 8 bytes in memory and in each snapshot, for each send or entry that was ever released.
 All others are kept up to 256 MiB, plus 3/8 of `receive_memory`, plus 1/8 of `send_memory`. That is what the fullest lineage can need, and 4.2 GiB by default.
 Beyond it the *newest* go first: an absent mate has seen no lineage that began after it left. [What is left](limits.md#a-release-is-forgotten) needs ever more lost machines.
 
 ## Tests
 
 `ManyReleases.*` has 263,144 sends, a late copy and a further end of the lineage. `Forgetting.*` has the order, and the snapshot.
-`UnsavedSpool.MayBeOnAnAbsentMate*` shows with real nodes that 7.5 MiB are kept while the mate is away, reach it, and shrink to 5 MiB once it is back.
+`UnsavedSpoolAndDisk.MayBeOnAnAbsentMate*` shows with real nodes that 7.5 MiB are kept while the mate is away, reach it, and shrink to 5 MiB once it is back, if a disk is small.

@@ -116,8 +116,12 @@ void Spooler::EndTurn(const Circumstances& circumstances) {
   if (situation.view.standing == spool::Standing::kPrimary) {
     if (circumstances.log && circumstances.log->takes_new_facts()) situation.log = circumstances.log;
     situation.more_to_come = !is_all_listed() || MateHasMoreToGive(replica.lineage);
+    // Until the mate has fetched a damaged spool, it may not have told us of an empty copy.
+    situation.more_to_come |= DiffersFromMate() && std::ranges::any_of(last_report_.spools, &spool::Status::damaged);
     situation.view.custody = CustodyOf(circumstances, situation.more_to_come);
   }
+  if (situation.store != nullptr && HasSpoolThatNobodyCanRead())
+    situation.view.possible_owners = context_.config.sctp.Applications();
   coordinator_.Step(context_.watch.now(), situation);
 }
 
@@ -134,7 +138,7 @@ spool::View Spooler::ViewOf(const Circumstances& circumstances) const {
   const pair::Role role = context_.membership.role();
   const sctp::Store& store = circumstances.replica.associations;
   // In steps, so that the shelf is not told of each message.
-  const size_t held = (store.inbound_bytes() + store.outbound_bytes() + circumstances.replica.mailboxes.table_bytes()) /
+  const size_t held = (store.inbound_bytes() + store.outbound_bytes() + circumstances.replica.standing_bytes()) /
                       (4 * kMiB) * (4 * kMiB);
   const bool is_leaving = circumstances.stopping || context_.membership.may_leave();
   const bool writes_wal = !is_leaving && (!context_.config.pair.single || context_.config.pair.wal_always);
@@ -162,11 +166,21 @@ spool::Custody Spooler::CustodyOf(const Circumstances& circumstances, bool more_
   spool::Custody custody{
       .are_all_present = is_whole && !more_to_come && !DiffersFromMate(),
       .has_fixed_holders = !pair.has_spares(),
-      .memory = spool::MemoryForReleases(circumstances.receive_memory, context_.config.sctp.send_memory)};
+      .memory = spool::MemoryForReleases(circumstances.receive_memory, context_.config.sctp.send_memory),
+      .share_of_disk = std::min(context_.disk_size(), context_.mates_disk_size) /
+                       std::max<size_t>(circumstances.replica.mailboxes.mailboxes().size(), 1)};
   const std::optional<pair::Record>& record = context_.arbiter.record();
   if (record && record->same_holders.since != Epoch{})
     custody.same_holders_since = {record->lineage.cluster_id, record->same_holders.since};
   return custody;
+}
+
+// The digests leave such a spool out, so they differ while the mate has a better copy.
+bool Spooler::HasSpoolThatNobodyCanRead() const {
+  const auto is_nameless = [](const spool::Status& spool) { return spool.application.empty(); };
+  if (std::ranges::none_of(last_report_.spools, is_nameless)) return false;
+  if (!context_.mate.alive()) return context_.membership.role() == pair::Role::kPrimary;
+  return !DiffersFromMate() && !context_.mate.node_status().spools.more_to_come;
 }
 
 bool Spooler::DiffersFromMate() const {

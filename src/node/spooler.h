@@ -72,6 +72,7 @@ class Spooler {
   bool is_all_listed() const { return has_report_ && !last_report_.incomplete && last_report_.seen == last_; }
   bool MateHasMoreToGive(const Lineage& living) const;
   bool DiffersFromMate() const;
+  bool HasSpoolThatNobodyCanRead() const;
   spool::View ViewOf(const Circumstances& circumstances) const;
   spool::Custody CustodyOf(const Circumstances& circumstances, bool more_to_come) const;
 

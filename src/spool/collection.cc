@@ -14,6 +14,7 @@ constexpr size_t kWrittenPerStep = 4 * kMiB;
 constexpr int kMostDoublingsOfRest = 6;
 // A bad sector must not hide the rest of its spool for ever. So an error that lasts for this many seconds is damage.
 constexpr uint64_t kInspectionsForErrorToPass = 60;
+constexpr uint64_t kInspectionsForFileToOpen = 600;
 
 std::string Describe(const Index& index) {
   const auto [messages, sends] = index.Unreleased();
@@ -46,9 +47,11 @@ size_t SizeOf(const mailbox::SpoolBlock& block) { return EncodedSize(block); }
 void Collection::Add(const Keep& keep) {
   SpoolId id = keep.first_id;
   for (const Copy& copy : keep.copies) {
+    EmptyCopy empty{copy.lineage, copy.epoch, copy.branch(), copy.index()};
     for (const std::string& application : Extract::ApplicationsOf(copy)) {
       const auto extract = std::make_shared<const Extract>(copy, application);
       if (extract->empty()) continue;
+      empty.but_for.push_back(application);
       Spool& spool = spools_[id] = {.serial = ++last_serial_};
       spool.index.label = {.id = id,
                            .application = application,
@@ -68,6 +71,7 @@ void Collection::Add(const Keep& keep) {
       }
       id = id.next();
     }
+    if (!copy.is_partial) empty_copies_.Add(std::move(empty));
   }
   NoteIfSafe(keep.number);
 }
@@ -297,6 +301,10 @@ std::variant<mailbox::SpoolBlock, Collection::Absence> Collection::Read(Spool& s
   spool.index.blocks.erase(number);
   NoteDamage(spool);
   return Absence::kDamage;
+}
+
+bool Collection::IsGivenUp(SpoolId id) {
+  return inspections_ >= kInspectionsForFileToOpen || folder_.Read(FileName(id), 0, 0).has_value();
 }
 
 void Collection::MoveCursor(Spool& spool, Place before) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/event_log.h"
+#include "spool/empty_copies.h"
 #include "spool/orders.h"
 
 namespace hitless::spool {
@@ -75,6 +76,8 @@ class Collection {
 
   // Any spool that it finds removed is gone from `spools` after the next Inspect.
   std::variant<mailbox::SpoolBlock, Absence> Read(Spool& spool, uint32_t number);
+  // Of one that has given nothing. A file that cannot even be opened may well be sound, so that takes longer.
+  bool IsGivenUp(SpoolId id);
   void MoveCursor(Spool& spool, Place before);
   // The file of a damaged one stays under another name, for the operator, if it may have what nobody has read.
   void Remove(SpoolId id, Permit permit, bool may_have_unread);
@@ -83,6 +86,8 @@ class Collection {
   std::map<SpoolId, Spool>& spools() { return spools_; }
   const std::map<SpoolId, Spool>& spools() const { return spools_; }
   Spool* Find(SpoolId id);
+  EmptyCopies& empty_copies() { return empty_copies_; }
+  const EmptyCopies& empty_copies() const { return empty_copies_; }
   // The editions that the operator has removed here, until the pair has heard of that.
   const std::set<SpoolDigest>& removals() const { return removals_; }
   bool is_loaded() const { return loaded_; }
@@ -107,6 +112,7 @@ class Collection {
   uint64_t last_serial_ = 0;
   std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
   std::map<SpoolId, Spool> spools_;
+  EmptyCopies empty_copies_;
   // The disk has failed to remove these, or to set aside those that have no permit.
   std::map<SpoolId, std::optional<Permit>> unremoved_;
   std::set<SpoolDigest> removals_;

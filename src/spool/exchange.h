@@ -52,10 +52,12 @@ struct Message {
   std::vector<SpoolDigest> finished;  // of those that the other has listed
   std::optional<Want> want;
   std::optional<Piece> piece;
+  std::vector<EmptyCopy> empty_copies;
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.standing, self.digest, self.spools, self.removed, self.finished, self.want, self.piece);
     if (self.piece && self.piece->head) Head::LaterFields(*self.piece->head, visit);
+    visit(Appended(self.empty_copies));
   }
 };
 

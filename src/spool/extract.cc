@@ -32,11 +32,11 @@ Extract::Extract(Copy copy, const std::string& application)
   const mailbox::Position& position = mailbox.position();
   head_ = {.summary = {copy_.exact, position.owner, position.committed, position.last, position.last_request,
                        position.checkpoint},
-           .branch = copy_.associations->first_since_wal().value};
+           .branch = copy_.branch()};
   for (const auto& names : copy_.mailboxes->releases().Of(application)) head_.releases.push_back(*names);
   head_.is_partial = copy_.is_partial;
   head_.is_salvaged = copy_.is_salvaged;
-  head_.index = copy_.mailboxes->last_stamp();
+  head_.index = copy_.index();
   head_.loss_ends_at = copy_.loss_ends_at;
   if (mailbox.lacks_deliveries()) head_.lacks_through = mailbox.before_first();
   head_.summary.seating.generation = position.generation;

@@ -27,6 +27,8 @@ struct Copy {
   std::optional<uint64_t> loss_ends_at;
   const Deletions* deletions = nullptr;
 
+  uint64_t branch() const { return associations->first_since_wal().value; }
+  uint64_t index() const { return mailboxes->last_stamp(); }
   size_t bytes() const {
     return associations->inbound_bytes() + associations->outbound_bytes() + mailboxes->table_bytes();
   }

@@ -125,6 +125,7 @@ enum class Mark : uint8_t {
   kForkRead,  // Its checkpoints have been given, though a later copy has others.
   kPassedOn,  // The log has taken over the releases in its head.
   kLeftover,  // No mark: the id of its leftover.
+  kNotice,    // Likewise, of its notices: see notices.h.
 };
 SpoolDigest DigestOf(Mark mark, SpoolId id);
 

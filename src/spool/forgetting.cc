@@ -3,7 +3,9 @@
 namespace hitless::spool {
 namespace {
 
-constexpr size_t kKeptForBackups = 5 * kMiB;
+// Every snapshot restates the names, so on a small disk those that only a backup could need must leave room.
+constexpr size_t kDiskPerByteKeptForBackups = 32;
+constexpr size_t kLeastKeptForBackups = 5 * kMiB;
 constexpr size_t kLeastMemoryForReleases = 256 * kMiB;
 constexpr size_t kMostReleasePieces = 1 << 16;  // Each release looks at them all.
 
@@ -44,7 +46,8 @@ std::optional<Forgetting> ChooseLineage(const mailbox::Releases& releases, const
     if (may_shed(one)) needless += one.bytes;
   }
   const bool is_full = all.bytes > custody.memory || all.pieces > kMostReleasePieces;
-  if (needless > (is_full ? 0 : kKeptForBackups))
+  const size_t kept_for_backups = std::max(kLeastKeptForBackups, custody.share_of_disk / kDiskPerByteKeptForBackups);
+  if (needless > (is_full ? 0 : kept_for_backups))
     return ShedItems(releases, application, std::ranges::find_if(lineages, may_shed)->lineage);
   if (!is_full) return std::nullopt;
   if (const auto oldest = std::ranges::find_if(lineages, is_needless); oldest != lineages.end())

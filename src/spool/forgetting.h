@@ -6,9 +6,9 @@
 //
 // Those names are needed for as long as some machine may hold a copy of that lineage. A machine that is away holds only
 // lineages from before it left. So they are kept, however many they are, until every machine that can have had the
-// lineage is present, and has nothing of it. After that only a backup could bring a copy. For that, the names of
-// its messages and its spools are kept while there is room, since they take little. Those of its sends, checkpoints and
-// entries are kept only for the latest lineages: the name of a spool covers those that it has.
+// lineage is present, and has nothing of it. After that only a backup could bring a copy. For that they
+// are kept while the memory and the disks have room. Those of sends, checkpoints and entries go first: they take the
+// most, and the name of a spool covers those that it has.
 namespace hitless::spool {
 
 // Enough for all that the fullest lineage can leave with that much receive and send memory.

@@ -48,6 +48,8 @@ struct View {
   uint64_t memory = 0;      // No copy is fetched while this much of those that were fetched is not on the disk.
   bool lacks_mate = false;  // The pair's other machine is away, with whatever copies it has.
   Custody custody;          // only on a primary
+  // Every application, while a spool cannot tell whose it is and no machine within reach has a better copy.
+  std::set<std::string> possible_owners;
 
   friend bool operator==(const View&, const View&) = default;
 };

@@ -39,14 +39,21 @@ std::vector<const Spool*> UnreadFork(const mailbox::Releases& releases, std::spa
 }
 
 // Whether it stems from a WAL that has lost something, which no whole copy of the same history makes up for.
-bool LacksWhatNoneHas(const Spool& spool, std::span<const Spool* const> all) {
+bool LacksWhatNoneHas(const Spool& spool, std::span<const Spool* const> all, const EmptyCopies& empty_copies) {
   const Head& head = HeadOf(spool);
+  if (!head.has_lost_some() || !head.loss_ends_at) return head.has_lost_some();
+  const auto is_past_loss = [&](uint64_t branch, Epoch epoch, uint64_t index) {
+    return branch == head.branch && epoch >= spool.index.label.epoch && index >= *head.loss_ends_at;
+  };
   const auto has_got_past_loss = [&](const Spool* other) {
     const Head& others = HeadOf(*other);
-    return !other->index.is_damaged() && !others.is_partial && others.branch == head.branch &&
-           other->index.label.epoch >= spool.index.label.epoch && others.index >= *head.loss_ends_at;
+    return !other->index.is_damaged() && !others.is_partial &&
+           is_past_loss(others.branch, other->index.label.epoch, others.index);
   };
-  return head.has_lost_some() && (!head.loss_ends_at || std::ranges::none_of(all, has_got_past_loss));
+  const auto had_nothing_left = [&](const EmptyCopy& copy) {
+    return copy.StandsFor(spool.index.label) && is_past_loss(copy.branch, copy.epoch, copy.index);
+  };
+  return std::ranges::none_of(all, has_got_past_loss) && std::ranges::none_of(empty_copies.all(), had_nothing_left);
 }
 
 Place StartOf(const Spool& spool, std::span<const Spool* const> all) {
@@ -121,7 +128,7 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
     const bool is_skipped = opened_.summary.exact && spool != spools.front();
     (is_skipped ? skipped_ : sources_).push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
     if (is_skipped) continue;
-    opened_.damaged |= LacksWhatNoneHas(*spool, spools);
+    opened_.damaged |= LacksWhatNoneHas(*spool, spools, collection_.empty_copies());
     if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
     const mailbox::SpoolCount count = spool->index.Unreleased();
     opened_.unreleased.messages += count.messages;

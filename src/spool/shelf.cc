@@ -68,6 +68,7 @@ void Shelf::On(Released& released) { disposal_.OnReleases(std::move(released.rel
 void Shelf::On(const Inspect&) {
   collection_.Inspect();
   fetcher_.Inspect();
+  if (!fetcher_.is_fetching()) notices_.Give(view_.possible_owners);
   if (conversation_ == Conversation::kResting) conversation_ = Conversation::kDue;
 }
 
@@ -134,6 +135,7 @@ bool Shelf::HasSomethingToGive(const std::vector<const Spool*>& spools) {
 // that it has released in any of them.
 void Shelf::Review() {
   if (!std::exchange(needs_review_, false)) return;
+  notices_.Withdraw();
   disposal_.Step();
   report_.offers.clear();
   report_.awaiting_mate.clear();
@@ -218,7 +220,8 @@ void Shelf::On(const Reply& reply) {
 }
 
 exchange::Message Shelf::Introduce() const {
-  exchange::Message message{.standing = view_.standing, .digest = Digest()};
+  exchange::Message message{
+      .standing = view_.standing, .digest = Digest(), .empty_copies = collection_.empty_copies().all()};
   for (const auto& [id, spool] : collection_.spools()) {
     const Index& index = spool.index;
     if (!spool.IsDue(view_.living)) continue;
@@ -232,6 +235,7 @@ exchange::Message Shelf::Introduce() const {
 }
 
 exchange::Message Shelf::Answer(exchange::Message heard) {
+  for (EmptyCopy& copy : heard.empty_copies) collection_.empty_copies().Add(std::move(copy));
   if (heard.piece) fetcher_.OnPiece(*std::move(heard.piece), view_.wal_room);
   for (const SpoolDigest edition : heard.finished) disposal_.OnFinished(edition);
   for (const SpoolDigest edition : heard.removed) {

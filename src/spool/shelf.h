@@ -2,6 +2,7 @@
 
 #include "spool/disposal.h"
 #include "spool/exchange.h"
+#include "spool/notices.h"
 #include "spool/reading.h"
 
 namespace hitless::spool {
@@ -58,6 +59,7 @@ class Shelf {
   Collection collection_;
   Disposal disposal_;
   Fetcher fetcher_{collection_};
+  Notices notices_{collection_, disposal_};
   View view_;
   std::map<std::string, Reader> readers_;  // by application
   std::set<SpoolDigest> removals_;         // that a follower's operator has made, until the log has them

@@ -100,6 +100,7 @@ TEST_F(Forgetting, SparesWhatAnAbsentMateMayHoldThroughAnyNumberOfLaterLineages)
   EXPECT_LE(releases().pieces().size(), 80U);
   EXPECT_GT(warnings, 0);
   custody.are_all_present = true;
+  custody.share_of_disk = 128 * kMiB;  // It has little room for what only a backup could need.
   Forget();
   EXPECT_FALSE(Remembers(1));
 }
@@ -123,8 +124,7 @@ TEST_F(Forgetting, SparesWhatABackupMayHoldWhileThereIsRoom) {
   EXPECT_TRUE(spool::ReleaseFilter(releases(), label).HasMessage(3, {5})) << "and one of its WAL would repeat messages";
 }
 
-// Fails with: would repeat its sends
-TEST_F(Forgetting, KnownBugSparesTheSendsThatABackupMayHold) {
+TEST_F(Forgetting, SparesTheSendsThatABackupMayHold) {
   custody.are_all_present = true;
   Settle({.lineage = Nth(1), .items = {SpoolDigest{777}}});
   Release(1, 8);

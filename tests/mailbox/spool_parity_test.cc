@@ -44,12 +44,27 @@ TEST_F(BadBlockInASpool, AnywhereCostsNothing) {
 }
 
 // The file alone says whose it is.
-// Fails with: nobody is told
-TEST_F(BadBlockInASpool, KnownBugThatLeavesNothingOfItIsTold) {
+TEST_F(BadBlockInASpool, ThatLeavesNothingOfItIsTold) {
   SpoolMessages(7, 700);
   RestartPrimaryWith(WithZerosAt({0, kDiskBlockSize}));
   Succeed();
   EXPECT_THAT(application->Receive(), Contains(::testing::EndsWith("damaged"))) << "nobody is told";
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+  Release();
+  RestartPrimaryWith(b().folder);
+  Succeed();
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  EXPECT_EQ(b().folder.files, WithZerosAt({0, kDiskBlockSize}).files);
+}
+
+TEST_F(BadBlockInASpool, ThatHasHiddenAllOfItIsNotToldIfTheDiskRecoversFirst) {
+  SpoolMessages(7, 700);
+  RestartPrimaryWith(WithZerosAt({0, kDiskBlockSize}));
+  Run(1s);
+  ASSERT_THAT(b().folder.files, SizeIs(2));
+  sound_.files.merge(b().folder.files);
+  EXPECT_TRUE(GivesAll(sound_));
 }
 
 TEST_F(BadBlockInASpool, InEachStripeCostsNothing) {

@@ -1,6 +1,7 @@
 // A single gateway starts on a WAL with a bad block that no parity has restored. What does it hand to the spool?
 #include "damaged_wal.h"
 
+#include "node/follower.h"
 #include "node/salvage.h"
 #include "spool/reading.h"
 #include "world/spool_folder.h"
@@ -43,8 +44,7 @@ TEST(BadBlockInTheWal, IsToldOnlyIfNoOtherCopyHasGotPastIt) {
 }
 
 // A whole copy that holds nothing for an application makes no spool.
-// Fails with: damage is told in vain
-TEST(BadBlockInTheWal, KnownBugIsNotToldToAnIdleApplicationBesideAWholeCopy) {
+TEST(BadBlockInTheWal, IsNotToldToAnIdleApplicationBesideAWholeCopy) {
   DamagedWal site;
   site.pair.Bid(Side::kA, {1}, kMiB);
   site.Receive(20, /*consumes=*/true);
@@ -52,6 +52,18 @@ TEST(BadBlockInTheWal, KnownBugIsNotToldToAnIdleApplicationBesideAWholeCopy) {
   site.RestartWith(whole);
   site.RestartWithZeros(whole, site.places[10].first, DamagedWal::kSector);
   EXPECT_FALSE(ReadTogether(site.copies).damaged) << "damage is told in vain";
+}
+
+TEST(BadBlockInTheWal, IsToldToAnIdleApplicationBesideAStaleCopy) {
+  DamagedWal site;
+  site.pair.Bid(Side::kA, {1}, kMiB);
+  site.Receive(5, /*consumes=*/true);
+  const fuzz::SmallPair::Wal stale = site.pair.wal(Side::kA);
+  site.Receive(15, /*consumes=*/true);
+  const fuzz::SmallPair::Wal whole = site.pair.wal(Side::kA);
+  site.RestartWith(stale);
+  site.RestartWithZeros(whole, site.places[10].first, DamagedWal::kSector);
+  EXPECT_TRUE(ReadTogether(site.copies).damaged);
 }
 
 TEST(RemovedWal, NoLongerStandsInForAnUnwrittenSpool) {
@@ -116,13 +128,39 @@ TEST(BadBlockInTheWal, ForgetsNoReleaseBehindIt) {
 }
 
 // journal/bug-message-split-by-old-wal.md
-// Fails with: the oldest fragments are dropped
-TEST(ResumedWal, KnownBugKeepsTheFragmentsOfEveryAssociation) {
+TEST(ResumedWal, KeepsTheFragmentsOfEveryAssociation) {
   sctp::ReassemblyQueue held;
   held.Hold({1}, {.payload = Payload(Bytes(60'000)), .beginning = true});
   sctp::Orphans orphans;
   for (uint64_t id = 1; id <= 100; ++id) orphans.Add("echo", {.id = {id}}, held);
   EXPECT_EQ(orphans.all().size(), 100U) << "the oldest fragments are dropped";
+}
+
+TEST(ResumedWal, HasItsFragmentsRestatedALittleAtATimeAndOnlyTheNewestToAnEarlierVersion) {
+  sctp::ReassemblyQueue held;
+  for (uint64_t tsn = 1; tsn <= 50; ++tsn) held.Hold({tsn}, {.payload = Payload(Bytes(60'000)), .beginning = true});
+  sctp::Orphans orphans;
+  for (uint64_t id = 1; id <= 5; ++id) orphans.Add("echo", {.id = {id}}, held);
+  Replica primary;
+  ASSERT_TRUE(primary.associations.Apply(sctp::Founded{.next_id = {9}}));
+  primary.associations.RestateOrphans(orphans);
+  const auto fragments_after_snapshot = [&](Replica& copy, bool is_earlier) {
+    Log log(primary);
+    Follower follower(log, {});
+    if (is_earlier) follower.LeaveOutOlderOrphans();
+    follower.BeginSnapshot();
+    for (AwakeTime now; !follower.has_snapshot(); now += 1ms) {
+      const replication::Batch* const batch = follower.Seal(now);
+      EXPECT_TRUE(batch == nullptr || (batch->facts.size() < 5 * kMiB && copy.Apply(batch->facts.Flat())));
+      EXPECT_TRUE(follower.feed().OnAcknowledged(follower.feed().sealed(), now));
+    }
+    size_t count = 0;
+    for (const auto& each : copy.associations.orphans().all()) count += each.fragments.size();
+    return count;
+  };
+  Replica copy;
+  EXPECT_EQ(fragments_after_snapshot(copy, /*is_earlier=*/true), 16U);
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(fragments_after_snapshot(copy, /*is_earlier=*/false), 250U);
 }
 
 TEST(BadBlockInTheWal, IsToldThoughNothingAtAllCanBeRead) {

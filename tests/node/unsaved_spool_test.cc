@@ -11,7 +11,10 @@ namespace {
 class UnsavedSpool : public ::testing::Test, private EventLog {
  protected:
   UnsavedSpool() {
-    pair.on_spool_order = [this](Side side, spool::Order order) { shelves_[Index(side)]->Execute(std::move(order)); };
+    pair.on_spool_order = [this](Side side, spool::Order order) {
+      if (const auto* const view = std::get_if<spool::View>(&order)) views_[Index(side)] = *view;
+      shelves_[Index(side)]->Execute(std::move(order));
+    };
     for (const Side side : kSides) shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
   }
 
@@ -39,6 +42,12 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
     }
   }
 
+  void RestartShelf(Side side) {
+    spool::Shelf& shelf = shelves_[Index(side)].emplace(folder(side), static_cast<EventLog&>(*this));
+    shelf.Execute(spool::Inspect{});
+    shelf.Execute(views_[Index(side)]);
+  }
+
   void ExpectProtected(bool expected) {
     for (const Side side : kSides) {
       const Status status = pair.node(side).status();
@@ -59,7 +68,8 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
     if (pair.paused == side) return;
     spool::Shelf& shelf = *shelves_[Index(side)];
     shelf.Step();
-    const spool::Report report = shelf.TakeReport();
+    spool::Report report = shelf.TakeReport();
+    report.seen = seen_[Index(side)] = std::max(report.seen, seen_[Index(side)]);
     pair.OnSpoolReport(side, report);
     for (const spool::Report::Answer& reply : report.replies)
       shelves_[Index(Other(side))]->Execute(spool::Reply{reply.bytes});
@@ -69,6 +79,8 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
   void Write(Severity, std::string_view, std::string_view) override {}
 
   std::array<sim::SpoolFolder, 2> folders_;
+  std::array<spool::View, 2> views_;  // These two outlast a shelf, as its node does.
+  std::array<spool::Consignment, 2> seen_;
   std::array<std::optional<spool::Shelf>, 2> shelves_;
 };
 
@@ -109,7 +121,13 @@ TEST_F(UnsavedSpool, MayBeOnAnyDiskUntilItsFolderHasBeenRead) {
   ExpectProtected(true);
 }
 
-TEST_F(UnsavedSpool, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBack) {
+// The parameter says whether the standby's disk is small.
+class UnsavedSpoolAndDisk : public UnsavedSpool, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Small, UnsavedSpoolAndDisk, testing::Bool());
+
+TEST_P(UnsavedSpoolAndDisk, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBack) {
+  if (GetParam()) pair.file_system_sizes[Index(Side::kB)] = pair.disk_size = 128 * kMiB;
   pair.Form();
   RunFor(100ms);
   pair.paused = Side::kB;
@@ -125,7 +143,30 @@ TEST_F(UnsavedSpool, MayBeOnAnAbsentMateSoEveryReleaseIsKeptUntilThatIsBack) {
   EXPECT_EQ(releases(Side::kA).pieces().size(), kLineages);
   pair.paused.reset();
   RunFor(5s);
-  for (const Side side : kSides) EXPECT_EQ(releases(side).pieces().size(), 39U) << "5 MiB of them";
+  for (const Side side : kSides)
+    EXPECT_EQ(releases(side).pieces().size(), GetParam() ? 39U : kLineages) << "39 are 5 MiB";
+}
+
+TEST_F(UnsavedSpool, OfWhichNothingIsLeftIsToldOnlyIfTheMateHasNoCopy) {
+  LeaveTheLastCopyWithB();
+  const sim::SpoolFolder sound = folder(primary());
+  const auto is_told = [&] {
+    return std::ranges::any_of(pair.node(primary()).status().spools,
+                               [](const spool::Status& spool) { return spool.application == "echo" && spool.damaged; });
+  };
+  for (const Side side : kSides) {
+    folder(side).files.begin()->second.clear();
+    RestartShelf(side);
+    RunFor(3s);
+    EXPECT_EQ(folder(side).files, sound.files);
+    EXPECT_FALSE(is_told());
+  }
+  folder(primary()).files.clear();
+  folder(Other(primary())).files.begin()->second.clear();
+  for (const Side side : kSides) RestartShelf(side);
+  RunFor(4s);
+  EXPECT_TRUE(is_told());
+  ExpectProtected(true);
 }
 
 TEST_F(UnsavedSpool, IsCopiedAgainToADiskThatHasLostIt) {

@@ -405,6 +405,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [reload-ignores-keys](bug-reload-ignores-keys.md): `reload` ignored some keys.
 - [reload-lifts-a-block](bug-reload-lifts-a-block.md): A reload that renamed a peer lifted its block.
 - [reloaded-router-is-not-watched](bug-reloaded-router-is-not-watched.md): A router that was changed by `reload` was not watched.
+- [removal-is-never-vouched-for](bug-removal-is-never-vouched-for.md): One failed removal kept every later one from being confirmed.
 - [removed-spool-passes-for-damaged](bug-removed-spool-passes-for-damaged.md): A spool that had just been removed passed for damaged.
 - [removed-wal-goes-unseen](bug-removed-wal-goes-unseen.md): Files of the WAL could go missing unseen.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.

@@ -22,7 +22,7 @@ void ApplicationCheck::Step(const mailbox::Store& mailboxes, bool reads_input) {
   const auto mates = context_.mate.alive() ? std::optional(roster_.Read(mate_told, is_shared)) : std::nullopt;
   audiences_[Index(self)].Step(ours, mates);
   if (mates) audiences_[Index(Other(self))].Step(*mates, ours);
-  heard_by_one_ = ours ^ mates.value_or(ours);
+  heard_by_standby_alone_ = (ours ^ mates.value_or(ours)) & (context_.membership.primary() ? ~ours : ours);
 }
 
 // An application that the configuration no longer names keeps its associations, and so its mailbox.

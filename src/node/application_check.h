@@ -16,8 +16,8 @@ class ApplicationCheck {
   void Distrust(Side side) { audiences_[Index(side)].Distrust(); }
 
   const pair::HeardApplications& heard() const { return told_; }
-  // By one machine alone, for however short a time.
-  const pair::ApplicationSet& heard_by_one() const { return heard_by_one_; }
+  // For however short a time.
+  const pair::ApplicationSet& heard_by_standby_alone() const { return heard_by_standby_alone_; }
   const pair::ApplicationSet& missed_by(Side side) const { return audiences_[Index(side)].missed(); }
   pair::Finding FindingOf(Side side) const;
 
@@ -31,7 +31,7 @@ class ApplicationCheck {
   uint64_t shared_roster_ = 0;  // its digest, while the mate has the same
   std::set<std::string> names_;
   pair::HeardApplications told_;
-  pair::ApplicationSet heard_by_one_;
+  pair::ApplicationSet heard_by_standby_alone_;
   std::array<pair::Audience, 2> audiences_{pair::Audience(context_.watch), pair::Audience(context_.watch)};  // by Side
 };
 

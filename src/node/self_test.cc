@@ -93,7 +93,7 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
              state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address && !host_.diverts &&
                  !context_.steering.Holds(Other(self())));
   applications_.Step(replica.mailboxes, tests_applications());
-  giving_way_.NoteRepairs(context_.verdict, applications_.heard_by_one());
+  giving_way_.NoteRepairs(context_.verdict, applications_.heard_by_standby_alone(), PrimaryDoesBetter());
   needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
   const auto is_missed_by_all = [&](Side side) {
@@ -124,6 +124,13 @@ void SelfTest::FollowRecord() {
   probes_.AskNow();
   if (former || !role) return;
   applications_.Distrust(role == pair::Role::kStandby ? self() : Other(self()));
+}
+
+bool SelfTest::PrimaryDoesBetter() const {
+  const PeerTable& table = context_.peers;
+  if (context_.membership.primary()) return table.found().does_better;
+  return std::ranges::any_of(table.found().broken_ways,
+                             [&](const auto& way) { return !table.IsSilent(Other(self()), way.second); });
 }
 
 bool SelfTest::CanProbe() const {

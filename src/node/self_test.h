@@ -76,6 +76,7 @@ class SelfTest {
   bool DrivesAway(const sctp::Store& store, const sctp::Datagram& datagram) const;
   void FollowRecord();
   PeerProbes::State StateOfProbes() const;
+  bool PrimaryDoesBetter() const;
   bool CanProbe() const;
   bool MayTryRoute() const;
   bool has_sound_routers() const { return !host_.bfd && (host_.route || host_.between_route_trials > 0s); }

@@ -42,10 +42,12 @@ void GivingWay::OnGaveWay() {
   }
 }
 
-void GivingWay::NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_one) {
-  const auto reaches_peers = [&](Side side) { return verdict.ReachesAllPeers(side); };
+void GivingWay::NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_standby_alone,
+                            bool primary_does_better) {
+  const bool reaches_peers =
+      verdict.ReachesAllPeers(verdict.primary()) && (primary_does_better || verdict.ReachesAllPeers(verdict.standby()));
   for (auto& [cause, pause] : pauses_) {
-    const bool is_gone = cause == kSomePeers ? std::ranges::all_of(kSides, reaches_peers) : !heard_by_one[cause];
+    const bool is_gone = cause == kSomePeers ? reaches_peers : !heard_by_standby_alone[cause];
     if (!is_gone || !verdict.in_sync()) pause.unrepaired_at = watch_.awake();
     if (watch_.AwakeSince(pause.unrepaired_at) <= kRepairCountsAfter) continue;
     pause.until = kLongAgoAwake;

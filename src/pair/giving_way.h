@@ -13,8 +13,8 @@ namespace hitless::pair {
 //
 // A peer or an application that ignores the primary cannot be told from one to which the primary has lost its way. So
 // unless it stands for all the traffic there is, it is followed once, and then there is a *pause*, which is twice as
-// long each time. But a fault that returns after a repair is a new one. So the pause ends once the cause has reached
-// both machines for a second.
+// long each time. But a cause that has reached the primary for a second has not merely followed the role: it was
+// repaired, or the move has helped. Its next fault is a new one, so the pause then ends.
 class GivingWay {
  public:
   explicit GivingWay(const Watch& watch) : watch_(watch) {}
@@ -26,8 +26,9 @@ class GivingWay {
              bool misses_network = false);
   // This node has become the standby.
   void OnGaveWay();
-  // In either role.
-  void NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_one);
+  // In either role. `primary_does_better`: it reaches a peer for which the standby is blamed.
+  void NoteRepairs(const Verdict& verdict, const ApplicationSet& heard_by_standby_alone,
+                   bool primary_does_better = false);
 
  private:
   // A cause is a bit of an ApplicationSet. Peers share the next, because a new address makes a new peer.

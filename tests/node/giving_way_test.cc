@@ -33,6 +33,16 @@ TEST(PrimaryThatMissesAPeer, FaultThatStaysAfterFlappingIsFollowed) {
   }
 }
 
+TEST(PrimaryThatMissesAPeer, FaultThatMovesToTheOtherMachineAfterSomeSecondsIsFollowed) {
+  ProbedPair site(2, /*adoption=*/true);
+  for (int fault = 0; fault < 8; ++fault) {
+    const Side broken = site.primary();
+    site.is_answered = [=](const Probe& probe) { return probe.peer != 0 || probe.from != broken; };
+    ASSERT_TRUE(site.Ever([&] { return site.primary() != broken; }, 10s)) << "fault " << fault << " is not followed";
+    site.Run(1500ms + fault * 1s);
+  }
+}
+
 // Fails with: fault 2 is not followed
 TEST(PrimaryThatMissesAPeer, KnownBugFaultThatStrikesEachMachineInTurnIsFollowed) {
   ProbedPair site(2, /*adoption=*/true);

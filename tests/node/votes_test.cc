@@ -133,6 +133,20 @@ Duration TimeToFollow(fuzz::SmallPair& pair, Side primary, const std::string& ap
   return passed;
 }
 
+TEST(HonestApplication, ThatLosesEachMachineInTurnIsFollowedThoughItNeverReachesBoth) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  Side primary = Side::kA;
+  for (int fault = 0; fault < 6; ++fault) {
+    ASSERT_LT(TimeToFollow(pair, primary, "echo"), 2s) << "fault " << fault << " is not followed";
+    primary = Other(primary);
+    for (Duration passed{}; passed < 1500ms; passed += 20ms, pair.RunFor(20ms)) {
+      for (const Side side : kSides) pair.Greet(side, "other");
+      pair.Greet(primary, "echo");
+    }
+  }
+}
+
 TEST(HonestApplication, ThatAloneLosesThePrimaryIsFollowedAndSoIsItsWayBack) {
   fuzz::SmallPair pair;
   pair.Form();

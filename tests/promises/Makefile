@@ -4,7 +4,8 @@ all: $(addprefix $(BIN)/,peer app socket_app intruder capture check clock disk)
 $(BIN)/peer: FLAGS = -lusrsctp -pthread
 $(BIN)/app $(BIN)/intruder: FLAGS = -I$(PRODUCT)/client/include -L$(PRODUCT)/build/lib -Wl,-rpath,$(PRODUCT)/build/lib -lhitless
 $(BIN)/app: CXXFLAGS += $(shell grep -q HITLESS_TABLE_CHANGED $(PRODUCT)/client/include/hitless/hitless.h && echo -DHAS_TABLE)
-$(BIN)/app: relay.h
+$(BIN)/app: event_rules.h relay.h shared_keys.h
+$(BIN)/check: table_order.h
 $(BIN)/socket_app: FLAGS = -lsctp -pthread
 $(BIN)/clock $(BIN)/disk: FLAGS = -shared -fPIC
 $(BIN)/%: %.cc common.h

@@ -89,7 +89,7 @@ std::map<uint16_t, const Record*> exact_spools;  // by lineage
 // of messages, which a gateway has listed, and is held to the same.
 std::set<std::pair<uint16_t, uint32_t>> listed_as_exact;
 std::unordered_set<const Record*> from_exact_spools;
-std::unordered_map<uint64_t, uint64_t> releases;  // when each message was first released from a spool
+std::unordered_map<uint64_t, uint64_t> releases[2];  // when each message or notice was first released from a spool
 std::vector<std::pair<uint64_t, const Record*>> names;
 
 // Findings of one kind are gathered by the peer, and by the tenth of a second.
@@ -128,7 +128,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
     for (const Record* r = log.begin(); r != log.end(); ++r) {
       const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
       if (r->type == kReceive && !(r->flags & kFromSpool)) tenure->tag = r->name >> 48;
-      if (r->type == kReceive && r->flags & kFromSpool) unreleased.push_back(r);
+      if ((r->type == kReceive || r->type == kSendFailed) && r->flags & kFromSpool) unreleased.push_back(r);
       if (r->type == kSpooled) unreleased.clear();
       if (r->type == kCommitSeen || r->type == kWriteSeen) continue;
       if (r->type == kResumed) {
@@ -149,8 +149,9 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
       } else if (r->type == kRuleBroken) {
         Find(kRuleNames[r->aux], *r);
       } else if (r->type == kSpoolReleased) {
-        for (const Record* read : std::exchange(unreleased, {})) releases.try_emplace(read->id, r->time);
-        counts["in_released"] = releases.size();
+        for (const Record* read : std::exchange(unreleased, {}))
+          releases[read->type == kReceive ? kIn : kOut].try_emplace(read->id, r->time);
+        counts["in_released"] = releases[kIn].size();
       } else if (r->type == kExitedInOrder) {
         tenure->accepted = r->id, tenure->finished = true, ++counts["finished"];
       } else if (r->type == kLost) {
@@ -213,6 +214,10 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
 
 void Sent(Direction d, const Record& r) { messages[d][r.id] = {&r, ++associations[r.conn].flow[d].sends}; }
 
+bool WasReleasedBefore(Direction d, const Record& r, const Tenure& tenure) {
+  return releases[d].contains(r.id) && releases[d][r.id] < tenure.resumed->time;
+}
+
 // A message may come again only to a later tenure: flagged, if that does not commit, or from a spool that warns of it.
 void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool commits) {
   const bool spooled = r.flags & kFromSpool, spooled_before = m.received->flags & kFromSpool;
@@ -220,7 +225,7 @@ void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool comm
   const bool exact = r.flags & kExact || (from_exact_spools.contains(&r) && !m.tenure->lost);
   if (r.name != m.received->name)
     Find("name_changed", r);
-  else if (releases.contains(r.id) && releases[r.id] < tenure.resumed->time)
+  else if (WasReleasedBefore(kIn, r, tenure))
     Find("in_duplicate_after_release", r);
   else if (!spooled && !spooled_before && m.tenure->finished)
     Find("in_duplicate_after_finish", r);
@@ -659,6 +664,10 @@ int main(int, char** argv) {
       ++counts[r->flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
     else if (found->second.listed == tenure || !(may_repeat || r->flags & kFromSpool))
       Find("send_listed_twice", *r, "flags " + std::to_string(r->flags));
+    else if (WasReleasedBefore(kOut, *r, *tenure))
+      Find("send_listed_after_release", *r);
+    else if (!((r->flags | found->second.notice->flags) & kFromSpool) && found->second.listed->finished)
+      Find("send_listed_after_finish", *r);
   }
   for (const Log& log : peers)
     for (const Record& r : log)

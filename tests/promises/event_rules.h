@@ -49,10 +49,10 @@ class EventRules {
   void OnQueueFull(uint64_t association) { full_.insert(association); }
 
   // Once the load has stopped and all is accepted, every queue that was full must be called writable.
-  void OnTurn(bool is_idle) {
+  void OnTurn(bool is_idle, uint64_t now = Now()) {
     constexpr uint64_t kLongestWaitNs = 3'500'000'000;
-    if (!is_idle) busy_at_ = Now();
-    if (Now() - busy_at_ < kLongestWaitNs) return;
+    if (!is_idle) busy_at_ = now;
+    if (now - busy_at_ < kLongestWaitNs) return;
     for (const uint64_t association : std::exchange(full_, {})) Require(false, kWritableNeverCame, association);
   }
 

@@ -1,0 +1,266 @@
+"""The rig's checker must find errors that its `selftest` cannot plant in a live run.
+
+Each history here is written twice, with and without the error that it is named after.
+"""
+
+import collections
+import os
+import struct
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "promises"))
+from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
+
+# These are as in tests/promises/common.h.
+Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
+SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 11, 13
+OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
+MAYBE_SEEN, LATE, NEVER_SENT = 1, 2, 4
+WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
+CRASHED, STOPPED = 1, 2
+UP_TWICE = 1
+CONN, LINEAGE, PROTOCOL = 1 << 16 | 5000, 1 << 48, 3
+HISTORIES = []
+
+
+def hash_of(number):
+    value = PROTOCOL + 16
+    for word in number, 0:
+        value = (value ^ word) * 0x9E3779B97F4A7C15 % 2**64
+        value ^= value >> 29
+    return (value ^ value >> 32) % 2**32
+
+
+class Run:
+    """The records of a run with one association."""
+
+    def __init__(self):
+        self.logs, self.time, self.tenures = collections.defaultdict(list, wire=[]), 0, 0
+        self.mode, self.aside = "plain", []
+        self.add("peer", DIAL)
+        self.add("peer", UP)
+
+    def add(self, log, kind, **fields):
+        self.time += 1_000_000
+        self.logs[log].append(Record(time=self.time, conn=CONN, type=kind, **fields))
+
+    def message(self, log, kind, number, **fields):
+        self.add(log, kind, **dict(id=number, len=16, hash=hash_of(number), name=LINEAGE | number) | fields)
+
+    def resume(self, log, **fields):
+        self.tenures += 1
+        self.add(log, RESUMED, len=self.tenures, **fields)
+        if self.tenures == 1:
+            self.add(log, UP)
+
+    def deliver(self, log, number, **fields):
+        self.message("peer", SEND, number)
+        self.message("wire", WIRE_DATA, number, aux=1000 + number, flags=WHOLE_MESSAGE)
+        self.message(log, RECEIVE, number, **fields)
+
+    def fail(self, log):
+        for each in log, "peer":
+            self.add(each, DOWN, aux=1)
+
+    def start_program(self, log, ending):
+        self.mode = "socket"
+        self.add(log, RESUMED, aux=ending)
+        self.add(log, OPENING)
+
+    def findings(self):
+        checker = Path(os.environ["HITLESS_BIN"]).parent / "test-bin/promises-check"
+        with tempfile.TemporaryDirectory() as folder:
+            for name, records in self.logs.items():
+                packed = (RECORD.pack(*each) for each in [Record(id=len(records)), *records])
+                Path(folder, f"{name}.rec").write_bytes(b"".join(packed))
+            lines = (f"{PROTOCOL} {struct.pack('2Q', number, 0).hex()}\n" for number in self.aside)
+            Path(folder, "aside.txt").write_text("".join(lines))
+            output = subprocess.check_output([checker, folder, f"mode={self.mode}", "relays=1"], text=True)
+        return {line.split()[1] for line in output.splitlines() if line.startswith("finding ")}
+
+
+@HISTORIES.append
+def in_duplicate_after_release(run, planted):
+    run.resume("app1")
+    run.deliver("app1", 1, flags=FROM_SPOOL)
+    if planted:
+        run.add("app1", SPOOL_RELEASED)
+    run.resume("app2")
+    run.message("app2", RECEIVE, 1, flags=FROM_SPOOL | MAYBE_SEEN)
+
+
+@HISTORIES.append
+def in_duplicate_after_finish(run, planted):
+    run.resume("app1")
+    run.deliver("app1", 1)
+    if planted:
+        run.add("app1", EXITED_IN_ORDER)
+    run.resume("app2")
+    run.message("app2", RECEIVE, 1, flags=MAYBE_SEEN)
+
+
+@HISTORIES.append
+def spool_repeats_living_instance(run, planted):
+    run.mode = "twin"
+    run.resume("twin1")
+    run.deliver("twin1", 1)
+    run.add("twin1", COMMIT, aux=1)
+    run.add("twin1", ACCEPTED, id=1)
+    run.resume("twin2", id=1, aux=1)
+    run.message("twin2", RECEIVE, 1, flags=FROM_SPOOL | MAYBE_SEEN)
+    if planted:
+        run.add("twin1", DEPOSED)
+
+
+@HISTORIES.append
+def in_reordered_by_late_spool(run, planted):
+    run.resume("app")
+    for number in 1, 2:
+        run.message("peer", SEND, number)
+    for number in (2, 1) if planted else (1, 2):
+        run.message("app", RECEIVE, number, flags=FROM_SPOOL | LATE)
+
+
+@HISTORIES.append
+def up_twice_in_tenure(run, planted):
+    run.resume("app")
+    if planted:
+        run.add("app", RULE_BROKEN, aux=UP_TWICE)
+
+
+@HISTORIES.append
+def out_failed_on_live_association(run, planted):
+    run.resume("app")
+    run.message("app", SEND, 1)
+    run.add("app", ACCEPTED, id=1)
+    run.message("app", SEND_FAILED, 1)
+    if not planted:
+        run.fail("app")
+
+
+@HISTORIES.append
+def notice_before_send(run, planted):
+    run.resume("app")
+    for kind in (SEND_FAILED, SEND) if planted else (SEND, SEND_FAILED):
+        run.message("app", kind, 1)
+
+
+@HISTORIES.append
+def notice_for_unknown_send(run, planted):
+    run.resume("app")
+    run.message("app", SEND, 1)
+    run.message("app", SEND_FAILED, 1, stream=1 if planted else 0)
+
+
+@HISTORIES.append
+def out_never_sent_was_sent(run, planted):
+    run.resume("app")
+    run.message("app", SEND, 1)
+    run.message("wire", WIRE_DATA, 1, aux=1000, flags=FROM_GATEWAY | WHOLE_MESSAGE)
+    run.message("app", SEND_FAILED, 1, flags=NEVER_SENT if planted else 0)
+
+
+def tell_a_successor_again(run, **fields):
+    run.resume("app1")
+    run.message("app1", SEND, 1)
+    run.message("app1", SEND_FAILED, 1)
+    run.resume("app2")
+    run.message("app2", SEND_FAILED, 1, **fields)
+
+
+@HISTORIES.append
+def name_of_send_changed(run, planted):
+    tell_a_successor_again(run, flags=MAYBE_SEEN, name=LINEAGE | (2 if planted else 1))
+
+
+@HISTORIES.append
+def send_listed_twice(run, planted):
+    tell_a_successor_again(run, flags=0 if planted else MAYBE_SEEN)
+
+
+@HISTORIES.append
+def send_listed_after_finish(run, planted):
+    run.resume("app1")
+    run.message("app1", SEND, 1)
+    run.message("app1", SEND_FAILED, 1)
+    if planted:
+        run.add("app1", EXITED_IN_ORDER)
+    run.resume("app2")
+    run.message("app2", SEND_FAILED, 1, flags=MAYBE_SEEN)
+
+
+@HISTORIES.append
+def send_listed_after_release(run, planted):
+    run.resume("app1")
+    run.message("app1", SEND, 1)
+    run.message("app1", SEND_FAILED, 1, flags=FROM_SPOOL)
+    if planted:
+        run.add("app1", SPOOL_RELEASED)
+    run.resume("app2")
+    run.message("app2", SEND_FAILED, 1, flags=FROM_SPOOL)
+
+
+def seat_two_workers(run, second_seat=1):
+    run.mode = "worker"
+    for log, seat, number in ("worker1", 0, 1), ("worker2", second_seat, 2):
+        run.resume(log, stream=seat)
+        run.deliver(log, number)
+        run.add(log, COMMIT, aux=1)
+
+
+@HISTORIES.append
+def two_workers_in_one_seat(run, planted):
+    seat_two_workers(run, second_seat=0 if planted else 1)
+
+
+@HISTORIES.append
+def table_behind_message(run, planted):
+    seat_two_workers(run)
+    run.message("worker1", SEND, 9)
+    run.add("worker1", COMMIT, aux=2)
+    run.message("wire", WIRE_DATA, 9, aux=1000, flags=FROM_GATEWAY | WHOLE_MESSAGE)
+    run.message("peer", RECEIVE, 9)
+    run.add("worker2", COMMIT_SEEN, id=1, aux=1 if planted else 2)
+    run.deliver("worker2", 3)
+    run.add("worker2", COMMIT, aux=2)
+
+
+@HISTORIES.append
+def table_order_differs(run, planted):
+    seat_two_workers(run)
+    for log, writers in ("worker1", (1, 2)), ("worker2", (2, 1) if planted else (1, 2)):
+        for writer in writers:
+            run.add(log, WRITE_SEEN, id=writer, aux=1)
+
+
+@HISTORIES.append
+def successor_set_aside_answered(run, planted):
+    run.start_program("app1", CRASHED)
+    run.deliver("app1", 1)
+    run.message("app1", SEND, 9, name=1)
+    run.message("peer", RECEIVE, 9)
+    run.start_program("app2", STOPPED)
+    run.aside = [1] if planted else []
+
+
+@HISTORIES.append
+def successor_set_aside_unread(run, planted):
+    run.start_program("app1", CRASHED)
+    run.aside = [1, 2] if planted else [1]
+    for number in run.aside:
+        run.message("peer", SEND, number)
+    run.start_program("app2", STOPPED)
+
+
+@pytest.mark.parametrize("history", HISTORIES)
+def test_the_error_is_found_and_only_if_it_was_planted(history):
+    sound, spoilt = Run(), Run()
+    history(sound, planted=False)
+    history(spoilt, planted=True)
+    assert sound.findings() <= {"association_failed"}
+    assert history.__name__ in spoilt.findings()

@@ -16,6 +16,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [changed-tests](changed-tests.md): Tests that changed with the redesigns.
 - [changed-tests-2.0.1](changed-tests-2.0.1.md): Tests that changed between 2.0.0 and 2.0.1.
 - [restored-tests](restored-tests.md): The fault tests that were eased since 1.0.0, and what became of them.
+- [quick-tests-of-slow-stalls](quick-tests-of-slow-stalls.md): Quick tests of stalls that take minutes to show.
 - [cheap-mailbox](cheap-mailbox.md): The loop touches no payload of the mailbox.
 - [client-library](client-library.md): The client library's threads.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.

@@ -12,4 +12,6 @@ We then took that back, since no plan has a sync of over 15 ms. Both overlooked 
 
 **Fix.** The event excuses a run only if the plan has `wal.optional`, and a window that is smaller than its largest message. A seed's description now names such disks.
 
+**Narrowed.** That still ended the checks of second copies and of removals for the rest of the run. The excuse now covers only a letter that was confirmed once the WAL had been given up, and written before it was back. A removal is excused only in a turn without the WAL.
+
 **Test.** None is new: the seed takes another course since other fixes, and passes. `hitless-sim --class disks --seed 770010443 --trace` prints its disks in the first line.

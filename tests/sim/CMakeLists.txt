@@ -93,6 +93,20 @@ add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --
 foreach(class rejoin rollback relays surges)
   add_test(NAME sim.${class}_with_shards COMMAND hitless-sim --shards --class ${class} --seeds 40)
 endforeach()
+
+# Some of the seeds must stall, and none of the control's.
+function(known_stall name stall seeds)
+  add_test(NAME ${name} COMMAND hitless-sim --stall ${stall} --seeds ${seeds} --known-bug " stalled for ")
+  add_test(NAME sim.control_of_${stall} COMMAND hitless-sim --stall ${stall} --control --seeds 3)
+endfunction()
+known_stall(sim.known_bug_factory_timers factory-timers 12)
+known_stall(sim.known_bug_slow_syncs slow-syncs 60)
+known_stall(sim.known_bug_hole_after_both_were_down both-down 8)
+known_stall(sim.known_bug_full_core full-core 3)
+known_stall(sim.known_bug_burst_from_a_starved_peer burst 3)
+known_stall(sim.known_bug_crowd_beyond_the_capacity crowd 4)
+known_stall(sim.known_bug_fault_amid_bursts thin-link 16)
+
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "site/plan.h"
+#include "known_stalls.h"
 
 namespace hitless::sim {
 
@@ -9,6 +9,8 @@ struct Options {
   Defect defect = Defect::kNone;
   bool trace = false;
   bool shards = false;
+  const KnownStall* stall = nullptr;  // If set, it takes the place of a class.
+  KnownStall::Variant variant = KnownStall::Variant::kBug;
 };
 
 struct Outcome {

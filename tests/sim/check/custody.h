@@ -94,6 +94,9 @@ class Custody {
     }
     return destroyed;
   }
+  // The pair had given up its disks at the time, as `wal.optional` allows.
+  void OnConfirmedWithoutWal(uint32_t letter) { confirmed_without_wal_.insert(letter); }
+  bool WasConfirmedWithoutWal(uint32_t letter) const { return confirmed_without_wal_.contains(letter); }
   bool WasWritten(uint32_t letter) const { return written_.contains(letter); }
   // Whether it has ever been anywhere but in one machine's memory.
   bool WasReplicated(uint32_t letter) const { return written_.contains(letter) || CountHolders(letter) > 1; }
@@ -116,6 +119,7 @@ class Custody {
   std::array<std::map<uint32_t, Held>, kMachines> holders_;       // by Place
   std::array<std::set<uint32_t>, kMachines> left_in_checkpoint_;  // a fault has left nothing else of these
   std::set<uint32_t> written_;
+  std::set<uint32_t> confirmed_without_wal_;
   std::map<size_t, std::map<uint32_t, bool>> spooled_;  // by machine and letter: whether it was on the disk then
 };
 

@@ -174,6 +174,7 @@ class Ledger : public Witness {
   void CheckNotice(const Entry& entry, const client::SendFailed& failure);
   void ConsumeMessage(const client::Message& message, const Occasion& occasion);
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
+  void OnVouchedFor(uint32_t letter);
   void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
   bool IsToldOfWal() const;

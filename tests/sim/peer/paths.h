@@ -16,7 +16,7 @@ enum class Wall : uint8_t {
   kOnlyDialled,     // Nothing passes, either way, but for the address of the peer's last INIT.
 };
 
-// How one peer is set up. Its timeouts do not adapt: they start at `rto_min` and double.
+// How one peer is set up. Its timeouts start at `rto_min` and double.
 struct PeerProfile {
   std::vector<IpAddress> addresses;
   uint16_t port = 0;
@@ -34,6 +34,9 @@ struct PeerProfile {
   bool quick_failover = true;   // RFC 7829
   Wall wall = Wall::kNone;
   std::optional<Side> barred;  // Its wall does not even let it dial that machine's address.
+  // Its timeouts follow the round trips, and one resends only what is older than their estimate. A chunk that has
+  // changed paths gets no fast retransmission.
+  bool resends_as_usrsctp = false;
 };
 
 // One of the gateway's addresses.
@@ -43,9 +46,18 @@ struct PeerPath {
   unsigned errors = 0;
   Instant last_probe = kLongAgo;
   bool probe_unanswered = false;
+  Duration round_trip{};  // These two stay zero unless the peer measures them.
+  Duration variation{};
 
+  // RFC 9260, 6.3.1.
+  void OnRoundTrip(Duration sample) {
+    const bool is_first = round_trip == 0s;
+    variation = is_first ? sample / 2 : (3 * variation + std::chrono::abs(round_trip - sample)) / 4;
+    round_trip = is_first ? sample : (7 * round_trip + sample) / 8;
+  }
+  Duration estimate() const { return round_trip + 4 * variation; }
   Duration Timeout(const PeerProfile& profile) const {
-    return std::min(profile.rto_max, profile.rto_min * (1 << std::min(errors, 8u)));
+    return std::min(profile.rto_max, std::max(profile.rto_min, estimate()) * (1 << std::min(errors, 8u)));
   }
   // The errors that count against its use. Without quick failover it is either active or not (RFC 9260, 8.2).
   unsigned Demerits(const PeerProfile& profile) const {

@@ -63,6 +63,7 @@ void PeerSender::ApplyGapBlocks(Reader& reader, size_t blocks) {
   if (blocks > 0) run_.Count("peer: got a gap block");
   for (size_t index = 0; index < highest; ++index) {
     Fragment& fragment = fragments_[index];
+    if (profile_.resends_as_usrsctp && fragment.has_changed_paths) continue;
     if (fragment.in_flight && ++fragment.misses == 3) fragment.in_flight = false;  // fast retransmit, 7.2.4
   }
 }
@@ -70,7 +71,10 @@ void PeerSender::ApplyGapBlocks(Reader& reader, size_t blocks) {
 void PeerSender::Acknowledge(Fragment& fragment) {
   fragment.in_flight = false;
   if (std::exchange(fragment.ever_acknowledged, true)) return;
-  if (fragment.transmissions == 1) paths_[fragment.path].errors = 0;
+  if (fragment.transmissions == 1) {
+    paths_[fragment.path].errors = 0;
+    if (profile_.resends_as_usrsctp) paths_[fragment.path].OnRoundTrip(run_.now() - fragment.sent);
+  }
   if (--unacknowledged_[fragment.letter] > 0) return;
   unacknowledged_.erase(fragment.letter);
   witness_.OnAcknowledged(fragment.letter);
@@ -85,7 +89,12 @@ void PeerSender::ExpireTimers() {
     if (!answered_probe) ++path.errors;
     for (size_t other = 0; other < sent_; ++other) {
       Fragment& lost = fragments_[other];
-      if (lost.path == fragment.path) lost.timed_out |= std::exchange(lost.in_flight, false);
+      if (lost.path != fragment.path) continue;
+      if (other != index && lost.in_flight && run_.now() < lost.sent + path.estimate()) {
+        lost.sent = run_.now();  // It waits for the next timeout.
+      } else {
+        lost.timed_out |= std::exchange(lost.in_flight, false);
+      }
     }
   }
 }
@@ -109,7 +118,8 @@ std::optional<PeerSender::Outgoing> PeerSender::NextChunk() {
 
   sent_ = std::max(sent_, next + 1);
   const bool timed_out = std::exchange(fragment.timed_out, false);
-  fragment.path = timed_out ? PathAfterTimeout(paths_, profile_, fragment.path) : ActivePath(paths_, profile_);
+  const size_t path = timed_out ? PathAfterTimeout(paths_, profile_, fragment.path) : ActivePath(paths_, profile_);
+  fragment.has_changed_paths |= std::exchange(fragment.path, path) != path && fragment.transmissions > 0;
   if (!profile_.quick_failover && timed_out) run_.Count("peer: resent without quick failover");
   fragment.sent = run_.now();
   fragment.in_flight = true;

@@ -48,6 +48,7 @@ class PeerSender {
     unsigned misses = 0;
     bool in_flight = false;
     bool timed_out = false;
+    bool has_changed_paths = false;
     bool in_gap_block = false;
     bool ever_acknowledged = false;
   };

@@ -90,6 +90,7 @@ Instant Gateway::Turn() {
   if (node_->may_exit()) return kNever;
   run_.Require(run_.now() - 30min < asked_to_stop_at_, "a node that was asked to stop never does");
   if (machine_.processor.is_modelled()) ReportLoad();
+  if (outruns_wal_) SetOutrunsWal(status().wal_given_up);
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks(), ChargeProcessor()});
   if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
@@ -102,6 +103,11 @@ Instant Gateway::Turn() {
   return deadline == kNever ? kNever : machine_.clock.Global(deadline);
 }
 
+void Gateway::SetOutrunsWal(bool outruns) {
+  outruns_wal_ = outruns;
+  if (outruns) machine_.around.circumstances.outran_wal_at = run_.now();
+}
+
 void Gateway::ReportLoad() {
   const Duration packets_wait = WaitOf(Source::kPeers);
   node_->OnHostLoad({.packets_wait = packets_wait,
@@ -110,7 +116,8 @@ void Gateway::ReportLoad() {
                      .processor = machine_.processor.state()});
   // Beyond that the peers resend what has not been lost, and the queue feeds itself.
   constexpr Duration kLeastTimeout = 100ms;
-  if (packets_wait < kLeastTimeout || machine_.processor.starved) answered_promptly_at_ = run_.now();
+  const bool is_excused = machine_.processor.starved || machine_.around.circumstances.packets_pile_up;
+  if (packets_wait < kLeastTimeout || is_excused) answered_promptly_at_ = run_.now();
   run_.Require(run_.now() < answered_promptly_at_ + 2s, "packets go on waiting for longer than the peers' timers");
   if (role() == node::Role::kPrimary && packets_wait > sctp::Throttle::kTargetWait) run_.Count("load: packets waited");
 }
@@ -359,8 +366,7 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
-  if (Circumstances& circumstances = machine_.around.circumstances; event == "wal_given_up")
-    circumstances.may_do_without_wal |= circumstances.may_outrun_optional_wal;
+  if (event == "wal_given_up") SetOutrunsWal(machine_.around.circumstances.may_outrun_optional_wal);
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());

@@ -63,6 +63,7 @@ class Gateway final : public Program, private node::Environment {
   void OnResumed() override;
   node::Config DrawShards(node::Config config);
   void Recover();
+  void SetOutrunsWal(bool outruns);
   void ReportLoad();
   Instant ChargeProcessor();
   void WatchLineage();
@@ -115,6 +116,7 @@ class Gateway final : public Program, private node::Environment {
   Bytes death_notice_;
   int loop_hold_ups_ = 0;
   bool holding_ = false;
+  bool outruns_wal_ = false;        // It has given up disks that the plan has made too slow.
   bool changed_role_ = false;       // in this turn
   std::optional<Lineage> lineage_;  // of a primary
   std::vector<Action> held_;

@@ -82,10 +82,14 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   // The sockets can send from any service address, but only a probe is meant to.
   if (!machine.holds_addresses[Index(SideOf(route.local))] && !sctp::IsLoneHeartbeat(datagram))
     return run_.Count("kernel: source address not held");
-  const auto found = std::find_if(peers_.begin(), peers_.end(), [&](const Peer* peer) {
+  const auto has_address = [&](const Peer* peer) {
     const auto& addresses = peer->profile().addresses;
     return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end();
-  });
+  };
+  const uint16_t port = Reader(datagram.packet.subspan(2)).U16();
+  auto found =
+      std::ranges::find_if(peers_, [&](const Peer* peer) { return has_address(peer) && peer->profile().port == port; });
+  if (found == peers_.end()) found = std::ranges::find_if(peers_, has_address);  // An idle peer is probed at port 9.
   run_.Require(found != peers_.end(), "a packet went to {}, which is no peer", route.remote.ToString());
   const bool over_udp = (*found)->profile().over_udp;
   run_.Require(

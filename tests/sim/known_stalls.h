@@ -1,0 +1,22 @@
+#pragma once
+
+#include "site/site.h"
+
+namespace hitless::sim {
+
+// The history of an open bug that the real programs show only by chance, or on a large machine. It is played as it is
+// written, so that it does not depend on the luck of a seed. Its control lacks the one thing that the known issue
+// blames, and must pass.
+struct KnownStall {
+  enum class Variant { kBug, kControl };
+
+  Plan DrawPlan(Dice& dice, Variant variant) const;
+
+  void (*prepare)(Plan&, Variant);
+  // It begins with a protected pair, and lets time pass until every fault is mended.
+  void (*strike)(Site&, Variant);
+};
+
+const std::map<std::string, KnownStall>& KnownStalls();
+
+}  // namespace hitless::sim

@@ -42,6 +42,10 @@ void Inbox::PushLost() {
   wal_resumptions_.emplace_back();
 }
 
+void Inbox::FlagLostMessages() {
+  for (Entry& entry : entries_) entry.event.maybe_seen |= entry.own && entry.event.As<Message>() != nullptr;
+}
+
 void Inbox::NoteRefused(Refused refused) {
   if (refused_.size() == kMaxRefusals) refused_.pop_front();
   refused_.push_back(std::move(refused));

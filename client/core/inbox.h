@@ -25,6 +25,8 @@ class Inbox {
   void LeaveMessagesToSpool();
   // All that has been pushed is then in no mailbox any more, so it outlasts a deposition.
   void PushLost();
+  // Another instance may read the messages that wait ahead of a Lost from their spool.
+  void FlagLostMessages();
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
   // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kDeposalsRemembered = 16;
 constexpr Duration kPatienceForReports = 1s;
+constexpr Duration kPatienceForApplication = 10s;
 constexpr Duration kForWorkersToConnect = 300ms;
 constexpr Duration kBetweenRounds = 50ms;
 
@@ -23,12 +24,22 @@ bool Reporter::IsOpen(const Lineage& lineage) const {
   return std::ranges::count(waiting, losses_.end(), lineage, &LostOwnership::lineage) > 0;
 }
 
-void Reporter::Flush(std::span<Link> links) {
+void Reporter::WatchApplication(Instant now, bool is_awaited) {
+  const std::pair progress(inbox_.taken(), inbox_.settled());
+  if (std::exchange(progress_, progress) != progress || !is_awaited) idle_since_ = kNever;
+  idle_since_ = std::min(idle_since_, now);
+  const bool had_hung = std::exchange(has_hung_, now - idle_since_ >= kPatienceForApplication);
+  if (has_hung_ && !had_hung) inbox_.FlagLostMessages();
+}
+
+void Reporter::Flush(Instant now, std::span<Link> links) {
+  const auto awaits_application = [&](const Link& link) { return link.role().spool && IsOpen(*link.role().spool); };
+  WatchApplication(now, std::ranges::any_of(links, awaits_application));
   given_.resize(links.size());
   for (size_t endpoint = 0; endpoint < links.size(); ++endpoint) {
     Link& link = links[endpoint];
     const std::optional<Lineage>& offer = link.role().spool;
-    const Given due{link.generation(), offer, offer && !IsOpen(*offer)};
+    const Given due{link.generation(), offer, offer && (has_hung_ || !IsOpen(*offer))};
     if (std::exchange(given_[endpoint], due) == due || !offer) continue;
     if (link.role().revision < frame::ReportCommits::kRevision) continue;
     frame::ReportCommits given{*offer, due.is_final};
@@ -70,6 +81,7 @@ ReportGathering::ReportGathering(Instant now, uint32_t reading, const Lineage& l
 void ReportGathering::Flush(Instant now, Link& link) {
   if (link.role().revision < frame::ReportCommits::kRevision) state_ = State::kDone;
   if (state_ == State::kAtEndOfRound) {
+    if (std::exchange(is_one_at_work_, false)) give_up_at_ = now + kPatienceForReports;
     const bool lacks_some =
         std::exchange(is_one_awaited_, false) || (reports_.size() < workers_ && now < workers_due_at_);
     state_ = lacks_some && now < give_up_at_ ? State::kDue : State::kDone;
@@ -87,6 +99,7 @@ void ReportGathering::OnAnswer(const frame::CommitsReported& answer) {
   is_one_awaited_ |= answer.is_awaited;
   CommitReport report;
   if (!DecodeFields(answer.report, report)) return;
+  is_one_at_work_ |= answer.is_awaited;
   std::erase_if(reports_, [&](const CommitReport& one) { return one.tenure.instance == report.tenure.instance; });
   reports_.push_back(std::move(report));
 }

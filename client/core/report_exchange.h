@@ -4,13 +4,14 @@
 
 namespace hitless::client {
 
-// Gives this instance's CommitReport to each primary that offers a spool.
+// Gives this instance's CommitReport to each primary that offers a spool. The spool's reader waits until that is final:
+// until the application has worked off what the library had of that lineage, or has hung over it.
 class Reporter {
  public:
   Reporter(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
 
   void OnDeposed(const Session& owner);
-  void Flush(std::span<Link> links);
+  void Flush(Instant now, std::span<Link> links);
   CommitReport ReportOn(const Lineage& lineage) const;
 
  private:
@@ -24,11 +25,15 @@ class Reporter {
 
   // Whether the application has yet to receive its Lost, and may commit more.
   bool IsOpen(const Lineage& lineage) const;
+  void WatchApplication(Instant now, bool is_awaited);
 
   Inbox& inbox_;
   const std::deque<LostOwnership>& losses_;
   std::deque<std::pair<Lineage, Tenure>> deposals_;  // the last in each of the latest lineages
-  std::vector<Given> given_;                         // by link
+  std::pair<Place, Ticket> progress_;                // the application's last event and request
+  Instant idle_since_ = kNever;                      // while a spool waits for it
+  bool has_hung_ = false;
+  std::vector<Given> given_;  // by link
 };
 
 // Fetches the other instances' reports for one reading of a spool, one at a time.
@@ -53,6 +58,7 @@ class ReportGathering {
   Instant ask_at_;
   Instant give_up_at_;
   bool is_one_awaited_ = false;  // in this round
+  bool is_one_at_work_ = false;  // That one has said so itself.
   std::vector<CommitReport> reports_;
 };
 

@@ -11,11 +11,14 @@ using ::testing::StartsWith;
 
 class WorkersSpool : public Relays {
  protected:
-  std::vector<client::Event> LoseAllBut(const Bytes& log, bool exact) {
+  std::vector<client::Event> LoseAllBut(const Bytes& log, bool exact, Duration wait = 3s) {
     b().Spool(now, kFirst, {1}, log, exact);
     ColdStart();
     first.application->silent = false;
-    Settle(3s);
+    Settle(wait);
+    return ReadSpool();
+  }
+  std::vector<client::Event> ReadSpool() {
     std::vector<client::Event> events;
     bool has_ended = false;
     for (int turn = 0; turn < 10; ++turn, Run()) {
@@ -59,8 +62,8 @@ TEST_F(WorkersSpool, HasTheCheckpointOfWhatItLeavesOutAndTheMessagesThatNobodyHa
   const client::Progress progress{seconds.value, second.application->Take().at(0).sequence, AsBytes("after it")};
   ASSERT_TRUE(second.application->core.CommitProgress({&progress, 1}, {}, std::nullopt));
   Run();
-  second.application = nullptr;  // It lives, and is too busy to receive its Lost.
-  const std::vector<client::Event> events = LoseAllBut(stale, /*exact=*/false);
+  second.application = nullptr;  // It lives, and hangs before its Lost.
+  const std::vector<client::Event> events = LoseAllBut(stale, /*exact=*/false, 13s);
   ASSERT_THAT(events, SizeIs(2));
   EXPECT_EQ(Text(events[0].As<client::Up>()->checkpoint), "after it");
   EXPECT_THAT(Line(events[1]), StartsWith("open"));
@@ -75,6 +78,33 @@ TEST_F(WorkersSpool, HasTheChangesOfAnotherWorkersCommitThatNoGatewayTook) {
   Lines lines;
   for (const client::Event& event : LoseAllBut(log, /*exact=*/true)) lines.push_back(Line(event));
   EXPECT_THAT(lines, ElementsAre("table request=open"));
+}
+
+TEST_F(WorkersSpool, WaitsForAWorkerThatTakesSecondsOverEachOfItsLastMessages) {
+  for (int count = 0; count < 4; ++count) a().replica->Arrive(seconds, "slow");
+  Run();
+  Application& slow = *std::exchange(second.application, nullptr);
+  b().Spool(now, kFirst, {1}, a().replica->log, /*exact=*/true);
+  ColdStart();
+  for (int count = 0; count < 4; ++count) {
+    std::vector<client::Event> events;
+    slow.core.Receive(events, 1);
+    ASSERT_EQ(Line(events.at(0)), "slow");
+    Settle(4s);
+    ASSERT_EQ(first.application->core.ReadSpool(events, SIZE_MAX), client::Status::kNoSpool);
+    ASSERT_TRUE(slow.core.Commit({}, std::nullopt));
+  }
+  second.application = &slow;
+  Settle(1s);
+  EXPECT_THAT(ReadSpool(), IsEmpty());
+}
+
+TEST_F(WorkersSpool, HasTheMessagesOfAWorkerThatHangsAndThatGetsThemFlagged) {
+  a().replica->Arrive(seconds, "unread");
+  Run();
+  Application& hung = *std::exchange(second.application, nullptr);
+  EXPECT_EQ(Line(LoseAllBut(a().replica->log, /*exact=*/true, 13s).back()), "unread (seen?)");
+  EXPECT_THAT(hung.Receive(), Contains("unread (seen?)"));
 }
 
 TEST_F(WorkersSpool, IsNotHeldUpByAWorkerThatHasDied) {

@@ -9,7 +9,9 @@ std::vector<DeliveryNumber> Redeliveries::OnOwnerChanges(const Mailbox& mailbox,
            OldestMessage::Outcome::kNone;
   };
   std::vector<DeliveryNumber> deadly;
+  if (relapses_ && mailbox.Find(relapses_->message) == nullptr) relapses_.reset();
   for (const auto& [instance, in_hand] : std::exchange(vanished_, {})) {
+    CountRelapse(in_hand);
     while (!crashes_.empty() && (crashes_.size() == kMostCrashes || is_spent(crashes_.front()))) crashes_.pop_front();
     crashes_.push_back({in_hand});
     last_blamed_ = std::max(last_blamed_, in_hand.through);
@@ -17,11 +19,28 @@ std::vector<DeliveryNumber> Redeliveries::OnOwnerChanges(const Mailbox& mailbox,
     if (only == nullptr || CrashesWith(*in_hand.alone, only->association()) < max_deliveries) continue;
     deadly.push_back(*in_hand.alone);
     Acquit(*in_hand.alone, only->association());  // It explains those crashes, so they count against no other.
+    relapses_.reset();
   }
   return deadly;
 }
 
+void Redeliveries::CountRelapse(const InHand& in_hand) {
+  constexpr Duration kLongestLifeInALoop = 30s;
+  if (!relapses_ || !in_hand.Has(relapses_->message, relapses_->association)) return;
+  if (in_hand.lived > kLongestLifeInALoop && in_hand.stage != Stage::kSearching) return relapses_.reset();
+  ++relapses_->count;
+  relapses_->shortest_life = std::min(relapses_->shortest_life, in_hand.lived);
+}
+
+// Other messages wait for that long, so it grows only in what is surely a crash loop.
+Duration Redeliveries::TimeToOutlive() const {
+  constexpr int kRelapsesOfALoop = 6;
+  const bool is_loop = relapses_ && relapses_->count >= kRelapsesOfALoop;
+  return std::max<Duration>(1s, is_loop ? 2 * relapses_->shortest_life : 0s);
+}
+
 void Redeliveries::Acquit(DeliveryNumber number, AssociationId id) {
+  if (!relapses_) relapses_ = Relapses{number, id};
   std::erase_if(crashes_, [&](const Crash& crash) { return crash.in_hand.Has(number, id); });
 }
 
@@ -37,6 +56,8 @@ const InHand* Redeliveries::FindUnexplained() const {
 
 Trial::Limit Trial::Look(Instant now, const Mailbox& mailbox, Share share, const Redeliveries& redeliveries,
                          uint32_t max_deliveries) {
+  began_at_ = std::min(began_at_, now);
+  lived_ = now - began_at_;
   if (!crash_) {
     const InHand* const unexplained = redeliveries.FindUnexplained();
     crash_ = unexplained != nullptr ? *unexplained : InHand{};

@@ -13,6 +13,9 @@
 // An instance may rightly leave that suspect unconsumed, or there may be too many to take one by one. It is then given
 // the others too, and is watched. If it crashes at once, its successors *search* by halves for the first message that
 // they do not outlive.
+//
+// To outlive a message normally takes a second. But one may kill more slowly than that. If instances keep crashing with
+// a message that an earlier one had outlived, it takes twice as long as they have lived.
 namespace hitless::mailbox {
 
 enum class Stage : uint8_t {
@@ -29,6 +32,7 @@ struct InHand {
   std::optional<DeliveryNumber> alone;  // a suspect, if it had consumed or outlived all its other messages
   Stage stage = Stage::kOver;
   DeliveryNumber outlived;  // in its search
+  Duration lived{};         // since it attached; zero if no crash had come before
 
   bool Has(DeliveryNumber number, AssociationId id) const { return number <= through && share.Has(id); }
 };
@@ -45,6 +49,7 @@ class Redeliveries {
   void Acquit(DeliveryNumber number, AssociationId id);
 
   uint32_t CrashesWith(DeliveryNumber number, AssociationId id) const;
+  Duration TimeToOutlive() const;
   // The latest crash, if it calls for a search.
   const InHand* FindUnexplained() const;
   void EndSearch() {
@@ -58,6 +63,17 @@ class Redeliveries {
     OldestMessage oldest;
   };
 
+  // The crashes in a row with a message in hand that had been acquitted.
+  struct Relapses {
+    DeliveryNumber message;
+    AssociationId association;
+    int count = 0;
+    Duration shortest_life = Duration::max();
+  };
+
+  void CountRelapse(const InHand& in_hand);
+
+  std::optional<Relapses> relapses_;
   std::map<InstanceId, InHand> vanished_;  // at most one for each seat
   std::deque<Crash> crashes_;
   DeliveryNumber last_blamed_;
@@ -82,8 +98,12 @@ class Trial {
   bool watches() const { return awaited_ || first_ || stage_ == Stage::kWatched; }
   std::optional<DeliveryNumber> awaited() const { return awaited_; }
   InHand InHandAt(Share share, DeliveryNumber delivered) const {
-    return {share, std::min(delivered, tried_.value_or(delivered)), alone_ == delivered ? alone_ : std::nullopt, stage_,
-            outlived_};
+    return {share,
+            std::min(delivered, tried_.value_or(delivered)),
+            alone_ == delivered ? alone_ : std::nullopt,
+            stage_,
+            outlived_,
+            lived_};
   }
 
  private:
@@ -92,6 +112,8 @@ class Trial {
   Limit NextHalf(const Mailbox& mailbox, Share share);
 
   Stage stage_ = Stage::kOneByOne;
+  Instant began_at_ = kNever;
+  Duration lived_{};
   OldestMessage suspect_;
   OldestMessage oldest_;
   DeliveryNumber cleared_through_;

@@ -52,8 +52,8 @@ bool Server::DeliverTo(Connection& connection) {
     const bool has_come_back = connection.outlived >= std::min(attachment.last_given(), last_blamed);
     if (has_come_back && attachment.in_trial_of()) attachment.ExcuseIdleness();
     if (connection.outlived && !has_come_back) attachment.trial().OnHolderBusy();
-    const Duration survival =
-        1s + (has_come_back || stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
+    const Duration survival = counted->second.TimeToOutlive() +
+                              (has_come_back || stuck_after == config_.stuck_after.end() ? 0s : stuck_after->second);
     if (const std::optional<DeliveryNumber> outlived =
             attachment.trial().OnHolderHeard(connection.last_heard, survival))
       counted->second.Acquit(*outlived, mailbox.Find(*outlived)->association());

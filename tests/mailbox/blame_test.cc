@@ -272,6 +272,18 @@ TEST_F(BesideAStuckPeer, MessageThatKillsSlowlyIsSetAsideAndNoLaterOne) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
+TEST_F(BesideAStuckPeer, MessageThatKillsSecondsAfterTheNextReceiveIsSetAside) {
+  for (const char* text : {"bad", "put by"}) a().replica->Arrive(even, text);
+  for (int count = 0; count < 10 && SetAside().empty(); ++count) Live(60s, /*dying=*/2500ms);
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
+TEST_F(BesideAStuckPeer, SoIsOneBehindMessagesThatArePutBy) {
+  for (const char* text : {"put by", "bad", "put by", "put by"}) a().replica->Arrive(even, text);
+  for (int count = 0; count < 20 && SetAside().empty(); ++count) Live(60s, /*dying=*/2500ms);
+  EXPECT_THAT(SetAside(), ElementsAre("bad"));
+}
+
 TEST_F(BesideAStuckPeer, NeitherLateKillsNorTwoQuickOnesBeginASearch) {
   for (int count = 0; count < 100; ++count) a().replica->Arrive(even, "put by");
   for (const Duration life : {1500ms, 1500ms, 4000ms, 4000ms, 4000ms, 1500ms}) Live(life);

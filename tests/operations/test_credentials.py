@@ -112,6 +112,14 @@ def test_an_expired_authority_is_not_hidden_by_another_unless_that_is_its_renewa
     assert _check(certified.a).startswith("Good")
 
 
+def test_an_authority_with_the_same_name_and_another_key_is_no_renewal(certified):
+    _certify(certified, "issuer")
+    certified.office.shell("cd site/a; openssl x509 -in issuer.pem -key issuer.key -days -1 >>ca.pem")
+    _certify(certified, "issuer")
+    certified.office.shell("cd site/a; cat issuer.pem >>ca.pem")
+    assert "UTC (/CN=issuer)" in _check(certified.a)
+
+
 def test_an_expired_authority_lets_no_invalid_certificate_in_at_a_reload(certified):
     _certify(certified, "former")
     certified.office.shell("cd site/a; openssl x509 -in former.pem -key former.key -days -1 >>ca.pem")

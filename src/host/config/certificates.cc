@@ -16,6 +16,7 @@ namespace {
 
 using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 using PemFile = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using KeyDigest = std::array<unsigned char, EVP_MAX_MD_SIZE>;
 
 // A daemon has nobody to ask.
 int GiveNoPassphrase(char*, int, int, void*) { return -1; }
@@ -45,21 +46,24 @@ WallTime TimeOf(const ASN1_TIME* time) {
 }
 
 // Any authority may be the one that the other end needs, so the first to expire counts, unless it has been renewed.
-// One that is not valid yet has only been added early.
+// One with another key is no renewal, since it does not vouch for what the former has signed. One that is not valid
+// yet has only been added early.
 Validity ValidityOf(const std::filesystem::path& file, const std::vector<Certificate>& certificates,
                     bool are_authorities) {
   std::vector<WallTime> from;
-  std::map<std::string, WallTime> until;  // by subject
+  std::map<std::pair<std::string, KeyDigest>, WallTime> until;  // by subject and key
   for (const Certificate& each : certificates) {
     std::array<char, 1024> subject{};
     X509_NAME_oneline(X509_get_subject_name(each.get()), subject.data(), subject.size());
+    KeyDigest key{};
+    X509_pubkey_digest(each.get(), EVP_sha256(), key.data(), nullptr);
     from.push_back(TimeOf(X509_get0_notBefore(each.get())));
     const WallTime end = TimeOf(X509_get0_notAfter(each.get()));
-    WallTime& known = until.try_emplace(subject.data(), end).first->second;
+    WallTime& known = until.try_emplace({subject.data(), key}, end).first->second;
     known = are_authorities ? std::max(known, end) : std::min(known, end);
   }
   const auto first = std::ranges::min_element(until, {}, [](const auto& each) { return each.second; });
-  return {file, are_authorities ? std::ranges::min(from) : std::ranges::max(from), first->second, first->first};
+  return {file, are_authorities ? std::ranges::min(from) : std::ranges::max(from), first->second, first->first.first};
 }
 
 absl::Status Unusable(const std::filesystem::path& file, std::string_view why) {

@@ -9,11 +9,13 @@
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kTimeout = 5s;
-
 // A new primary takes a moment to settle, and to learn where its peers send.
-absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair) {
-  for (const Instant give_up = host::Now() + kTimeout;; std::this_thread::sleep_for(50ms)) {
+constexpr Duration kForNewPrimary = 5s;
+// The peers' paths to a machine that has just returned count a moment after the pair is protected.
+constexpr Duration kForPaths = 2s;
+
+absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair, Duration patience) {
+  for (const Instant give_up = host::Now() + patience;; std::this_thread::sleep_for(50ms)) {
     pair.Refresh();
     const absl::StatusOr<Duration> cost = pair.CostOfStopping(pair.nodes.front());
     if (cost.ok() || host::Now() > give_up) return cost;
@@ -47,12 +49,14 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   if (!force) pair.RepeatSlowChecks(self);
   if (self.Is("primary") || !force) pair.AwaitSelfTests(/*needs_standby=*/self.Is("primary"));
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
+  if (!cost.ok() && !force && self.status.ok() && self.status->value("protected", false))
+    cost = AwaitSafeToStop(pair, kForPaths);
   if (absl::Status edit = CheckThatPeersWillFindIt(config, pair); cost.ok() && !edit.ok()) cost = edit;
   bool switched = false;
   if (self.Is("primary") && (cost.ok() || force)) {
     const absl::Status switchover = pair.SwitchOver(force).status();
     switched = switchover.ok();
-    cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair) : cost;
+    cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair, kForNewPrimary) : cost;
   }
   const std::string risk(cost.status().message());
   if (!cost.ok() && !force) {

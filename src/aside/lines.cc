@@ -66,6 +66,7 @@ class Importer {
     const std::string type = line.value("type", "");
     if (type == "spool") {
       Begin(line.at("messages").get<uint64_t>() + line.at("sends").get<uint64_t>());
+      if (!line.value("checkpoint", "").empty()) ++passed_over;
     } else if (type == "checkpoint" || type == "entry" || type == "fragment") {
       ++passed_over;
     } else {

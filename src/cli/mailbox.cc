@@ -109,21 +109,32 @@ Outcome ExportMessages(const std::vector<RemoteMailbox::Entry>& entries) {
   return SaveExport(stdout, "-") ? Outcome(Exit::kDone) : absl::DataLossError("Cannot write the export.");
 }
 
+// Requests of which none may take effect if an earlier one has met an objection.
+using Series = std::vector<Json>;
+
 // Says for how many messages the requests have succeeded, and fails with the first objection.
-Outcome AskEach(const RemoteMailbox& mailbox, const std::string& verb, const std::vector<Json>& requests, size_t count,
-                const char* done) {
+Outcome AskEach(const RemoteMailbox& mailbox, const std::string& verb, const std::vector<Series>& requests,
+                size_t count, const char* done) {
   const auto unfinished = [](const absl::Status& status) {
     return absl::UnavailableError(
         fmt::format("The command has not finished, and is safe to give again: {}", std::string(status.message())));
   };
   std::string first_objection;
-  for (const Json& request : requests) {
-    const absl::StatusOr<Json> answer = mailbox.Ask(verb, request);
-    if (!answer.ok()) return unfinished(answer.status());
-    const Json& objections = answer->at("objections");
-    if (first_objection.empty() && !objections.empty()) first_objection = objections.front();
-    if (verb == "import" && !objections.empty()) return unfinished(absl::FailedPreconditionError(first_objection));
-    count -= objections.size();
+  for (const Series& series : requests) {
+    bool is_broken_off = false;
+    for (const Json& request : series) {
+      if (is_broken_off) {
+        count -= request.at("names").size();
+        continue;
+      }
+      const absl::StatusOr<Json> answer = mailbox.Ask(verb, request);
+      if (!answer.ok()) return unfinished(answer.status());
+      const Json& objections = answer->at("objections");
+      if (first_objection.empty() && !objections.empty()) first_objection = objections.front();
+      if (verb == "import" && !objections.empty()) return unfinished(absl::FailedPreconditionError(first_objection));
+      count -= objections.size();
+      is_broken_off = !objections.empty();
+    }
   }
   // Nothing may be left to do only because an earlier try has done it, which need not be safe yet.
   if (const absl::Status synced = requests.empty() ? mailbox.Sync() : absl::OkStatus(); !synced.ok())
@@ -153,10 +164,10 @@ absl::Status CheckAllWillBeKept(const std::vector<aside::Item>& items, const std
   return absl::OkStatus();
 }
 
-std::vector<Json> RequestsToImport(const std::vector<aside::Item>& items) {
+Series RequestsToImport(const std::vector<aside::Item>& items) {
   constexpr size_t kPieceSize = 32 * kKiB;
   const uint64_t upload = host::RandomNumber();
-  std::vector<Json> requests;
+  Series requests;
   for (auto next = items.begin(); next != items.end();) {
     std::vector<aside::Item> some;
     for (size_t size = 0; next != items.end() && size < kPieceSize;) size += EncodedSize(some.emplace_back(*next++));
@@ -183,31 +194,45 @@ Outcome ImportMessages(const RemoteMailbox& mailbox) {
   if (!kept.ok()) return kept;
   if (passed_over > 0)
     fmt::print("Keep the export: {} checkpoints, table entries or fragments in it cannot be imported.\n", passed_over);
-  return AskEach(mailbox, "import", RequestsToImport(*items), items->size(), "imported");
+  return AskEach(mailbox, "import", std::vector<Series>(1, RequestsToImport(*items)), items->size(), "imported");
+}
+
+// A link may come back between two requests. Its later messages must then not overtake those that were refused. A send
+// can also be refused for its stream alone.
+std::vector<Series> RequestsByLink(const std::vector<RemoteMailbox::Entry>& entries, uint64_t association) {
+  constexpr size_t kNamesAtOnce = 16;
+  std::vector<Series> requests;
+  std::map<std::tuple<std::string, uint16_t, uint16_t, std::optional<uint16_t>>, size_t> places;
+  for (const auto& [number, item] : entries) {
+    const auto sent_on = item.reason == aside::Item::Reason::kUnsent ? std::optional(item.stream) : std::nullopt;
+    const auto [place, is_new] =
+        places.try_emplace({item.peer_address, item.peer_port, item.local_port, sent_on}, requests.size());
+    Series& series = is_new ? requests.emplace_back() : requests[place->second];
+    if (is_new || series.back()["names"].size() == kNamesAtOnce) series.push_back({{"association", association}});
+    series.back()["names"].push_back(item.name);
+  }
+  return requests;
+}
+
+std::vector<Series> RequestsToSkip(const std::vector<RemoteMailbox::Entry>& entries) {
+  std::vector<Series> requests;
+  for (const auto& [number, item] : entries)
+    requests.emplace_back().push_back({{"number", number}, {"name", item.name}});
+  return requests;
 }
 
 Outcome ChangeMessages(const RemoteMailbox& mailbox, const std::string& verb,
                        const std::vector<RemoteMailbox::Entry>& entries, uint64_t association) {
-  constexpr size_t kNamesAtOnce = 16;
   if (const auto room = mailbox.PrepareToChange(); !room.ok()) return room.status();
-  std::vector<Json> requests;
   std::set<std::tuple<std::string, uint16_t, uint16_t>> links;
-  for (const auto& [number, item] : entries) {
-    links.emplace(item.peer_address, item.peer_port, item.local_port);
-    if (verb == "skip") {
-      requests.push_back({{"number", number}, {"name", item.name}});
-      continue;
-    }
-    if (requests.empty() || requests.back()["names"].size() == kNamesAtOnce)
-      requests.push_back({{"association", association}});
-    requests.back()["names"].push_back(item.name);
-  }
+  for (const auto& [number, item] : entries) links.emplace(item.peer_address, item.peer_port, item.local_port);
   if (association != 0 && links.size() > 1) {
     return absl::FailedPreconditionError(
         "Those messages are of several links, and an association succeeds only one. Choose its messages with --name.");
   }
   const char* const done = verb == "skip" ? "set aside" : verb == "feed" ? "fed back" : "dropped";
-  return AskEach(mailbox, verb, requests, entries.size(), done);
+  return AskEach(mailbox, verb, verb == "skip" ? RequestsToSkip(entries) : RequestsByLink(entries, association),
+                 entries.size(), done);
 }
 
 }  // namespace

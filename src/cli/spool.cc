@@ -4,6 +4,7 @@
 
 #include "cli/pair.h"
 #include "cli/spool_export.h"
+#include "cli/spool_filter.h"
 #include "cli/spool_removal.h"
 #include "host/spool/disk_folder.h"
 #include "host/spool/spool_json.h"
@@ -44,27 +45,27 @@ Json SpoolsInMemory(const host::Config& config) {
   return spools;
 }
 
-void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, SpoolExporter& exporter) {
-  if (block.number < start.block) return;
+void ExportBlock(const mailbox::SpoolBlock& block, spool::Place start, const SpoolFilter& filter,
+                 SpoolExporter& exporter) {
+  if (block.number < start.block || filter.LeavesOutFragments(block)) return;
   if (!block.checkpoint.empty()) return exporter.AddCheckpoint(block.association, block.checkpoint);
   for (const mailbox::SpooledFragment& fragment : block.fragments) exporter.Add(block.association, fragment);
   const size_t messages = block.messages.size();
   for (size_t item = block.number == start.block ? start.item : 0; item < messages + block.sends.size(); ++item) {
+    if (filter.LeavesOut(block, item)) continue;
     item < messages ? exporter.Add(block.association, block.messages[item])
                     : exporter.Add(block.association, block.sends[item - messages]);
   }
 }
 
 // Returns false if anything is missing, from it or from the WAL that it stems from.
-bool ExportSpool(spool::Folder& folder, const spool::Index& index, SpoolExporter& exporter) {
-  exporter.Begin(index);
+bool ExportSpool(spool::Folder& folder, const spool::Index& index, const SpoolFilter& filter, SpoolExporter& exporter) {
   bool sound = !index.shows_loss();
   for (auto entry = index.blocks.lower_bound(index.cursor.before.block); entry != index.blocks.end(); ++entry) {
     const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, index.label.id, entry->second.offset);
     sound = sound && block;
-    if (block) ExportBlock(*block, index.cursor.before, exporter);
+    if (block) ExportBlock(*block, index.cursor.before, filter, exporter);
   }
-  exporter.End();
   return sound;
 }
 
@@ -87,15 +88,15 @@ absl::StatusOr<spool::Index> IndexFromGateway(const host::Config& config, spool:
 }
 
 // As ExportSpool does.
-absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::Index& index, SpoolExporter& exporter) {
-  exporter.Begin(index);
+absl::StatusOr<bool> ExportFromGateway(const host::Config& config, const spool::Index& index, const SpoolFilter& filter,
+                                       SpoolExporter& exporter) {
   for (std::optional<spool::exchange::Want> next = spool::exchange::Want{}; next;) {
     const absl::StatusOr<spool::Excerpt> excerpt = ExcerptFromGateway(config, index.label.id, *next);
     if (!excerpt.ok()) return excerpt.status();
-    for (const mailbox::SpoolBlock& block : excerpt->piece.blocks) ExportBlock(block, index.cursor.before, exporter);
+    for (const mailbox::SpoolBlock& block : excerpt->piece.blocks)
+      ExportBlock(block, index.cursor.before, filter, exporter);
     next = excerpt->piece.next;
   }
-  exporter.End();
   return !index.shows_loss();
 }
 
@@ -160,6 +161,11 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   for (const Json& spool : SpoolsInMemory(config)) in_memory.insert(Text(spool.at("id")) + ".spool");
   const auto spools = OldestFirst(config, folder, options.ids, in_memory);
   if (!spools.ok()) return spools.status();
+  auto on_disk = OldestFirst(config, folder, {});
+  if (!on_disk.ok()) return on_disk.status();
+  const SpoolFilters filters(config, folder, *std::move(on_disk));
+  if (!filters.has_gateway_answered())
+    fmt::print(stderr, "No gateway here says what has been released, so the export may have such messages too.\n");
   std::error_code not_a_file;
   if (options.file != "-" && std::filesystem::file_size(options.file, not_a_file) > 0 && !not_a_file) {
     return absl::FailedPreconditionError(options.file +
@@ -173,10 +179,19 @@ Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
   std::string damaged;
   for (const spool::Index& index : *spools) {
     const spool::SpoolId id = index.label.id;
-    const absl::StatusOr<bool> is_sound = in_memory.contains(spool::FileName(id))
-                                              ? ExportFromGateway(config, index, *exporter)
-                                              : ExportSpool(folder, index, *exporter);
+    const SpoolFilter filter = filters.For(index);
+    const auto give_items = [&](SpoolExporter& to) -> absl::StatusOr<bool> {
+      return in_memory.contains(spool::FileName(id)) ? ExportFromGateway(config, index, filter, to)
+                                                     : ExportSpool(folder, index, filter, to);
+    };
+    ExportCounter counter;
+    if (const absl::StatusOr<bool> counted = give_items(counter); !counted.ok()) return counted.status();
+    exporter->Begin(index, counter.count());
+    const absl::StatusOr<bool> is_sound = give_items(*exporter);
     if (!is_sound.ok()) return is_sound.status();
+    exporter->End();
+    if (*is_sound && counter.count().messages + counter.count().sends == 0)
+      fmt::print(stderr, "Spool {} has no message or send that is still due.\n", spool::ToString(id));
     if (!*is_sound) damaged += " " + spool::ToString(id);
   }
   if (!SaveExport(file.get(), options.file)) return absl::DataLossError("cannot write all of " + options.file);

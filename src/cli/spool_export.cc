@@ -26,7 +26,7 @@ class JsonLines final : public SpoolExporter {
  public:
   explicit JsonLines(FILE* file) : file_(file) {}
 
-  void Begin(const spool::Index& index) override {
+  void Begin(const spool::Index& index, mailbox::SpoolCount to_come) override {
     lineage_ = index.label.lineage;
     is_set_aside_ = mailbox::AsideQueue::IsMailboxOfOne(index.label.application);
     is_retained_ = mailbox::RetainedReads::IsMailboxOfOne(index.label.application);
@@ -35,7 +35,10 @@ class JsonLines final : public SpoolExporter {
     line.update(host::SpoolToJson(
         spool::StatusOf(index, index.file_size == 0 && index.head ? spool::State::kInMemory : spool::State::kOnDisk)));
     const mailbox::SpoolSummary summary = index.head ? index.head->summary : mailbox::SpoolSummary();
-    line.update({{"committed", summary.committed.value}, {"checkpoint", Base64(summary.checkpoint)}});
+    line.update({{"messages", to_come.messages},
+                 {"sends", to_come.sends},
+                 {"committed", summary.committed.value},
+                 {"checkpoint", Base64(summary.checkpoint)}});
     Write(line);
   }
 
@@ -137,7 +140,7 @@ class Pcap final : public SpoolExporter {
     Write(kMagic, uint16_t{2}, uint16_t{4}, uint64_t{0}, static_cast<uint32_t>(2 * kLargestFragment), kRawIp);
   }
 
-  void Begin(const spool::Index&) override {}
+  void Begin(const spool::Index&, mailbox::SpoolCount) override {}
   void AddCheckpoint(const sctp::AssociationInfo&, ByteView) override {}
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) override {

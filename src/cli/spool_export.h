@@ -12,12 +12,26 @@ namespace hitless::cli {
 class SpoolExporter {
  public:
   virtual ~SpoolExporter() = default;
-  virtual void Begin(const spool::Index& index) = 0;
+  virtual void Begin(const spool::Index& index, mailbox::SpoolCount to_come) = 0;
   virtual void End() {}  // of that spool
   virtual void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& message) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const mailbox::SpooledFragment& fragment) = 0;
   virtual void Add(const sctp::AssociationInfo& association, const sctp::Send& send) = 0;
+};
+
+// Writes nothing.
+class ExportCounter final : public SpoolExporter {
+ public:
+  void Begin(const spool::Index&, mailbox::SpoolCount) override {}
+  void AddCheckpoint(const sctp::AssociationInfo&, ByteView) override {}
+  void Add(const sctp::AssociationInfo&, const mailbox::SpooledMessage&) override { ++count_.messages; }
+  void Add(const sctp::AssociationInfo&, const mailbox::SpooledFragment&) override {}
+  void Add(const sctp::AssociationInfo&, const sctp::Send&) override { ++count_.sends; }
+  mailbox::SpoolCount count() const { return count_; }
+
+ private:
+  mailbox::SpoolCount count_;
 };
 
 std::unique_ptr<SpoolExporter> ExportAsJsonLines(FILE* file);

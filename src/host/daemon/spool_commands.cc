@@ -17,4 +17,23 @@ AdminReply ExcerptSpool(SpoolThread& spools, const AdminRequest& request) {
   return {.body = {excerpt->begin(), excerpt->end()}, .content_type = "application/octet-stream"};
 }
 
+AdminReply ListReleases(Daemon& daemon, const AdminRequest& request) {
+  using NumberedPiece = std::pair<uint64_t, mailbox::Releases::Piece>;
+  const auto body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  if (!body.contains("after") || !body["after"].is_number_unsigned())
+    return AdminReply::Error(400, "`after` must be a number");
+  const auto next = daemon.OnLoop([&daemon, after = body["after"].get<uint64_t>()]() -> std::optional<NumberedPiece> {
+    const auto& pieces = daemon.gateway().node().releases().pieces();
+    const auto found = pieces.upper_bound(after);
+    return found == pieces.end() ? std::nullopt : std::optional<NumberedPiece>(*found);
+  });
+  if (!next) return AdminReply::Error(503, "the gateway's loop does not respond");
+  Bytes encoded;
+  if (*next) {
+    const auto& [serial, piece] = **next;
+    Encoder{encoded}(mailbox::ReleasePieceRestated{serial, piece.application, piece.awaits, *piece.names});
+  }
+  return {.body = {encoded.begin(), encoded.end()}, .content_type = "application/octet-stream"};
+}
+
 }  // namespace hitless::host

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "host/config/config.h"
+#include "spool/release_filter.h"
+
+// An export leaves out of a spool what the application would not get from it either.
+namespace hitless::cli {
+
+// Tells which items of one spool have been dealt with.
+class SpoolFilter {
+ public:
+  // `last_state` has all that the lineage held at its end, if this spool is an older copy.
+  SpoolFilter(spool::ReleaseFilter released, std::optional<spool::ReleaseFilter> last_state)
+      : released_(std::move(released)), last_state_(std::move(last_state)) {}
+
+  // Of a block without fragments.
+  bool LeavesOut(const mailbox::SpoolBlock& block, size_t item) const;
+  bool LeavesOutFragments(const mailbox::SpoolBlock& block) const;
+
+ private:
+  spool::ReleaseFilter released_;
+  std::optional<spool::ReleaseFilter> last_state_;
+};
+
+// What the running gateway and this disk's other spools know of a spool's items.
+class SpoolFilters {
+ public:
+  // `spools` are all that the folder has, the oldest first.
+  SpoolFilters(const host::Config& config, spool::Folder& folder, std::vector<spool::Index> spools);
+
+  // Otherwise the releases of the present lineage are not known.
+  bool has_gateway_answered() const { return has_gateway_answered_; }
+  SpoolFilter For(const spool::Index& index) const;
+
+ private:
+  std::optional<spool::ReleaseFilter> LastStateAfter(const spool::Index& older) const;
+
+  spool::Folder& folder_;
+  std::vector<spool::Index> spools_;
+  mailbox::Releases releases_;
+  bool has_gateway_answered_ = false;
+};
+
+}  // namespace hitless::cli

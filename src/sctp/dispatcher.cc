@@ -143,7 +143,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
     if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, Ending::ForgottenShutdown());
     // It may be from before the path began to work. If it still holds, our own packets will draw another.
-    if (incoming.replayed() && tcb->is_up()) return;
+    if (incoming.may_be_a_copy() && tcb->is_up()) return;
     OnRejected(*tcb, incoming.route, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
     if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, Ending::ForgottenShutdown());

@@ -95,6 +95,20 @@ TEST_F(Nat, RejectionThatASuccessorReplaysEndsNothing) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
 }
 
+// With shadowing both machines hear it, and the link may hold the standby's copy up until the wall has opened.
+TEST_F(Nat, LateCopyOfARejectionEndsNothing) {
+  Connect();
+  ProveStandbysPaths();
+  gateway.Advance(40ms);
+  Route opened = peer.route;
+  opened.local = kSideB;
+  gateway.Receive(opened, peer.Build(peer.tag, peer.Plain(kAbort, {}, wire::kTagReflected)), Arrival::kOverheard);
+  gateway.Flush();
+  EXPECT_TRUE(inbox().downs.empty());
+  RejectByAbort(opened);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

@@ -261,6 +261,21 @@ TEST_P(Sending, ChunkThatIsLostBehindANarrowWindowIsResentEarlyButOnlyOnce) {
   EXPECT_EQ(peer.Take(kData), Lines{});
 }
 
+TEST_P(Sending, ChunkOfAnInheritedBacklogIsResentEarlyToo) {
+  Connect();
+  Send(4);
+  gateway.HandOver();
+  peer.route.local = own_address();
+  peer.window = 0;
+  peer.Send(peer.Sack(1));
+  peer.Take();
+  gateway.Advance(1ms);
+  peer.Send(peer.Sack(2));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 3"});
+  gateway.Advance(35ms);
+  EXPECT_EQ(peer.Take(kData), (Lines{"DATA 3", "DATA 4"}));
+}
+
 TEST_P(Sending, PeerThatRefusesBehindAnOpenWindowIsNotFailed) {
   Connect();
   Send(1);

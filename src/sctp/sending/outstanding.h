@@ -35,6 +35,8 @@ class Outstanding {
   bool IsAcknowledged(Tsn tsn) const {
     return tsn < first_ || chunks_[tsn - first_].status == Status::kGapAcknowledged;
   }
+  // Whether we have yet to send it to any of the present destinations. It must be under the horizon.
+  bool IsInherited(Tsn tsn) const { return chunks_[tsn - first_].size == 0; }
 
   void Prefetch() const { chunks_.Prefetch(0); }
 

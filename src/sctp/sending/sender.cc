@@ -170,17 +170,20 @@ bool Sender::HasRoomForPacket(size_t index) const {
 void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
   const size_t index = path.destination;
   Destination& destination = paths_.DestinationOf(path);
+  // Most of a backlog under the horizon has never left. Without a round trip, each loss in it would cost a timeout.
+  const bool is_new = tsn == outstanding_.horizon() || (!position_unknown_ && outstanding_.IsInherited(tsn));
+  if (is_new && timed_.sent_at == kNever) {
+    timed_ = {tsn, context_.now};
+    timed_destination_ = static_cast<uint8_t>(index);
+  } else if (!is_new && tsn <= timed_.tsn) {
+    timed_ = {};  // Karn's rule (RFC 9260, 6.3.1 C5)
+  }
   if (tsn == outstanding_.horizon()) {
     if (sent_once_ < kMaxOutstandingTsns) ++sent_once_;
-    if (!timed_) {
-      timed_ = Timed{tsn, context_.now};
-      timed_destination_ = static_cast<uint8_t>(index);
-    }
   } else {
     sent_once_ = static_cast<uint16_t>(std::min<uint64_t>(sent_once_, outstanding_.horizon() - tsn.next()));
     ++context_.counters.retransmitted_chunks;
     ++context_.UsageOf(tcb_).counters.retransmitted_chunks;
-    if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
   const bool is_earliest = tsn == earliest();
@@ -296,7 +299,7 @@ void Sender::OnPathAnswered() {
 void Sender::OnPathsRenumbered() {
   context_.work += work::kOutstandingChunk * outstanding_.size();
   outstanding_.ForgetDestinations();
-  timed_.reset();
+  timed_ = {};
   for (Destination& each : paths_.destinations()) each.retransmit_at = kNever;
 }
 

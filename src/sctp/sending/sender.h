@@ -67,7 +67,7 @@ class Sender {
 
   struct Timed {
     Tsn tsn;
-    Instant sent_at;
+    Instant sent_at = kNever;  // if none is
   };
 
   // sender.cc
@@ -111,7 +111,7 @@ class Sender {
   uint8_t bare_shutdowns_ = 0;  // since the last SACK
   uint16_t sent_once_ = 0;      // so many TSNs before the horizon have been sent once, and by us
   GateMark cleared_in_;         // the turn, if any, that has provided for all that is under the durable horizon
-  std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
+  Timed timed_;                 // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   uint8_t timed_destination_ : 6 = 0;
   bool fast_retransmit_due_ : 1 = false;

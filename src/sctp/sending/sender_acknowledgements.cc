@@ -96,10 +96,10 @@ void Sender::OnWindow(uint32_t window, bool progressed) {
 
 void Sender::OnProgress(const Outstanding::Progress& progress) {
   if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
-  if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
-    paths_.destinations()[timed_destination_].rto.Measure(context_.now - timed_->sent_at);
-    early_.OnRoundTrip(context_.now - timed_->sent_at);
-    timed_.reset();
+  if (timed_.sent_at != kNever && outstanding_.IsAcknowledged(timed_.tsn)) {
+    paths_.destinations()[timed_destination_].rto.Measure(context_.now - timed_.sent_at);
+    early_.OnRoundTrip(context_.now - timed_.sent_at);
+    timed_ = {};
   }
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     Destination& destination = paths_.destinations()[index];

@@ -173,10 +173,11 @@ void PeerProbes::Reassure(Peer& peer, const sctp::Tcb& tcb) {
   constexpr Duration kRepeatAfter = 250ms;
   const pair::Watch& watch = context_.watch;
   const sctp::Config& config = context_.config.sctp;
-  // The handshake's own COOKIE ACK may still be waiting for its commit.
+  // The handshake's own COOKIE ACK may still be waiting for its commit, unless the peer has had DATA from behind it.
   const bool may_be_unrevealed =
-      config.clock_origin + watch.now().time_since_epoch() < tcb.opened_at + kPromisedStall ||
-      context_.verdict.of(self())[pair::Check::kDisk].is_flaw();
+      tcb.outbound.position().last_confirmed == RequestNumber{} &&
+      (config.clock_origin + watch.now().time_since_epoch() < tcb.opened_at + kPromisedStall ||
+       context_.verdict.of(self())[pair::Check::kDisk].is_flaw());
   if (may_be_unrevealed || watch.AwakeSince(peer.answered_at) > kPromisedStall) return;
   if (watch.AwakeSince(peer.reassured_at) >= kRepeatAfter) {
     peer.reassured_at = watch.awake();

@@ -20,7 +20,7 @@ constexpr Duration kPauseOnceBlamed = 250ms;
 constexpr Duration kPauseIfReliedOn = 150ms;
 constexpr Duration kLongestReliance = 60s;
 // A peer that takes one address has no other path to try, and with a carrier's timers gives up after 0.7 s.
-constexpr Duration kPauseBehindWall = 400ms;
+constexpr Duration kPauseBehindWall = 250ms;
 
 // Each peer has a round a second, and a dispute is over in 0.6 s. A proof outlasts one round that is lost on its way.
 constexpr Duration kDoubtCountsAfter = 1500ms;
@@ -34,6 +34,11 @@ std::optional<Outcome> SettledOutcome(const PeerTable::Peer& peer, const PeerTab
   return row.latest(side) == Outcome::kSilent && row.failures(side) <= kQuickRetries ? std::nullopt : row.latest(side);
 }
 
+bool HolderFailsOn(const PeerTable::Peer& peer) {
+  const int failures = peer.any.rows[0].failures(Other(*peer.unheard));
+  return peer.holder_had_failed > 0 && failures >= peer.holder_had_failed + kQuickRetries;
+}
+
 // If the holder of the dialled address drops that peer's packets, the other machine is answered only during a loan.
 // Once may be the peer's return from an outage. Twice, with more of the holder's failures between, is not.
 void JudgeHolder(PeerTable::Peer& peer, Side sampled, AwakeTime now) {
@@ -43,7 +48,7 @@ void JudgeHolder(PeerTable::Peer& peer, Side sampled, AwakeTime now) {
   if (failures <= kQuickRetries || row.latest(holder) != Outcome::kSilent) return void(peer.holder_had_failed = 0);
   if (sampled == holder || row.latest(sampled) != Outcome::kAnswered) return;
   if (peer.holder_had_failed == 0) peer.holder_had_failed = failures;
-  if (failures >= peer.holder_had_failed + kQuickRetries) row.BlameAfter(0, holder, now);
+  if (HolderFailsOn(peer)) row.BlameAfter(0, holder, now);
 }
 
 }  // namespace
@@ -158,8 +163,10 @@ void PeerTable::Judge(Peer& peer) {
   }
   if (peer.is_required && peer.wall == Wall::kPresent && !peer.pause) peer.pause = kPauseBehindWall * slowdown();
   survey_.came_in_at = std::min(survey_.came_in_at, CameInAt(peer));
-  if (peer.is_required && peer.Shuns(self_) && SettledOutcome(peer, peer.any, Other(self_)) == Outcome::kSilent)
+  if (peer.is_required && peer.Shuns(self_) && SettledOutcome(peer, peer.any, Other(self_)) == Outcome::kSilent) {
     survey_.lost_peer_answered_at = std::max(survey_.lost_peer_answered_at, peer.answered_at);
+    survey_.awaits_second_trial |= HolderFailsOn(peer) && !peer.any.rows[0].Blames(Other(self_), watch_.awake());
+  }
   const auto is_known = [&](const Way& way) { return SettledOutcome(peer, way, Other(self_)).has_value(); };
   survey_.awaits_mate |= CameInAt(peer) == kLongAgoAwake && !std::ranges::all_of(peer.ways, is_known);
   // Another moment, or another association, will bring an answer that is not held back.

@@ -101,7 +101,8 @@ class PeerTable {
     bool awaits_mate = false;            // to know what size of answer one of those should bring
     // Of the peers that shun this machine and are silent to the mate, the latest answer to either.
     AwakeTime lost_peer_answered_at = kLongAgoAwake;
-    sctp::Ways broken_ways;  // those of this machine's that are silent, unlike the mate's
+    bool awaits_second_trial = false;  // The mate would be blamed if one of those answered this machine again.
+    sctp::Ways broken_ways;            // those of this machine's that are silent, unlike the mate's
     // By this machine's address: whether all the ways on its network are silent to both, of peers that answer on
     // another.
     absl::flat_hash_map<IpAddress, bool> network_is_down;

@@ -34,8 +34,11 @@ void WayInCheck::Step(bool may_try, Duration round_trip) {
     if (draws && can_try) return;
     next_trial_at_ = now + kPauseAfterPass;  // It was broken off, and shows nothing.
   }
+  const bool would_convict = has_lost_peer && table_.found().awaits_second_trial && !has_failed_ &&
+                             table_.came_in_since == searched_at_ && now >= searched_at_ + 2 * kTwoRounds;
   const bool is_due =
-      (has_lost_peer || proven_at() < std::max(believed_since_, now - kBetweenTrials)) && now >= next_trial_at_;
+      would_convict ||
+      ((has_lost_peer || proven_at() < std::max(believed_since_, now - kBetweenTrials)) && now >= next_trial_at_);
   state_ = !is_due || !can_try ? State::kIdle : draws ? State::kOnTrial : State::kAsking;
   if (state_ == State::kOnTrial) table_.came_in_since = now;
 }

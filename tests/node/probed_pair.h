@@ -94,6 +94,14 @@ class ProbedPair {
     for (int copy = 0; copy < 2; ++copy)
       pair.FromPeer(primary(), peers_.begin()->second.tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 4));
   }
+  // The first peer sends a message, and acknowledges the application's answer. It must be the only peer so far.
+  void ExchangeMessages() {
+    Retransmit();
+    pair.Attach(primary());
+    Run(100ms);
+    const Bytes sack = sim::Writer{}.U32(pair.initial_tsn()).U32(65536).U32(0).bytes;
+    pair.FromPeer(primary(), peers_.begin()->second.tag, {sim::ChunkType::kSack, 0, sack});
+  }
   // Returns how long that took, or `limit`.
   Duration RunUntil(const std::function<bool()>& holds, Duration limit) {
     Duration passed{};

@@ -166,9 +166,10 @@ TEST_P(BehindAWall, AddressLeavesAMachineThatDropsOnlyThatPeersPackets) {
   }
 }
 
-// A peer with a carrier's timers gives up after 0.7 s without a SACK or a COOKIE ACK.
-TEST(Wall, PeerWhosePacketsTheHolderDropsIsReassuredUntilTheAddressHasMoved) {
-  for (Duration before = 5s; before < 6s; before += 200ms) {
+// Machine A begins to drop the packets of the one peer that takes only its address.
+class DeafHolder : public testing::Test {
+ protected:
+  void Play(Duration before, bool is_young = false) {
     ProbedPair site(0, /*adoption=*/true);
     site.pair.reaches_mate = [](Side, size_t) { return true; };
     site.follows_announcements = true;
@@ -177,7 +178,9 @@ TEST(Wall, PeerWhosePacketsTheHolderDropsIsReassuredUntilTheAddressHasMoved) {
     site.is_answered = [&](const ProbedPair::Probe& probe) {
       return probe.peer != 0 || (probe.address == Side::kA && (!drops || has_moved()));
     };
-    for (int peer = 0; peer < 20; ++peer) site.AddPeer(Side::kA);
+    site.AddPeer(Side::kA);
+    if (is_young) site.ExchangeMessages();
+    for (int peer = 1; peer < 20; ++peer) site.AddPeer(Side::kA);
     site.Run(before);
     drops = true;
     Duration reassured_at = site.now;
@@ -185,11 +188,25 @@ TEST(Wall, PeerWhosePacketsTheHolderDropsIsReassuredUntilTheAddressHasMoved) {
       if (from == Side::kB && packet.Has(sim::ChunkType::kCookieAck)) reassured_at = site.now;
       answer(from, packet);
     };
-    Duration longest_silence{};
-    site.on_tick = [&] { longest_silence = std::max(longest_silence, site.now - reassured_at); };
-    EXPECT_LT(site.RunUntil([&] { return has_moved() && site.primary() == Side::kB; }, 5s) / 1ms, 1400);
-    EXPECT_LT(longest_silence / 1ms, 550);
+    site.on_tick = [&] { longest_silence_ = std::max(longest_silence_, site.now - reassured_at); };
+    slowest_move_ =
+        std::max(slowest_move_, site.RunUntil([&] { return has_moved() && site.primary() == Side::kB; }, 5s));
   }
+
+  Duration longest_silence_{};
+  Duration slowest_move_{};
+};
+
+// With a carrier's timers, usrsctp gives up after 0.7 s without a SACK or a COOKIE ACK, and Linux after 1.3 s.
+TEST_F(DeafHolder, PeerIsReassuredUntilTheAddressHasMoved) {
+  for (Duration before = 5s; before < 6s; before += 120ms) Play(before);
+  EXPECT_LT(slowest_move_ / 1ms, 850);
+  EXPECT_LT(longest_silence_ / 1ms, 550);
+}
+
+TEST_F(DeafHolder, YoungAssociationIsReassuredToo) {
+  Play(1500ms, /*is_young=*/true);
+  EXPECT_LT(longest_silence_ / 1ms, 550);
 }
 
 TEST_P(BehindAWall, PeerThatIsAwayForAWhileIsBlamedOnNeither) {

@@ -66,14 +66,31 @@ void Ledger::OnInherited(const frame::Inherited& inherited) {
   if (entry.inherited > 0) watched_.try_emplace(inherited.info.id);
 }
 
+void Ledger::WatchFullestQueues() {
+  absl::flat_hash_map<PeerBudgets::Budget*, std::pair<size_t, AssociationId>> fullest;
+  for (const auto& [id, stall] : watched_) {
+    const auto entry = entries_.find(id);
+    if (entry != entries_.end() && entry->second.waits_for_others()) fullest[entry->second.budget.get()] = {};
+  }
+  if (fullest.empty()) return;
+  for (const auto& [id, entry] : entries_) {
+    const auto known = fullest.find(entry.budget.get());
+    if (known != fullest.end()) known->second = std::max(known->second, std::pair(entry.queued, id));
+  }
+  for (const auto& [budget, queue] : fullest) watched_.try_emplace(budget->fullest = queue.second);
+}
+
 std::vector<AssociationId> Ledger::Ask(RequestNumber accepted) {
+  WatchFullestQueues();
   accepted_when_asked_ = accepted;
   std::vector<AssociationId> ids;
   auto next = watched_.upper_bound(asked_through_);
   while (next != watched_.end() && ids.size() < frame::kMaxRelayedInquiry / 4) {
     const auto found = entries_.find(asked_through_ = next->first);
     const Entry* const entry = found == entries_.end() ? nullptr : &found->second;
-    if (entry != nullptr && (entry->inherited > 0 || entry->is_refused())) {
+    const bool holds_up_others =
+        entry != nullptr && entry->budget && !entry->budget->refused.empty() && entry->budget->fullest == next->first;
+    if (holds_up_others || (entry != nullptr && (entry->inherited > 0 || entry->is_refused()))) {
       ids.push_back(next++->first);
     } else {
       next = watched_.erase(next);
@@ -101,7 +118,10 @@ Duration Ledger::StallOf(AssociationId id) const {
   const auto watched = watched_.find(id);
   const auto entry = entries_.find(id);
   const bool is_full = watched != watched_.end() && entry != entries_.end() && entry->second.is_refused();
-  return is_full ? watched->second.length() : Duration{};
+  if (!is_full) return {};
+  if (!entry->second.waits_for_others()) return watched->second.length();
+  const auto fullest = watched_.find(entry->second.budget->fullest);
+  return fullest == watched_.end() ? Duration{} : std::min(fullest->second.length(), watched->second.watched_for());
 }
 
 void Ledger::OnUp(const sctp::AssociationInfo& info) {

@@ -77,6 +77,7 @@ class Ledger {
     IpAddress peer;
 
     bool is_refused() const { return refused || refused_for_peer; }
+    bool waits_for_others() const { return refused_for_peer && queued == 0; }
   };
 
   bool IsSaidEnded(const Entry& entry) const { return entry.ended_in == attachment_; }
@@ -85,6 +86,7 @@ class Ledger {
   void Count(Entry& entry, size_t queued);
   void OpenBudget(Entry& entry);
   void WakeRefused(PeerBudgets::Budget& budget);
+  void WatchFullestQueues();
 
   Inbox& inbox_;
   EarlierSends& earlier_;

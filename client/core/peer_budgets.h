@@ -16,6 +16,7 @@ class PeerBudgets {
     std::optional<uint64_t> limit;
     size_t queued = 0;                   // in units of sctp::Charge, over all of its associations
     std::vector<AssociationId> refused;  // since it last had room
+    AssociationId fullest;  // Its progress stands for the peer's, while an association with an empty queue is refused.
   };
 
   // Returns whether they have changed, which makes void every budget that was opened before.

@@ -12,8 +12,10 @@ class Stall {
   void OnAnswer(Instant now, const frame::RelayedQueue& queue) {
     constexpr Duration kLongestStep = 250ms;
     constexpr uint64_t kChunksOfProgress = 64;
+    const Duration step = goal_ ? std::min(now - answered_at_, kLongestStep) : Duration{};
+    watched_for_ += step;
     if (goal_ && queue.first_unconfirmed < *goal_) {
-      length_ += std::min(now - answered_at_, kLongestStep);
+      length_ += step;
     } else {
       goal_ = std::min(queue.first_unconfirmed + kChunksOfProgress, queue.end);
       length_ = {};
@@ -21,11 +23,13 @@ class Stall {
     answered_at_ = now;
   }
   Duration length() const { return length_; }
+  Duration watched_for() const { return watched_for_; }
 
  private:
   std::optional<sctp::Tsn> goal_;  // The peer has made progress once it has confirmed all before this.
   Instant answered_at_;
   Duration length_{};
+  Duration watched_for_{};
 };
 
 }  // namespace hitless::client

@@ -69,5 +69,22 @@ TEST_F(SlowPeer, IsStalledOnlyWhileTheGatewaySaysThatItTakesNextToNothing) {
   }
 }
 
+class PeerWithTwoLinks : public Site {};
+
+TEST_F(PeerWithTwoLinks, IsStalledOnTheIdleOneWhileTheOtherHoldsItsMemoryAndDoesNotRead) {
+  a().config.peer_send_memory = 64 * kKiB;
+  const AssociationId stuck = a().replica->Open();
+  const AssociationId idle = a().replica->Open();
+  Application& application = StartOwner();
+  application.Receive();
+  ASSERT_EQ(application.Send(stuck, std::string(64 * kKiB, 'x')), Status::kOk);
+  ASSERT_EQ(application.Send(stuck, "more"), Status::kQueueFull);
+  Run(5s);
+  const auto stalled_ms = [&] { return application.core.Send({idle.value, AsBytes("answer")}).stalled_ms; };
+  EXPECT_EQ(stalled_ms(), 0);
+  Run(2s);
+  EXPECT_NEAR(stalled_ms(), 2000, 200);
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

@@ -43,6 +43,13 @@ def test_fleet_reload_fails_until_the_idle_spare_has_the_new_files(fleet, folder
     assert fleet.office.ask(*reload, expect=1)["failed"][0]["why"].endswith("in: key_file")
 
 
+def test_idle_spare_has_read_its_files_when_fleet_reload_says_so(fleet, folder):
+    assert fleet.office.ask(*_words("reload"), "--key-dir", "pair0/fleet")["spares"] == {"spare0": "reloaded"}
+    (folder / "spare0/pairs/pair0/hitless.toml").write_text("typo")
+    eventually(lambda: " spare0 reload" in (folder / "log").read_text())
+    assert "spare0 reload_refused" not in (folder / "log").read_text()
+
+
 def test_sighup_changes_nothing_while_a_file_is_bad(fleet, folder):
     (folder / "spare0/pairs/pair0/hitless.toml").write_text("typo")
     fleet.hosts[-1].processes[-1].send_signal(signal.SIGHUP)

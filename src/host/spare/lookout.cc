@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <thread>
 
 #include <nlohmann/json.hpp>
 
@@ -134,10 +135,22 @@ AdminReply Lookout::Reload(const std::string& body) try {
     return AdminReply::Error(
         409, fmt::format("{} differs from the pair's files in: {}", known.file.string(), fmt::join(unlike, ", ")));
   }
-  if (request.at("dry_run") == false) must_reload_ = true;
+  if (request.at("dry_run") == false && !ReloadAndWait())
+    return AdminReply::Error(409, "the spare is busy, and has yet to read its files; try again");
   return {.body = "{}"};
 } catch (const nlohmann::json::exception& error) {
   return AdminReply::Error(400, error.what());
+}
+
+// The operator may change the files again as soon as the command has answered.
+bool Lookout::ReloadAndWait() {
+  constexpr Duration kPatience = 8s;
+  const uint64_t asked = ++reloads_asked_;
+  for (const Instant give_up = Now() + kPatience; reloads_done_ < asked; std::this_thread::sleep_for(10ms)) {
+    if (const std::lock_guard lock(mutex_); serving_) return true;  // It reads them when it is idle again.
+    if (Now() > give_up) return false;
+  }
+  return true;
 }
 
 absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
@@ -163,10 +176,11 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
                         : claim_lock_.Release();  // A former process may have claimed.
     const std::optional<uint32_t> signal = arbiters.Wait(spare.deadline(), signals, answers);
     if (signal && *signal != SIGHUP) return std::nullopt;
-    if (must_reload_.exchange(false) || signal) {
+    if (const uint64_t asked = reloads_asked_; asked > reloads_done_ || signal) {
       const absl::Status status = adopt(ReadAllFiles(repertoire_));
       status.ok() ? log_.Write(Severity::kInfo, "reloaded", "Read the configurations again.")
                   : log_.Write(Severity::kAlarm, "reload_refused", std::string(status.message()));
+      reloads_done_ = asked;
     }
     for (const Arbiters::Answer& answer : answers) {
       spare.OnReply(Now(), answer.pair,

@@ -25,6 +25,7 @@ class Lookout {
  private:
   void AdmitCallersOf(const std::vector<Config>& pairs);  // to the admin port
   AdminReply Reload(const std::string& body);
+  bool ReloadAndWait();
   bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;
   std::string Metrics() const;
@@ -37,7 +38,8 @@ class Lookout {
   std::optional<pair::Spare::Place> serving_;
   UnservedSpools spools_;
   std::atomic<size_t> pairs_in_sight_ = 0;
-  std::atomic<bool> must_reload_ = false;
+  std::atomic<uint64_t> reloads_asked_ = 0;
+  std::atomic<uint64_t> reloads_done_ = 0;
   // Of a displaced gateway, which stays until its disk has taken the first kind.
   std::atomic<size_t> spools_in_memory_ = 0;
   std::atomic<size_t> damaged_spools_ = 0;

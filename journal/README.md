@@ -450,6 +450,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [spool-written-after-its-remains](bug-spool-written-after-its-remains.md): A spool was written behind the remains of a failed attempt.
 - [spooled-reads-are-shuffled](bug-spooled-reads-are-shuffled.md): A spool of retained reads was shuffled.
 - [spools-exported-newest-first](bug-spools-exported-newest-first.md): The spools of a damaged WAL were exported newest first, and with no sign of the loss.
+- [commands-answer-too-soon](bug-commands-answer-too-soon.md): `drain` refused, and `fleet reload` succeeded, a moment too soon.
+- [export-revives-messages](bug-export-revives-messages.md): The manual's restore from a spool repeated and reordered messages.
+- [slow-kill-is-never-counted](bug-slow-kill-is-never-counted.md): A message that killed seconds after its delivery was never set aside.
+- [spool-overtakes-a-busy-worker](bug-spool-overtakes-a-busy-worker.md): A spool's reader overtook a worker that was still at its last messages.
+- [twin-drains-what-is-spooled](bug-twin-drains-what-is-spooled.md): A twin drained its library while the other twin read the same messages from the spool.
 - [stale-spool-revives-entries](bug-stale-spool-revives-entries.md): A stale copy brought deleted entries back.
 - [stand-in-begins-with-a-backlog](bug-stand-in-begins-with-a-backlog.md): A standby that joined a stalled primary let messages be confirmed while its disk was busy with the backlog.
 - [stand-in-taken-for-a-full-link](bug-stand-in-taken-for-a-full-link.md): While the primary's disk was given up, a standby's disk of 16 ms was taken for a full link.

@@ -11,3 +11,5 @@ Found by the outside test of the operator's work. Status: mended.
 **Tests.** `test_an_expired_authority_is_not_hidden_by_another_unless_that_is_its_renewal`.
 
 **Cost.** `check` refuses a system's whole bundle if that has an expired root.
+
+A later outside test added a new authority with the same subject and another key, which passed for a renewal and hid the expiry. A renewal must now have the same key too: `test_an_authority_with_the_same_name_*`.

@@ -11,3 +11,9 @@ Found by the outside test of the clients, in a fix of ours.
 **Test.** `Stall.PeerThatConfirmsAllThatWaits*`.
 
 **Cost.** None.
+
+## That fix hid a peer that had stopped
+
+The outside test of the clients then let one link spend the peer's memory and stop reading. The idle link's `stalled_ms` stayed at zero, so the guide's shortest program tried again for ever and served nobody.
+
+A refused link with an empty queue now has the stall of its peer's fullest queue, and no more than it has waited itself. To name that queue in `Result::full` would break programs that look for it among their own sends. The test is `PeerWithTwoLinks.*`.

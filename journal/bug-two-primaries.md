@@ -49,8 +49,7 @@ And one message that a worker had left unconsumed stopped every association at t
 Machines that share no segment, as on a routed site or without `interface`, or that have lost every network, still make two primaries: `OneSegment.KnownBugPrimaryThatSharesNoSegmentStopsBeforeItsMateBeginsALineage`. So does a primary of 2.0.0, which also withholds nothing.
 For a complete cut, the primary cannot tell this from a dead mate and arbiter, and the mate cannot tell it from a dead primary. So one of those two must stop serving for no reason, and we have chosen neither. A search over routed addresses was not tried.
 
-The outside check of the clients' record cuts off a primary whose twin has stopped reading. That primary now stops in time, but its twin's library still holds about 8,700 messages. It hands them out before `Lost`, while the other twin reads them from the spool.
-The library could drop them, since it has seen its gateway step aside with a copy. That was not tried: `LastCommits.KnownBugDeposedPrimarysTwinLeavesItsUnreadMessagesToTheSpool`.
+What the cut-off primary's twin still holds [is left to the spool](bug-twin-drains-what-is-spooled.md).
 
 After a confirmation by an arbiter that was put back, the flag reaches only a new instance of that primary's, and only for messages that were in the mailbox. It misses an instance that was attached all along, messages that waited behind a gap, and all after a change of roles.
 To cover those takes a fact for the flag, and a frame that raises it: `PrimaryWithoutMateAndArbiter.KnownBugFlagsThemForAnInstanceThatWasAttachedAllAlong`.

@@ -284,6 +284,15 @@ TEST_F(BesideAStuckPeer, SoIsOneBehindMessagesThatArePutBy) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
+// Fails with: the search holds the share up
+TEST_F(BesideAStuckPeer, KnownBugSearchForADeadlyMessageEndsWithinThreeSeconds) {
+  for (int count = 0; count < 1000; ++count) a().replica->Arrive(even, count == 617 ? "bad" : "put by");
+  const Instant began = now;
+  for (int count = 0; count < 15 && SetAside().empty(); ++count) Live(40s);
+  ASSERT_THAT(SetAside(), ElementsAre("bad"));
+  EXPECT_LE(now - began, 3s) << "the search holds the share up";
+}
+
 TEST_F(BesideAStuckPeer, NeitherLateKillsNorTwoQuickOnesBeginASearch) {
   for (int count = 0; count < 100; ++count) a().replica->Arrive(even, "put by");
   for (const Duration life : {1500ms, 1500ms, 4000ms, 4000ms, 4000ms, 1500ms}) Live(life);

@@ -155,6 +155,14 @@ std::optional<Handle> Find(int descriptor) {
   return handle.cookie != 0 && handle.slot().cookie == handle.cookie ? std::optional(handle) : std::nullopt;
 }
 
+// It costs a system call only if the answer may be yes.
+bool HasOnlyErrorLeft(int descriptor) {
+  const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
+  if (listed == 0 || TheCommons().sockets[listed - 1].error == 0 || TheCommons().paused) return false;
+  const std::optional<Handle> handle = Find(descriptor);
+  return handle && handle->slot().error != 0 && handle->slot().records <= 1;
+}
+
 bool HasSocket(bool inheritable) {
   for (int descriptor = 0; commons && IsListed(descriptor); ++descriptor) {
     if (Find(descriptor) && (!inheritable || (syscall(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) == 0)) return true;

@@ -164,11 +164,24 @@ std::atomic<int32_t>* CreditOf(const sctp_sndrcvinfo& info) {
   return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id ? &slot.credit : nullptr;
 }
 
-// Null if the write must go by the socket, which also reports a buffer at address zero.
+// The kernel reads a new signal mask before it looks at what is to be done with it, so an invalid order tries a page.
+bool IsReadable(const iovec& buffer) {
+  constexpr uintptr_t kSmallestPage = 4096;
+  constexpr int kInvalidOrder = -1;
+  const int saved = errno;
+  const auto first = reinterpret_cast<uintptr_t>(buffer.iov_base);
+  bool is_readable = first >= kSmallestPage && first + buffer.iov_len >= first;
+  for (uintptr_t page = first - first % kSmallestPage; is_readable && page < first + buffer.iov_len; page += kSmallestPage)
+    is_readable = Checked(syscall(SYS_rt_sigprocmask, kInvalidOrder, page, nullptr, _NSIG / 8)) != -EFAULT;
+  errno = saved;
+  return is_readable;
+}
+
+// Null if the write must go by the socket, which also reports a buffer that cannot be read.
 Cell* ClaimCell(const Handle& handle, const Outbound& header, std::span<const iovec> buffers) {
   Commons& commons = TheCommons();
   const std::atomic<int32_t>* const credit = CreditOf(header.info);
-  const bool fits = header.size <= WriteOutbox::kLargest && std::ranges::all_of(buffers, &iovec::iov_base);
+  const bool fits = header.size <= WriteOutbox::kLargest && std::ranges::all_of(buffers, IsReadable);
   const bool may_pass = credit && *credit > 0 && !commons.SlotOf(header.info.sinfo_assoc_id).connecting &&
                         handle.slot().writes_in_socket == 0;
   return fits && may_pass ? commons.outbox.Claim() : nullptr;

@@ -23,6 +23,14 @@ void NoteWait(int count, const fd_set* readable) {
   }
 }
 
+// A program may close its socket at POLLERR, so that comes only behind the messages.
+int WithErrors(pollfd* watches, nfds_t count, int ready) {
+  for (pollfd& watch : std::span(watches, ready > 0 ? count : 0)) {
+    if (watch.revents != 0 && HasOnlyErrorLeft(watch.fd)) watch.revents |= POLLERR;
+  }
+  return ready;
+}
+
 }  // namespace
 
 #pragma GCC visibility push(default)
@@ -33,11 +41,11 @@ int OurPoll(pollfd* watches, nfds_t count, int timeout) __asm__("poll");
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) __asm__("ppoll");
 int OurPoll(pollfd* watches, nfds_t count, int timeout) {
   NoteWait(watches, count);
-  return PollMany(watches, count, timeout);
+  return WithErrors(watches, count, PollMany(watches, count, timeout));
 }
 int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) {
   NoteWait(watches, count);
-  return HITLESS_NEXT(ppoll)(watches, count, timeout, mask);
+  return WithErrors(watches, count, HITLESS_NEXT(ppoll)(watches, count, timeout, mask));
 }
 int select(int count, fd_set* readable, fd_set* writable, fd_set* failed, timeval* timeout) {
   NoteWait(count, readable);

@@ -52,7 +52,6 @@ class Cadence {
   Duration PatienceWithRunners() const;  // Output and input wait so long for a program that does not sleep.
   bool is_clear() const { return state_ == State::kClear; }
   bool is_restless() const { return state_ == State::kRestless; }
-  Instant opened() const { return opened_; }  // when the program was first fed after its last rest
   Instant next_look() const { return is_clear() ? kNever : next_look_; }
   size_t batch() const { return batch_; }
   // If not, a socket gets one share of the batch at a time. A backlog in one would hold up the step for all others.
@@ -73,7 +72,7 @@ class Cadence {
 
   State state_ = State::kClear;
   Instant entered_ = kLongAgo;
-  Instant opened_ = kNever;
+  Instant opened_ = kNever;  // when the program was first fed after its last rest
   Instant stirred_ = kLongAgo;
   Instant output_since_ = kNever;
   Instant next_look_ = kLongAgo;

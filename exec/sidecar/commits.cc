@@ -13,8 +13,6 @@ using Kind = Cadence::Commit;
 // What nobody waits for goes with the next commit. It gets one of its own after the first time, or if that would put
 // reads in doubt after the second.
 constexpr Duration kDuesWait = 5ms, kDuesWaitForRest = 1s;
-// A program that has had an effect, and has written less than it has read, may be waiting for a database.
-constexpr Duration kForAnswers = 1s;
 // When one of its processes dies, the others have this long to follow. Then it is not the death of the program.
 constexpr Duration kDeathSpreadsWithin = 50ms;
 constexpr Duration kHungAfter = 1s;
@@ -179,9 +177,7 @@ bool Commits::MayRest() const {
   const auto holds_work = [](const auto& entry) {
     return entry.second->for_work || !entry.second->dues.writes.empty();
   };
-  const bool awaits_answers =
-      has_had_effect_ && expects_answers_ && balance_ > 0 && cadence_.opened() > context_.now - kForAnswers;
-  return !awaits_answers && context_.sockets.backed_up.empty() &&
+  return context_.sockets.backed_up.empty() &&
          !(context_.uplink && context_.uplink->has_writes_left_out()) &&
          std::ranges::none_of(context_.associations.connecting, holds_work);
 }
@@ -301,8 +297,6 @@ void Commits::Commit(Kind kind) {
   is_jammed_ = is_effect_due_ = has_uncommitted_reads_ = false;
   if (!has_moved_on) cadence_.OnCommitted(kind);
   if (kind == Kind::kClean) {
-    // A program that leaves messages unanswered for good is not waited for, until it has answered a whole step again.
-    if (has_had_effect_) expects_answers_ = balance_ <= 0;
     if (has_rested) exit_ = Exit::kNone;
     has_had_effect_ = false;
     balance_ = 0;

@@ -131,7 +131,6 @@ class Commits {
   Instant died_at_ = kNever;  // a process of several
 
   bool sees_effects_ = true;
-  bool expects_answers_ = true;
   bool is_jammed_ = false;
   bool is_effect_due_ = false;
   bool has_uncommitted_reads_ = false;

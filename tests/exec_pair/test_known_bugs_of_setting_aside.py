@@ -40,7 +40,7 @@ def test_a_kill_sets_aside_at_most_three_messages_of_a_program_with_a_mapping(ru
 import ctypes, mmap
 ledger, door = mmap.mmap(os.open("{tmp_path}/ledger", os.O_RDWR), 100), listening()
 links = [door.accept()[0] for _ in range(10)]
-while len(select.select(links, [], [])[0]) < len(links): time.sleep(0.01)
+for _ in range(1000): len(select.select(links, [], [])[0]) == len(links) or time.sleep(0.01)
 say_unfenced("offered")
 time.sleep(100)
 """

@@ -2,6 +2,7 @@
 
 import errno
 import struct
+import time
 
 import pytest
 from lab import eventually
@@ -164,3 +165,54 @@ time.sleep(100)
     peer.send(peer.connect(port), b"go")
     assert peer.await_last(b"the end") == [b"the end"]
     assert program.said("error") == [str(errno.EINVAL)]
+
+
+def test_a_send_from_memory_that_cannot_be_read_fails_and_sends_nothing(run, peer, port):
+    text = """
+import ctypes, mmap
+libc, pages, ours = ctypes.CDLL(None, use_errno=True), mmap.mmap(-1, 2 * mmap.PAGESIZE), listening().accept()[0]
+edge = ctypes.addressof(ctypes.c_char.from_buffer(pages)) + mmap.PAGESIZE
+libc.mprotect(ctypes.c_void_p(edge), mmap.PAGESIZE, 0)
+for address in 0, 8, edge, edge - 2, edge - 3:
+    ctypes.set_errno(0)
+    say("sent", libc.send(ours.fileno(), ctypes.c_void_p(address), ctypes.c_size_t(3), 0), ctypes.get_errno())
+ours.send(b"the end")
+time.sleep(100)
+"""
+    program, _ = run(text), peer.connect(port)
+    eventually(lambda: len(program.said("sent")) == 5 or program.poll())
+    assert program.said("sent") == [f"-1 {errno.EFAULT}"] * 4 + ["3 0"]
+    assert peer.await_last(b"the end") == [bytes(3), b"the end"]
+
+
+def polls_after_a_refusal(run, poller):
+    """Whether it reports an error before the program has taken that, and after."""
+    text = f"""
+ours, poller = sctp(), select.{poller}()
+ours.setblocking(False); ours.connect_ex(PEER); poller.register(ours, select.POLLOUT)
+for _ in range(2):
+    say("error", bool(poller.poll()[0][1] & select.POLLERR))
+    ours.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+"""
+    return run(text).await_saying("error", 2)
+
+
+def test_poll_reports_a_refused_connect_as_an_error(run):
+    assert polls_after_a_refusal(run, "poll") == ["True", "False"]
+
+
+def test_poll_reports_an_abort_as_an_error_only_behind_the_messages(run, peer, port):
+    text = """
+ours, poller = listening().accept()[0], select.poll()
+poller.register(ours, select.POLLIN); poller.poll(); say("offered"); input()
+while not poller.poll()[0][1] & select.POLLERR: say("read", ours.recv(100))
+say("error")
+"""
+    program, association = run(text), peer.connect(port)
+    peer.send(association, b"last words")
+    program.await_saying("offered")
+    peer.client.abort(association)
+    time.sleep(0.2)
+    program.tell()
+    program.await_saying("error")
+    assert program.said("read") == ["b'last words'"]

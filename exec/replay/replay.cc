@@ -1,6 +1,7 @@
 #include "replay/replay.h"
 
 #include <algorithm>
+#include <set>
 
 namespace hitless::exec {
 
@@ -14,7 +15,21 @@ Replay::Replay(const Transcript& transcript)
       pending.as_asked = std::exchange(request, RequestFor(grants, request));
     }
   }
+  PutRegistrationsFirst();
   Advance();
+}
+
+// osmo-stp activates a context only when its ASP turns active, or if it has kept that context from an earlier session.
+// The order stays unless the ASP has only registered and activated, and has activated all that it has registered.
+void Replay::PutRegistrationsFirst() {
+  const auto sets = [](const Pending& each) {
+    return each.asker == Party::kPeer && each.answered && each.effect == Move::Effect::kSet && !each.keys.empty();
+  };
+  const auto first = std::ranges::find_if(left_, sets);
+  const std::span steps(first, std::find_if_not(first, left_.end(), sets));
+  std::set<uint32_t> registered, activated;
+  for (const Pending& each : steps) (each.registers ? registered : activated).insert(each.keys.begin(), each.keys.end());
+  if (std::ranges::includes(activated, registered)) std::ranges::stable_partition(steps, &Pending::registers);
 }
 
 std::vector<uint32_t> Replay::ContextsDue() const {

@@ -41,6 +41,7 @@ class Replay {
     bool registers = false;
   };
 
+  void PutRegistrationsFirst();
   void Advance();
   Verdict OnAnnouncement(const Move& move, Letter letter);
   Verdict OnRequest(const Move& move, ByteView payload);

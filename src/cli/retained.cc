@@ -72,6 +72,8 @@ class RetainedExport {
       fmt::print(stderr, "The export has all reads since the pair's last cold start, but {}.\n", silent);
     }
     for (const auto& [file, nodes] : holders) PrintFile(file, nodes);
+    if (moved_ != 0 && !printed_.contains(Archive::File::FirstOf(application_)))
+      Fail("both machines have lost their files since the last drop");
   }
 
   void PrintFile(const Archive::File& file, std::span<const Node* const> holders) {
@@ -131,6 +133,7 @@ Outcome DropRetained(const Pair& pair, const std::string& application) {
     if (!status.ok()) return status;
     if (may_have_ended) std::this_thread::sleep_for(500ms);  // The primary knows within seconds.
   }
+  files["has_moved_any"] = has_moved_any;
   absl::Status failure;
   for (const Node& node : pair.nodes) {
     const absl::Status dropped = node.client.Command("/mailbox/drop-archived", files.dump()).status();

@@ -62,13 +62,23 @@ AsideQueue::Room AsideQueue::RoomLeft(size_t most_bytes) const {
           most_bytes - std::min(most_bytes, mailbox ? mailbox->failed_send_bytes() : 0)};
 }
 
+std::optional<AsideItem> AsideQueue::ItemAt(DeliveryNumber number) const {
+  return ItemIn(ContentOf<SendFailed>(service_.store.Find(mailbox_)->Find(number))->send);
+}
+
 // The cursor passes each at once, so that any one can be removed by itself.
 bool AsideQueue::Add(std::span<const AsideItem> items, size_t most_bytes, InstanceId parked_by) {
   for (const AsideItem& item : items) {
     const uint64_t digest = DigestOfName(item.name);
     const Mailbox* const mailbox = service_.store.Find(mailbox_);
     if (const auto place = places_.find(digest); place != places_.end()) {
-      if (place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by)) continue;
+      const bool is_settled = place->second.parked_by == 0 || place->second.parked_by == TagOf(parked_by);
+      // Every read is retained, so any other reason says more.
+      const auto says_more = [&] {
+        return parked_by == InstanceId{} && item.reason != AsideItem::Reason::kRetained &&
+               ItemAt(place->second.number).value_or(AsideItem{}).reason == AsideItem::Reason::kRetained;
+      };
+      if (is_settled && !says_more()) continue;
       Remove({&item.name, 1}, *PermitRemoval(proof::SuccessorInTurn{.is_taken = true}));
     } else if (!RoomLeft(most_bytes).Take(item)) {
       return false;
@@ -127,8 +137,7 @@ AsideQueue::Objection AsideQueue::FeedBack(const std::string& name, AssociationI
   const auto place = places_.find(DigestOfName(name));
   if (place == places_.end()) return fmt::format("no message named {} is set aside", name);
   const DeliveryNumber number = place->second.number;
-  const std::optional<AsideItem> item =
-      ItemIn(ContentOf<SendFailed>(service_.store.Find(mailbox_)->Find(number))->send);
+  const std::optional<AsideItem> item = ItemAt(number);
   if (!item) return fmt::format("{} cannot be read", name);
   const std::optional<AssociationId> id = AssociationFor(*item, successor);
   if (!id) {

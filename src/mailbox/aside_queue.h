@@ -62,6 +62,7 @@ class AsideQueue {
     uint32_t parked_by = 0;
   };
 
+  std::optional<AsideItem> ItemAt(DeliveryNumber number) const;
   void Enter(DeliveryNumber number, const sctp::Send& send);
   void Commit(const std::string& mailbox, DeliveryNumber through, Selection selection);
   std::optional<AssociationId> AssociationFor(const AsideItem& item, AssociationId successor) const;

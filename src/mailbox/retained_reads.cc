@@ -93,17 +93,19 @@ void RetainedReads::OnSaved(Instant now, uint64_t id, Disks disks) {
 }
 
 // A mate whose disk takes nothing must not stop the program.
-void RetainedReads::RemoveSaved(Instant now, bool has_mate) {
-  if (leaving_.empty() || leaving_.front().disks == Disks::kNone) return;
+std::optional<uint64_t> RetainedReads::RemoveSaved(Instant now, bool has_mate) {
+  if (leaving_.empty() || leaving_.front().disks == Disks::kNone) return std::nullopt;
   Leaving& oldest = leaving_.front();
   const bool cannot_wait = bytes() > room_ / 8 * 7 && now >= oldest.saved_at + kMateSavesWithin;
-  if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return;
+  if (oldest.disks != Disks::kBoth && has_mate && !cannot_wait) return std::nullopt;
   const DeliveriesAside& blocks = service_.store.Find(mailbox_)->aside();
   std::erase_if(oldest.numbers, [&](DeliveryNumber number) { return !blocks.contains(number); });
   Stored counted = stored();
   ++counted.moved;
   Remove(std::move(oldest.numbers), counted);
+  const auto single = oldest.disks == Disks::kBoth ? std::nullopt : std::optional(oldest.id);
   leaving_.pop_front();
+  return single;
 }
 
 RetainedReads::Stored RetainedReads::stored() const {

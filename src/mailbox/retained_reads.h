@@ -51,7 +51,8 @@ class RetainedReads {
   // The host says how the write of one parcel has gone before it takes the next. `id` is new in every term.
   Parcel TakeSurplus(uint64_t id);
   void OnSaved(Instant now, uint64_t id, Disks disks);
-  void RemoveSaved(Instant now, bool has_mate);
+  // Returns the `id` of a parcel that has left the state though only one disk has it.
+  std::optional<uint64_t> RemoveSaved(Instant now, bool has_mate);
   uint64_t moved() const { return stored().moved; }  // the parcels that have left this lineage's state
 
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }

@@ -22,6 +22,11 @@ pair::Findings Node::Measure() const {
   // A mate of version 1 can take no copy, and counts its own spools as saved on one disk.
   const bool one_disk_will_do = context_.mate.alive() && !context_.MateIsCurrent();
   findings.Note(Check::kUnsavedSpool, one_disk_will_do ? !spooler_.has_only_copy() : !spooler_.has_single_copy());
+  // A mate of version 2.0.0 does not know this check, and fetches no retained reads. An upgrade must get past that.
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  const pair::Findings& mates = mate.verdict ? mate.verdict->of(Other(config.side)) : mate.findings;
+  const bool mate_takes_reads = mates[Check::kUnsavedReads].result() != pair::Result::kNotNeeded;
+  findings.Note(Check::kUnsavedReads, !(has_unsaved_reads_ && mate_takes_reads));
   findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
                 context_.arbiter.longest_unseen_loss());
   return findings;

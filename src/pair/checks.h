@@ -35,6 +35,7 @@ enum class Check : uint8_t {
   kOwnRoute,
   kNetwork,
   kHook,
+  kUnsavedReads,
 };
 
 // What a machine that does not pass a check would lack if it served alone, from least to most.
@@ -94,6 +95,7 @@ inline constexpr std::array kChecks = std::to_array<CheckRules>({
      "a signaling network is down, so after a crash the peers would try its addresses before they found the survivor",
      nullptr},
     {"hook", true, Lack::kSafeguard, "the {0}'s steering hook fails", nullptr},
+    {"unsaved-reads", false, Lack::kNothing, "the {0} has retained reads that the {1}'s disk may lack", nullptr},
 });
 
 constexpr const CheckRules& RulesOf(Check check) { return kChecks[static_cast<size_t>(check)]; }

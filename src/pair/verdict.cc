@@ -64,8 +64,12 @@ bool Verdict::AllowsSwitchover() const {
   return allows;
 }
 
+bool Verdict::HasOnlyCopies(Side side) const {
+  return of(side)[Check::kUnsavedSpool].is_flaw() || of(side)[Check::kUnsavedReads].is_flaw();
+}
+
 bool Verdict::AllowsStopping(Side side) const {
-  if (of(side)[Check::kUnsavedSpool].is_flaw()) return false;
+  if (HasOnlyCopies(side)) return false;
   return LackOf(Other(side)) == Lack::kNothing && (side == standby() || in_sync());
 }
 

@@ -50,7 +50,8 @@ class Verdict {
   Lack LackOf(Side side) const;
   // Whether the standby could carry the traffic. A disk that is no better than the primary's does not count.
   bool AllowsSwitchover() const;
-  // Whether its mate could carry on alone, and would lack no spool. The primary would hand over first.
+  bool HasOnlyCopies(Side side) const;  // of spools or of retained reads
+  // Whether its mate could carry on alone, and would lack none of those. The primary would hand over first.
   bool AllowsStopping(Side side) const;
 
   // As in `hitless status`: "standby-disk", or "listeners".

@@ -47,7 +47,7 @@ def exchange(peer, association, numbers):
 
 
 def files(lab, node):
-    return {each.name for each in (lab.folder / node / "state").glob("retained-lab/[0-9]*")}
+    return {each.name for each in (lab.folder / node / "state").glob("retained-lab/[1-9]*")}
 
 
 def gauge(name):
@@ -65,14 +65,61 @@ def test_the_reads_of_ended_programs_outlast_each_disk_in_turn(lab, run, peer, p
     exchange(peer, association, range(100, 200))
     for node in "ab":
         eventually(lambda: files(lab, "a") == files(lab, "b"))
-        lab.kill(node)
-        shutil.rmtree(lab.folder / node / "state", ignore_errors=True)  # but for the mount point
-        lab.start(node)
+        replace_disk(lab, node)
         lab.await_protection()
     assert aside.retained() == messages(range(200))
 
     aside.command("drop", "--retained")
     eventually(lambda: aside.retained() == messages(range(100, 200)))
+
+
+def replace_disk(lab, node):
+    lab.kill(node)
+    shutil.rmtree(lab.folder / node / "state", ignore_errors=True)  # but for the mount point
+    lab.start(node)
+
+
+def test_the_pair_is_protected_only_once_a_new_disk_has_the_files(lab, run, peer, port, aside):
+    program = run(ANSWER_WITH_THE_NUMBER)
+    exchange(peer, peer.connect(port), range(600))
+    program.stop()
+    for node in "ab":
+        lab.await_protection()
+        replace_disk(lab, node)
+    lab.await_protection()
+    assert aside.retained() == messages(range(600))
+
+
+def test_the_only_copies_keep_a_machine_from_being_drained_and_their_loss_fails_the_export(lab, run, peer, port, aside):
+    program = run(ANSWER_WITH_THE_NUMBER)
+    exchange(peer, peer.connect(port), range(200))
+    program.stop()
+    eventually(lambda: gauge("retained_reads_bytes") <= 3 << 18)
+    lab.kill("b")
+    full = lab.folder / "b/state/retained-lab"
+    shutil.rmtree(full)
+    subprocess.run(["mount", "-m", "-t", "tmpfs", "-o", "size=4096", "full", full], check=True)
+    lab.start("b")
+    eventually(lambda: [lab.status(node).get("flaws") for node in "ab"] == [["unsaved-reads"]] * 2)
+    assert "retained reads" in lab.status("a")["why_not_stop"]["primary"]
+
+    replace_disk(lab, "a")
+    subprocess.run(["umount", "--lazy", full], check=True)
+    lab.await_protection()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", "--retained", stderr=subprocess.PIPE)
+    assert "both machines have lost their files" in failure.value.stderr
+    aside.command("drop", "--retained")
+    assert aside.retained() == []
+
+
+def test_files_that_come_and_go_cost_no_protection(lab, run, peer, port):
+    run(ANSWER_WITH_THE_NUMBER, "--retain-for", 1)
+    association = peer.connect(port)
+    for first in range(0, 300, 5):
+        exchange(peer, association, range(first, first + 5))
+        eventually(lambda: files(lab, "a") == files(lab, "b"))
+        assert "unsaved-reads" not in lab.status("a")["flaws"]
 
 
 def test_an_export_without_one_of_the_disks_says_so(lab, run, peer, port, aside):

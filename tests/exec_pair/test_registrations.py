@@ -93,3 +93,22 @@ def test_an_stp_has_only_what_it_could_not_route_set_aside(start, peer, port, as
     start()
     source.reach(target)
     assert sorted(int.from_bytes(each[-4:], "big") for each in aside.await_payloads(10)) == list(range(50, 1000, 100))
+
+
+def test_contexts_that_a_second_session_has_activated_one_by_one_outlast_a_restart(start, peer, port):
+    def register(number):
+        target.ask(REGISTER, part(0x0207, 0x020A0008, 1, 0x00060008, 100 + number, 0x020B0008, number))
+        target.point_code, target.context = number, part(6, 100 + number)
+
+    program, source, target = start(), Asp(peer, port).register(1).activate(), Asp(peer, port)
+    for number in 11, 12:
+        register(number)
+    for kind in ACTIVE, DOWN, UP:
+        target.ask(kind)
+    for number in 11, 12:
+        register(number)
+        target.activate()
+    source.reach(target)
+    program.stop()
+    start()
+    source.reach(target)

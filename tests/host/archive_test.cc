@@ -24,6 +24,7 @@ struct ArchiveFolder : spool::Folder {
     return {};
   }
   Error Remove(const std::string& name) override {
+    if (is_read_only) return "it is read-only";
     files.erase(name);
     return {};
   }
@@ -31,6 +32,7 @@ struct ArchiveFolder : spool::Folder {
 
   std::map<std::string, Bytes> files;
   Error failure;
+  bool is_read_only = false;
   uint64_t room = 0;
 };
 
@@ -80,6 +82,22 @@ TEST_F(Archiving, AReleasedFileGoesAndIsNotFetchedAgain) {
   EXPECT_EQ(Files(), (std::vector{ended, young}));
   EXPECT_FALSE(archive.Lacks(old));
   EXPECT_EQ(folder.files.size(), 2U);
+}
+
+TEST_F(Archiving, AReleasedFileCountsNoLongerThoughItIsStillThere) {
+  const Archive::File file = Add(1, 0);
+  folder.is_read_only = true;
+  EXPECT_FALSE(archive.Drop(now, {"my-app"}).ok());
+  EXPECT_FALSE(archive.Has(file));
+  EXPECT_TRUE(archive.ListBeyond({}).empty());
+}
+
+TEST_F(Archiving, TheFirstFileNeverGoes) {
+  const Archive::File first = Archive::File::FirstOf("my-app");
+  EXPECT_TRUE(archive.Add(now, first, {}).ok());
+  EXPECT_TRUE(archive.Drop(now, {"my-app", 1}).ok());
+  archive.Expire(now + 1000h);
+  EXPECT_TRUE(archive.Has(first));
 }
 
 TEST_F(Archiving, ADropSparesTheRunAtWorkAndOtherApplications) {

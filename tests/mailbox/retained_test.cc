@@ -193,6 +193,18 @@ TEST_F(Retaining, AParcelMayBeDroppedWhileItIsWritten) {
   EXPECT_EQ(a().replica->mailboxes.PositionOf("app/retained/aside").aside, 1U);
 }
 
+TEST_F(Retaining, AnImportedCopyDoesNotHideThatItsMessageIsUnanswered) {
+  using enum AsideItem::Reason;
+  for (const AsideItem::Reason reason : {kRetained, kUnanswered, kRetained}) {
+    const AsideItem item{.name = "one", .reason = reason, .payload = {1}};
+    EXPECT_TRUE(a().server.SetAside("app", {&item, 1}));
+  }
+  DeliveryNumber after;
+  const std::vector<AsideQueue::Entry> entries = a().server.AsideOf("app")->List(after);
+  ASSERT_EQ(entries.size(), 1U);
+  EXPECT_EQ(entries.front().item.reason, kUnanswered);
+}
+
 // Version 2.0.0 knows no other kind of mailbox with that suffix.
 TEST_F(Retaining, TheBlocksCountForNothingInAnAsideQueue) {
   Retain(owner, {.run = 1}, "read");

@@ -37,7 +37,7 @@ def _run(office, gateways, text):
 
 
 def _files(machine):
-    return {each.name for each in machine.glob("state/**/retained-pair0/[0-9]*")}
+    return {each.name for each in machine.glob("state/**/retained-pair0/[1-9]*")}
 
 
 def _retained(gateway):

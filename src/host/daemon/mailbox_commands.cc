@@ -87,10 +87,12 @@ class MailboxCommands {
     });
   }
 
-  // {"run_at_work": NUMBER}. It changes only this machine's disk, in any role.
+  // {"run_at_work": NUMBER, "has_moved_any": BOOLEAN}. It changes only this machine's disk, in any role.
   AdminReply DropArchived(const Body& body) {
-    const absl::Status status =
-        daemon_.archivist().archive().Drop(Now(), {body.at("application"), body.at("run_at_work")});
+    Archive& archive = daemon_.archivist().archive();
+    absl::Status status = archive.Drop(Now(), {body.at("application"), body.at("run_at_work")});
+    const auto first = Archive::File::FirstOf(body.at("application"));  // What both disks had lost is missed no more.
+    if (status.ok() && body.value("has_moved_any", false) && !archive.Has(first)) status = archive.Add(Now(), first, {});
     return status.ok() ? ReplyWith({}) : AdminReply::Error(409, std::string(status.message()));
   }
 

@@ -164,17 +164,25 @@ Archive::Inventory Archive::List(uint64_t known_edition) const {
 
 bool Archive::IsReleased(const File& file) const {
   const auto run = runs_.find(file.run);
-  return run != runs_.end() && file.last_second < run->second.released_before;
+  return !file.is_first() && run != runs_.end() && file.last_second < run->second.released_before;
 }
 
 bool Archive::Has(const File& file) const {
   const std::lock_guard lock(mutex_);
-  return files_.contains(file);
+  return files_.contains(file) && !IsReleased(file);
 }
 
 bool Archive::Lacks(const File& file) const {
   const std::lock_guard lock(mutex_);
   return !files_.contains(file) && !IsReleased(file);
+}
+
+std::vector<Archive::File> Archive::ListBeyond(std::span<const File> sorted) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<File> others;
+  std::ranges::set_difference(files_, sorted, std::back_inserter(others));
+  std::erase_if(others, [&](const File& file) { return IsReleased(file); });
+  return others;
 }
 
 bool Archive::empty() const {

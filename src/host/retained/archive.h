@@ -17,6 +17,9 @@ namespace hitless::host {
 // Each file has blocks of one run, and never changes. It goes only when its run is *released* beyond its last second.
 // Releases only grow, so two machines agree by taking each other's files and releases in any order. They are not
 // stored, since to forget one only keeps a file for longer.
+//
+// An application's *first file* is empty, and is never released. Files are fetched from the newest to the oldest, so a
+// new disk that has it has had all the others too.
 class Archive {
  public:
   struct Run {
@@ -33,6 +36,8 @@ class Archive {
     uint32_t last_second = 0;
     uint32_t size = 0;
 
+    static File FirstOf(std::string application) { return {.run = {std::move(application)}}; }
+    bool is_first() const { return run.number == 0; }
     friend auto operator<=>(const File&, const File&) = default;
     static void Fields(auto& self, auto&& visit) { visit(self.serial, self.run, self.last_second, self.size); }
   };
@@ -75,8 +80,10 @@ class Archive {
   // These do not wait for the disk.
   void NoteAtWork(Instant now, std::span<const Run> runs);
   Inventory List(uint64_t known_edition) const;  // only the edition, if that is the known one
+  // These three leave out the files that are released.
   bool Has(const File& file) const;
-  bool Lacks(const File& file) const;  // and it is not released
+  bool Lacks(const File& file) const;
+  std::vector<File> ListBeyond(std::span<const File> sorted) const;
   bool empty() const;
   uint64_t last_serial() const;
 

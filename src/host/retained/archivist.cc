@@ -39,10 +39,12 @@ Archivist::Sight Archivist::sight() const {
 }
 
 void Archivist::Step(Instant now, node::Node& node, const Config& config) {
+  if (!node.is_in_sync()) doubted_at_ = now;
+  node.SetUnsavedReads((is_open_ ? has_files_.load() : is_retaining_) && all_shared_at_.load() <= doubted_at_);
   if (now < step_at_ || node.stopping()) return;
   step_at_ = now + kArchiveStep;
   const node::Replica& copy = *node.copies().front();
-  const bool is_retaining = !RetainedReads::ApplicationsIn(copy.mailboxes).empty();
+  is_retaining_ = !RetainedReads::ApplicationsIn(copy.mailboxes).empty();
   Sight sight{config.accepted_keys(), {}, config.node.wal_slack};
 
   std::unique_lock lock(mutex_);
@@ -59,9 +61,11 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
     tidy_at_ = now + kIdleArchiveStep;
     writer_.Push([this] { Tidy(); });
   }
-  const bool follows = is_open_ && node.hears_mate() && (is_retaining || has_files_);
-  if (follows && now >= follow_at_.load() && follower_.unfinished() == 0)
-    follower_.Push([this, config] { FollowMate(config); });
+  const bool follows = is_open_ && node.hears_mate() && (is_retaining_ || has_files_);
+  const bool is_due = now >= follow_at_.load() || (node.is_in_sync() && asked_at_ <= doubted_at_);
+  if (!follows || !is_due || follower_.unfinished() != 0) return;
+  asked_at_ = now;
+  follower_.Push([this, config] { FollowMate(config); });
 }
 
 Archivist::Figures Archivist::Measure(node::Node& node) const {
@@ -83,16 +87,19 @@ std::optional<Archivist::Surplus> Archivist::StepPrimary(Instant now, node::Node
     for (const Saved& each : saved) {
       if (each.application == application) reads->OnSaved(now, each.parcel, each.disks);
     }
-    reads->RemoveSaved(now, /*has_mate=*/node.hears_mate());
+    if (const std::optional<uint64_t> single = reads->RemoveSaved(now, /*has_mate=*/node.hears_mate())) {
+      std::erase_if(unshared_, [&](const auto& entry) { return entry.second == *single; });
+      doubted_at_ = Now();
+    }
     if (!can_write || surplus || !reads->HasSurplus()) continue;
     const uint64_t id = RandomNumber();
-    surplus = {application, id, reads->TakeSurplus(id)};
+    surplus = {application, id, reads->TakeSurplus(id), reads->moved() == 0};
   }
   return surplus;
 }
 
 void Archivist::Write(const Surplus& surplus) {
-  const auto& [application, id, parcel] = surplus;
+  const auto& [application, id, parcel, is_first] = surplus;
   const Bytes contents = Archive::Pack(parcel.blocks);
   const auto microseconds = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
   const Archive::File file{std::max(microseconds, archive_.last_serial() + 1),
@@ -100,29 +107,43 @@ void Archivist::Write(const Surplus& surplus) {
                            parcel.last_second,
                            static_cast<uint32_t>(contents.size())};
   absl::Status status = archive_.CheckRoom(file, sight().wal_room);
-  if (status.ok()) status = archive_.Add(Now(), file, contents);
+  const Archive::File first = Archive::File::FirstOf(application);
+  if (status.ok() && is_first && !archive_.Has(first)) status = AddUnshared(first, {}, id);
+  if (status.ok()) status = AddUnshared(file, contents, id);
   Warn(status);
   const std::lock_guard lock(mutex_);
   saved_.push_back({application, id, status.ok() ? RetainedReads::Disks::kOwn : RetainedReads::Disks::kNone});
   write_at_ = status.ok() ? kLongAgo : Now() + kIdleArchiveStep;
-  if (!status.ok()) return;
-  unshared_.emplace(file, id);
-  if (unshared_.size() > kMostUnshared) unshared_.erase(unshared_.begin());
+  if (status.ok()) changed_at_ = Now();
+}
+
+// It is noted first, or the follower's thread might take it for the only copy.
+absl::Status Archivist::AddUnshared(const Archive::File& file, ByteView contents, uint64_t parcel) {
+  std::unique_lock lock(mutex_);
+  if (unshared_.size() >= kMostUnshared) unshared_.erase(unshared_.begin());
+  unshared_.emplace(file, parcel);
   has_files_ = true;
-  changed_at_ = Now();
+  lock.unlock();
+  const absl::Status status = archive_.Add(Now(), file, contents);
+  lock.lock();
+  if (!status.ok()) unshared_.erase(file);
+  return status;
 }
 
 void Archivist::NoteShared(const auto& needs_no_more_copies) {
   const std::lock_guard lock(mutex_);
   std::erase_if(unshared_, [&](const auto& entry) {
     if (!needs_no_more_copies(entry.first)) return false;
-    saved_.push_back({entry.first.run.application, entry.second, RetainedReads::Disks::kBoth});
+    if (!entry.first.is_first()) saved_.push_back({entry.first.run.application, entry.second, RetainedReads::Disks::kBoth});
     return true;
   });
 }
 
 void Archivist::Tidy() {
-  if (!is_open_) is_open_ = archive_.Open(Now());
+  if (!is_open_ && archive_.Open(Now())) {
+    has_files_ = !archive_.empty();
+    is_open_ = true;
+  }
   if (!is_open_) return Warn(absl::UnavailableError("their folder cannot be listed"));
   const std::vector<Archive::Release> at_work = sight().at_work;
   archive_.NoteAtWork(Now(), RunsOf(at_work));
@@ -150,21 +171,30 @@ void Archivist::FollowMate(const Config& config) {
     mates_ = std::move(answer->inventory);
     if (!mates_.files.empty()) changed_at_ = began;
   }
+  if (began >= changed_at_.load() + kArchiveIsBusyFor) unreadable_.clear();
   Warn(archive_.Apply(began, mates_.releases));
   NoteShared([&](const Archive::File& file) { return std::ranges::binary_search(mates_.files, file); });
+  if (!HasOnlyCopy()) all_shared_at_ = began;
   const auto lacking = std::find_if(mates_.files.rbegin(), mates_.files.rend(),
-                                    [&](const Archive::File& file) { return archive_.Lacks(file); });
+                                    [&](const Archive::File& file) { return archive_.Lacks(file) && !unreadable_.contains(file); });
   if (lacking != mates_.files.rend()) Fetch(mate, config.key, *lacking);
   // The management network stays free for half of the time.
   if (began < changed_at_.load() + kArchiveIsBusyFor) follow_at_ = Now() + (Now() - began);
 }
 
+bool Archivist::HasOnlyCopy() const {
+  const std::vector<Archive::File> own = archive_.ListBeyond(mates_.files);
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(own, [&](const Archive::File& file) { return !unshared_.contains(file); });
+}
+
 void Archivist::Fetch(const AdminClient& mate, const Key& key, const Archive::File& file) {
   if (const absl::Status room = archive_.CheckRoom(file, sight().wal_room); !room.ok()) return Warn(room);
   const absl::StatusOr<ArchiveAnswer> answer = AskArchive(mate, key, {.file = file});
-  if (!answer.ok()) return;
-  if (!Archive::Unpack(file, answer->contents).is_whole) {  // It must not hold up the others.
-    std::erase(mates_.files, Archive::File(file));
+  if (!answer.ok() || !answer->has_file) return;
+  // A damaged file is taken as it is, since there is no better copy. One that cannot be read must not hold up others.
+  if (answer->contents.empty() && file.size != 0) {
+    unreadable_.insert(file);
     return;
   }
   const absl::Status added = archive_.Add(Now(), file, answer->contents);

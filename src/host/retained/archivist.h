@@ -12,7 +12,8 @@ namespace hitless::host {
 //
 // The primary writes each parcel to its own disk. Each machine keeps asking its mate what that has, and fetches the
 // files that it lacks, so one that was away or has a new disk catches up too. The primary tells the RetainedReads how
-// many disks have each parcel, and those decide when it leaves the state.
+// many disks have each parcel, and those decide when it leaves the state. The pair is not protected while a machine has
+// reads that neither the state nor its mate is known to have.
 class Archivist {
  public:
   struct Figures {
@@ -52,16 +53,19 @@ class Archivist {
     std::string application;
     uint64_t id = 0;
     mailbox::RetainedReads::Parcel parcel;
+    bool is_first = false;  // None has left this lineage's state yet.
   };
 
   static void DoAll(std::span<Chore> chores);
   Sight sight() const;
-  static std::optional<Surplus> StepPrimary(Instant now, node::Node& node, std::span<const Saved> saved, bool can_write,
+  std::optional<Surplus> StepPrimary(Instant now, node::Node& node, std::span<const Saved> saved, bool can_write,
                                             Sight& sight);
   void Write(const Surplus& surplus);
+  absl::Status AddUnshared(const Archive::File& file, ByteView contents, uint64_t parcel);
   void NoteShared(const auto& needs_no_more_copies);
   void Tidy();
   void FollowMate(const Config& config);
+  bool HasOnlyCopy() const;
   void Fetch(const AdminClient& mate, const Key& key, const Archive::File& file);
   void Warn(const absl::Status& failure);
 
@@ -75,16 +79,22 @@ class Archivist {
   std::atomic<Instant> changed_at_ = kLongAgo;  // either machine's files
   std::atomic<Instant> follow_at_ = kLongAgo;
   std::atomic<Instant> warned_at_ = kLongAgo;
+  // The mate's word counts only if it was asked for after the last moment at which that may have lost or missed a file.
+  std::atomic<Instant> all_shared_at_ = kLongAgo;
+  Instant doubted_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  bool is_retaining_ = false;
   Instant step_at_ = kLongAgo;
   Instant tidy_at_ = kLongAgo;
 
   mutable Mutex mutex_;  // for these three
   Sight sight_;
   std::vector<Saved> saved_;                    // news for the loop
-  std::map<Archive::File, uint64_t> unshared_;  // the parcels that only this disk is known to have
+  std::map<Archive::File, uint64_t> unshared_;  // the parcels in the state that only this disk is known to have
 
   Instant warned_of_filling_at_ = kLongAgo;  // for the writer's thread
   Archive::Inventory mates_;                 // for the follower's thread
+  std::set<Archive::File> unreadable_;  // likewise; the mate's
   Worker<Chore> writer_{"retained", DoAll};
   Worker<Chore> follower_{"retained-mate", DoAll};
 };

@@ -15,3 +15,10 @@ To replay the second ASP Up itself would suit any program. But in the active sta
 **Tests.** `tests/exec_pair/test_registrations.py`, `Succession.ADeregisteredContext*` and `Succession.ARegistrationThatTheProgramHasKept*`.
 
 **Cost.** 16 bytes of checkpoint for each routing key. Registrations that were made under 2.0.0 have no order until the ASP makes them again.
+
+## Contexts that were activated one by one
+
+The outside test of the clients had an ASP register and activate two keys in turn, in its second session. After a planned restart 0 of 100 messages reached the second.
+osmo-stp activates a context only when its ASP turns active, and the predecessor had kept that one from the first session. A replay now has the registrations first, if all of them were activated (`test_contexts_that_a_second_session*`).
+
+Its fuzzer also had a restart abort an ASP that was active in a context which only another had registered. osmo-stp had rejected all of that ASP's messages before the restart too, so the abort stays.

@@ -85,6 +85,14 @@ bool ReceiveMemory::IsBeyondGuarantee(const Tcb& tcb, size_t each) const {
   return peer.level() == Level::kSpent;
 }
 
+bool ReceiveMemory::HasRoomForLastProbes(const Tcb& tcb) const {
+  constexpr size_t kOfEach = 8 * kKiB;
+  const auto has_room = [](const Budget& budget, size_t associations) {
+    return budget.inbound < budget.size + 2 * budget.half_reserve() + associations * kOfEach;
+  };
+  return has_room(OfNode(), store_.associations()) && has_room(OfPeer(tcb), tcb.account->associations);
+}
+
 // A successor of d15bcc54 is not told that a limit has fallen. But no peer can put so much beyond one that is in force.
 void ReceiveMemory::Review(const Tcb& tcb, bool has_new_limits) {
   const auto exceeds = [](const Budget& budget, bool lowered) {

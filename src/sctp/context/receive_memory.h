@@ -67,6 +67,8 @@ class ReceiveMemory {
   Level LevelFor(const Tcb& tcb) const;
   // Whether a peer may not even have `each` bytes more for each of its associations.
   bool IsBeyondGuarantee(const Tcb& tcb, size_t each) const;
+  // Beyond the reserves, each association has room for the few window probes after which it waits at no cost.
+  bool HasRoomForLastProbes(const Tcb& tcb) const;
 
   // For each association, whenever limits may have changed: notes what its budgets hold beyond a lowered limit.
   void Review(const Tcb& tcb, bool has_new_limits);

@@ -111,8 +111,10 @@ void Throttle::Join(Part& part) {
 
 size_t Throttle::Offer(const Sack& sack, Part& part) const {
   if (is_idle()) return SIZE_MAX;
-  if (std::exchange(part.spell_, spell_) != spell_ || part.associations_.size() >= kMostRemembered)
+  if (std::exchange(part.spell_, spell_) != spell_ || part.associations_.size() >= kMostRemembered) {
     part.associations_.clear();
+    part.saved_for_closes_ = kMostSavedForCloses;
+  }
   const size_t bytes = sack.bytes;
   Flow& flow = part.associations_[sack.association];
   const auto known = peers_.find(&sack.peer);
@@ -127,7 +129,20 @@ size_t Throttle::Offer(const Sack& sack, Part& part) const {
   part.uncounted_.back().at_narrowest = window <= std::max(floor_, bytes) && bytes < 2 * kKiB;
   // Behind a long queue the peer's answer may only be waiting for us, and more room would lengthen that queue.
   if (last_least_wait_ > 2 * kTargetWait) flow.unanswered_sacks = 0;
-  return std::max({window, FloorOf(sack.association, number_, floor_), RoomToDrawSack(flow, sack)});
+  return std::max(
+      {window, FloorOf(sack.association, number_, floor_), RoomToDrawSack(flow, sack), RoomToClose(flow, sack, part)});
+}
+
+// Closes go first, but all together they get no more than a quarter of what is served.
+size_t Throttle::RoomToClose(Flow& flow, const Sack& sack, Part& part) {
+  constexpr size_t kMostOfOne = kMostSavedForCloses / 8;
+  size_t& saved = part.saved_for_closes_;
+  saved = std::min(saved + sack.bytes / 4, kMostSavedForCloses);
+  const size_t wanted = std::min(sack.room_to_close, kMostOfOne);
+  const size_t left = std::min(flow.room_to_close - std::min<size_t>(flow.room_to_close, sack.bytes), wanted);
+  const size_t more = std::min(wanted - left, saved);
+  saved -= more;
+  return flow.room_to_close = static_cast<uint32_t>(left + more);
 }
 
 // While our window holds it back, usrsctp does not send a SACK that is due at another address than its DATA goes to,

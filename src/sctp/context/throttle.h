@@ -26,6 +26,7 @@ class Throttle {
     AssociationId association;
     size_t bytes = 0;                     // of new DATA
     std::optional<Tsn> unanswered_after;  // the last of our DATA that the peer has acknowledged, if there is more
+    size_t room_to_close = 0;             // that its peer should have, since it aborts a close that takes long
   };
 
   class Part;
@@ -33,6 +34,7 @@ class Throttle {
   static constexpr Duration kTargetWait = 20ms;
   static constexpr size_t kNarrowestWindow = 256;
   static constexpr size_t kOnePacket = 1500;
+  static constexpr size_t kMostSavedForCloses = 128 * kKiB;
 
   // In every turn.
   void OnWait(Instant now, Duration wait, bool is_for_link = false);
@@ -64,6 +66,7 @@ class Throttle {
     Served served;
     std::optional<Tsn> unanswered_after;
     uint8_t unanswered_sacks = 0;
+    uint32_t room_to_close = 0;  // that it has been offered, and has not used
   };
 
   struct Period {
@@ -77,6 +80,7 @@ class Throttle {
   };
 
   static size_t RoomToDrawSack(Flow& flow, const Sack& sack);
+  static size_t RoomToClose(Flow& flow, const Sack& sack, Part& part);
   float Add(Served& served, size_t bytes) const;
   void Tighten(Instant now);
   void Loosen();
@@ -108,6 +112,7 @@ class Throttle::Part {
 
   absl::flat_hash_map<AssociationId, Flow> associations_;
   std::vector<Serving> uncounted_;
+  size_t saved_for_closes_ = kMostSavedForCloses;
   uint32_t spell_ = 0;
 };
 

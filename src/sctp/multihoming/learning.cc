@@ -1,5 +1,6 @@
 #include "sctp/multihoming/learning.h"
 
+#include "sctp/multihoming/round_trip_samples.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
@@ -28,11 +29,11 @@ void LearnFrom(Context& context, const Tcb& tcb, const Incoming& incoming) {
     context.recorder.Record(AddressesChanged{tcb.id, tcb.WithUdpPortOf(route)});
   }
   const auto side = SideOf(context.config, route.local);
-  if (side && !tcb.steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks)) {
-    Steering steering = tcb.steering;
+  Steering steering = tcb.steering;
+  if (side && !steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks))
     steering.sides_reached |= 1 << Index(*side);
-    context.recorder.Record(SteeringChanged{tcb.id, steering});
-  }
+  steering.is_usrsctp |= incoming.is_lone_heartbeat() && HasUsrsctpLayout(incoming.chunks.front().value(), route.local);
+  if (steering != tcb.steering) context.recorder.Record(SteeringChanged{tcb.id, steering});
 }
 
 }  // namespace hitless::sctp

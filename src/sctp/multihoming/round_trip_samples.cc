@@ -21,9 +21,8 @@ constexpr Duration kHarmlessWait = 100ms;
 // The wait is counted from the start of a turn, and a sample must not seem to come from the future.
 constexpr Duration kWaitLeftIn = 20ms;
 
-bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
-  const uint8_t socket_address_size = sent_to.bytes().size() == 4 ? 16 : 28;
-  return info.size() == kUsrsctpInfoSize && info[kUsrsctpAddressSizeAt] == socket_address_size &&
+bool NamesAsUsrsctpDoes(ByteView info, const IpAddress& sent_to) {
+  return HasUsrsctpLayout(info, sent_to) &&
          std::ranges::equal(info.subspan(kUsrsctpAddressAt, sent_to.bytes().size()), sent_to.bytes());
 }
 
@@ -63,6 +62,11 @@ void MakeByteOrderPlain(const Context& context, std::span<uint8_t> time) {
 
 }  // namespace
 
+bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to) {
+  const uint8_t socket_address_size = sent_to.bytes().size() == 4 ? 16 : 28;
+  return info.size() == kUsrsctpInfoSize && info[kUsrsctpAddressSizeAt] == socket_address_size;
+}
+
 void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming, Instant data_at_dialled,
                           GateMark cookie_ack_turn) {
   const IpAddress& dialled = tcb.local_addresses.front();
@@ -72,7 +76,7 @@ void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& inco
   if (!side || tcb.steering.HasReached(*side) || !source || !tcb.addresses.list[*source].confirmed) return;
   const ByteView info = incoming.chunks.front().value();
   if (incoming.replayed() || asked.family() != dialled.family() ||
-      !HasUsrsctpLayout(info, AsPeersSee(context.config, asked)))
+      !NamesAsUsrsctpDoes(info, AsPeersSee(context.config, asked)))
     return;
   const bool dialled_us = SideOf(context.config, dialled) == context.config.side;
   Route route = incoming.route;

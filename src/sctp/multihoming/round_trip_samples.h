@@ -4,6 +4,9 @@
 
 namespace hitless::sctp {
 
+// Whether the information in a heartbeat to that address is laid out as usrsctp's is. A NAT does not hide that.
+bool HasUsrsctpLayout(ByteView info, const IpAddress& sent_to);
+
 // usrsctp takes its whole handshake, with every INIT that was lost, for the round trip to the address that it dialled.
 // At a timeout it then resends nothing that is younger than three times that, until some twenty samples have set it
 // right. We cannot see the lost INITs. So its first heartbeat to another address is answered many times more, as if it

@@ -9,8 +9,9 @@ namespace hitless::sctp {
 //
 // When both of its paths time out, usrsctp can lose count of the chunks that it has marked for retransmission. If gap
 // blocks cover all the rest, nothing is in flight, no timer runs, and the stream waits for ever. Only a timeout makes
-// it count again. So our SACKs leave the gap blocks out: first briefly, and later until it retransmits something. To
-// the peer that is reneging (RFC 9260, 6.2), but we keep every chunk.
+// it count again. So our SACKs leave the gap blocks out: first briefly, and later until it retransmits something.
+// Between the two they leave out only the newest chunk, which keeps the timer running without filling the peer's
+// congestion window. To the peer that is reneging (RFC 9260, 6.2), but we keep every chunk.
 class HoleWatch {
  public:
   // A peer with short timers (RTO.Max up to 0.4 s) has a timeout in the brief spell. One with RFC 9260's has none for
@@ -29,10 +30,12 @@ class HoleWatch {
   void SetOnProbation(bool on_probation) { on_probation_ = on_probation; }
   bool on_probation() const { return on_probation_; }
   bool hides_gaps() const { return phase_ == Phase::kHidingBriefly || phase_ == Phase::kHiding; }
+  bool hides_newest() const { return phase_ == Phase::kWaiting && !has_recounted_; }
   Instant deadline() const { return deadline_; }
 
   // A recent chunk may only have been overtaken or duplicated on its way.
-  void OnOutOfOrder(Tsn tsn) {
+  void OnOutOfOrder(Tsn tsn, bool is_duplicate) {
+    has_recounted_ = is_duplicate && (has_recounted_ || phase_ == Phase::kWaiting);
     if (tsn <= Unwrap(newest_old_, tsn)) OnRetransmission();
   }
   void OnRetransmission() { Enter(Phase::kIdle, kNever); }
@@ -83,6 +86,7 @@ class HoleWatch {
   uint16_t recent_ = 0;     // how far beyond that we had received at the last deadline
   Phase phase_ = Phase::kIdle;
   bool has_hidden_gaps_ : 1 = false;
+  bool has_recounted_ : 1 = false;  // and has left this hole open. More timeouts would only use up a chunk's sends.
   bool on_probation_ : 1 = false;
 };
 

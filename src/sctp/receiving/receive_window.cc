@@ -11,13 +11,14 @@ constexpr size_t kTypicalPacket = 1500;
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
 
-Throttle::Sack SackOf(const Tcb& tcb, size_t bytes) {
+Throttle::Sack SackOf(const Tcb& tcb, size_t bytes, size_t room_to_close) {
   const auto& outbound = tcb.outbound;
   return {
       .peer = *tcb.account.account,
       .association = tcb.id,
       .bytes = bytes,
-      .unanswered_after = outbound.all_acknowledged() ? std::nullopt : std::optional(outbound.position().acknowledged)};
+      .unanswered_after = outbound.all_acknowledged() ? std::nullopt : std::optional(outbound.position().acknowledged),
+      .room_to_close = room_to_close};
 }
 
 }  // namespace
@@ -27,11 +28,18 @@ size_t ReceiveWindow::RoomIn(size_t window) const {
   return Remainder(window, holding() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance));
 }
 
-size_t ReceiveWindow::OwnRoom() const {
-  const size_t room = RoomIn(tcb_.group.receive_window);
+size_t ReceiveWindow::OwnRoom() const { return RoomToClose(RoomIn(tcb_.group.receive_window)); }
+
+// `room` is what a peer gets that is not closing.
+size_t ReceiveWindow::RoomToClose(size_t room) const {
   if (!closing_.is_suspected()) return room;
   const size_t room_to_close = RoomIn(Ceiling() - kReassemblyAllowance);
-  return closing_.is_sure() ? room_to_close : std::clamp(4 * size_t{tcb_.group.path_mtu}, room, room_to_close);
+  return std::max(room, closing_.is_sure() ? room_to_close : std::min(4 * size_t{tcb_.group.path_mtu}, room_to_close));
+}
+
+bool ReceiveWindow::IsInTheWayOfAClose() const {
+  if (RoomIn(tcb_.group.receive_window) < tcb_.group.path_mtu) return true;
+  return closing_.is_news() && (context_.common.throttle.limits() || FairRoom() < kAmpleSharedRoom);
 }
 
 // One that waits for a loan leaves what is freed to those ahead of it, who can finish a message with it.
@@ -41,10 +49,13 @@ size_t ReceiveWindow::Room() const {
 }
 
 // A message that has begun must be let in whole, and the only peer has nobody to keep waiting.
+size_t ReceiveWindow::FairRoom() const {
+  if (!tcb_.held.empty() || context_.store.accounts().peers_with_associations() < 2) return SIZE_MAX;
+  return context_.unread_limits.Room(context_.now, *tcb_.account.account);
+}
+
 size_t ReceiveWindow::SharedRoom() const {
-  const size_t room = context_.common.memory.Room(tcb_);
-  if (!tcb_.held.empty() || context_.store.accounts().peers_with_associations() < 2) return room;
-  return std::min(room, context_.unread_limits.Room(context_.now, *tcb_.account.account));
+  return std::min(context_.common.memory.Room(tcb_), closing_.is_news() ? RoomToClose(FairRoom()) : FairRoom());
 }
 
 // Between the window and the ceiling lies the reserve, for chunks that fill holes and for window probes.
@@ -90,8 +101,11 @@ uint32_t ReceiveWindow::Advertise(size_t bytes) {
   narrow_ = advertised_ < half && (advertised_ < kAmpleSharedRoom || OwnRoom() < half || !tcb_.held.empty());
   context_.narrow_windows += narrow_;
   const size_t least = RoomToLeaveDeadAddress(bytes);
-  const size_t limit =
-      context_.common.throttle.is_idle() ? SIZE_MAX : std::max(context_.OfferOfThrottle(SackOf(tcb_, bytes)), least);
+  const size_t limit = context_.common.throttle.is_idle()
+                           ? SIZE_MAX
+                           : std::max(context_.OfferOfThrottle(SackOf(
+                                          tcb_, bytes, closing_.is_news() ? std::min(RoomToClose(0), Room()) : 0)),
+                                      least);
   throttled_ = limit < kGuaranteedRoom;
   const size_t offer = std::min<size_t>(advertised_, limit);
   NoteOffer(offer < std::max<size_t>(tcb_.group.path_mtu, kTypicalPacket));
@@ -151,6 +165,19 @@ bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
   ++context_.counters.window_probes_accepted;
   copies_ = 0;
   credit_ = sparing ? 0 : static_cast<uint32_t>(tcb_.max_fragment_size());
+  return true;
+}
+
+bool ReceiveWindow::HasNoRoomForProbes() const {
+  return level() == Level::kSpent || holding() + kReassemblyAllowance / 2 >= Ceiling();
+}
+
+bool ReceiveWindow::AdmitLastProbe(size_t size) {
+  if (holding() >= Ceiling() || !context_.common.memory.HasRoomForLastProbes(tcb_)) return false;
+  ++context_.counters.window_probes_accepted;
+  copies_ = 0;
+  OnProbeLeftUnacknowledged();
+  if (loan_) loan_->OnPaidFor(size);
   return true;
 }
 

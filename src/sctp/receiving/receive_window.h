@@ -25,12 +25,16 @@ class ReceiveWindow {
 
   // With each chunk that is beyond all that we have.
   void OnImmediateBit(bool is_set) {
-    if (is_set || !closing_.is_absent())
-      closing_.OnChunk(is_set, RoomIn(tcb_.group.receive_window) < tcb_.group.path_mtu);
+    closing_.OnChunk(is_set, (is_set || !closing_.is_absent()) && IsInTheWayOfAClose());
   }
   // Whether to take a chunk that is new.
   bool Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy);
-  // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
+  // Whether to take a probe that Admit has refused, for the sake of a ParkedProbe.
+  bool AdmitLastProbe(size_t size);
+  bool HasNoRoomForProbes() const;
+  void OnProbeLeftUnacknowledged() { has_refused_ |= HasNoRoomForProbes(); }
+  bool has_refused_probe_often() const { return copies_ > kCopiesPerProbe; }  // or a predecessor may have
+  // As Admit, for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
   bool SpendCredit(size_t size);
   // After the chunk that was admitted has been held or delivered.
   void OnTaken();
@@ -64,14 +68,19 @@ class ReceiveWindow {
   size_t holding() const { return tcb_.unread.bytes + tcb_.held.bytes(); }
   size_t RoomIn(size_t window) const;
   size_t OwnRoom() const;
+  size_t RoomToClose(size_t room) const;
+  size_t FairRoom() const;
   size_t SharedRoom() const;
+  bool IsInTheWayOfAClose() const;
   size_t Room() const;
   size_t Ceiling() const;
   size_t RoomToLeaveDeadAddress(size_t bytes);
   Level level() const;
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
-  // The window is closed for want of memory, and not because this association has filled it.
-  bool IsStarved() const { return IsShut() || (Room() == 0 && OwnRoom() > 0); }
+  // The window is closed for want of memory, and not because this association or its peer has filled it.
+  bool IsStarved() const {
+    return IsShut() || (Room() == 0 && OwnRoom() > 0 && (loan_ || context_.common.memory.Room(tcb_) == 0));
+  }
   bool HasSeenBeyond(Tsn tsn) const;
   bool TakeRoomFor(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);

@@ -19,7 +19,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
   if (tsn <= received.highest()) {
-    hole_watch_.OnOutOfOrder(tsn);
+    hole_watch_.OnOutOfOrder(tsn, received.Contains(tsn));
     peer_waits_ = true;
   } else if (hole_watch_.on_probation() && tsn - received.cumulative() > ReceivedTsns::kMaxAhead) {
     hole_watch_.OnRetransmission();  // It would never count as old.
@@ -30,6 +30,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   reply_path_.OnData(paths_, incoming, duplicate, context_.now);
   if (duplicate) {
     if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
+    if (parked_ && parked_->tsn() == tsn) OnCopyOfParkedProbe();
     ++context_.counters.duplicate_chunks;
     ++context_.UsageOf(tcb_).counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
@@ -66,7 +67,8 @@ bool Receiver::TakeIfNextMessage(const wire::Data& data) {
 
 Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size(), may_have_missed_a_copy)) {
+  if (received.CanAdd(tsn) &&
+      (window_.Admit(tsn, data.payload.size(), may_have_missed_a_copy) || TakesToPark(tsn, data))) {
     bytes_since_sack_ += data.payload.size();
     context_.work += work::kChunkTaken;
     if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
@@ -78,9 +80,32 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_c
   ++context_.counters.refused_chunks;
   ++context_.UsageOf(tcb_).counters.refused_chunks;
   if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
-    kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload)});
+    kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload), context_.now});
   }
   return std::nullopt;
+}
+
+// A peer that sets the I bit may be waiting to close, and cannot wait long.
+bool Receiver::TakesToPark(Tsn tsn, const wire::Data& data) {
+  const ReceivedTsns& received = tcb_.inbound.received;
+  if (!tcb_.steering.is_usrsctp || tcb_.state != State::kEstablished || data.immediate || parked_) return false;
+  if (tsn != received.cumulative().next() || data.payload.size() > tcb_.group.path_mtu) return false;
+  const bool is_copy = kept_probe_ && kept_probe_->data.tsn == data.tsn;
+  const Duration between_copies = is_copy ? context_.now - kept_probe_->came_at : ParkedProbe::kLongTimeout;
+  if (between_copies < ParkedProbe::kLeastTimeout) return false;
+  if (is_copy) may_have_long_timeout_ = between_copies >= ParkedProbe::kLongTimeout;
+
+  // One that fills a hole, or has few sends left, is acknowledged so that the next can be parked.
+  const bool can_park = received.ranges().empty() && !window_.has_refused_probe_often();
+  const bool is_wanted = (may_have_long_timeout_ && can_park) || (is_copy && window_.HasNoRoomForProbes());
+  if (!is_wanted || !window_.AdmitLastProbe(data.payload.size())) return false;
+  if (can_park) parked_ = std::make_unique<ParkedProbe>(tsn, context_.now, between_copies);
+  return true;
+}
+
+void Receiver::OnCopyOfParkedProbe() {
+  may_have_long_timeout_ = parked_->OnCopy(context_.now) >= ParkedProbe::kLongTimeout;
+  window_.OnProbeLeftUnacknowledged();
 }
 
 Outcome Receiver::TakeKeptProbe() {
@@ -90,7 +115,7 @@ Outcome Receiver::TakeKeptProbe() {
   if (probe->data.tsn != Wrap(next)) return std::nullopt;
   probe->data.payload = probe->bytes.view();
   sack_due_ = true;
-  hole_watch_.OnOutOfOrder(next);
+  hole_watch_.OnOutOfOrder(next, /*is_duplicate=*/false);
   return Take(next, probe->data, /*may_have_missed_a_copy=*/false);
 }
 
@@ -111,6 +136,7 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
     context_.counters.neglected_holes += hole_watch_.hides_gaps();
     sack_due_ = true;
   }
+  if (parked_ && parked_->deadline() <= context_.now) return WriteSack(bundler);
   if (BrakesSack()) return;
   if (sack_due_ && !data_follows && DelaysSack()) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
@@ -137,24 +163,53 @@ void Receiver::CountReportOfHole(const Path& path) {
 
 bool Receiver::CanSkipFlush() { return LetsPeerGoOn() && (!sack_due_ || DelaysSack()); }
 
-void Receiver::WriteSack(Bundler& bundler) {
+wire::Sack Receiver::MakeSack() {
   const ReceivedTsns& received = tcb_.inbound.received;
   wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise(bytes_since_sack_)};
   const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
   const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
-  for (const ReceivedTsns::Range& range : received.ranges()) {
-    if (has_room() && !hole_watch_.hides_gaps()) sack.gaps.push_back({offset(range.first), offset(range.last)});
+  for (auto [first, last] : received.ranges()) {
+    if (last == received.highest() && HidesNewestChunk()) last = Previous(last);
+    if (has_room() && !hole_watch_.hides_gaps() && first <= last) sack.gaps.push_back({offset(first), offset(last)});
   }
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
+  return sack;
+}
+
+void Receiver::WriteSack(Bundler& bundler) {
+  const ReceivedTsns& received = tcb_.inbound.received;
+  const wire::Sack sack = MakeSack();
   const Path& path = reply_path_.Take(paths_, context_.now);
-  sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+  if (parked_ && (sack.window > 0 || parked_->IsWornOut(window_.HasNoRoomForProbes()) ||
+                  parked_->tsn() != received.highest() || tcb_.state != State::kEstablished)) {
+    parked_.reset();
+  }
+  parked_ ? WriteWithParkedProbe(bundler, paths_.RouteOf(path), sack)
+          : sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
   received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
   delay_.OnSackSent();
   duplicates_.clear();
   bytes_since_sack_ = 0;
   sack_due_ = peer_waits_ = braking_ = false;
+}
+
+// The two must share a packet, or the peer would send its next probe between them.
+void Receiver::WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack) {
+  sack.cumulative = Wrap(Previous(parked_->tsn()));
+  const wire::Sack with_probe{.cumulative = sack.cumulative, .gaps = {{1, 1}}};
+  wire::Writer& writer = bundler.Add(route, wire::ChunkType::kSack, with_probe.size() + sack.size());
+  const bool is_last = window_.HasNoRoomForProbes();
+  if (is_last) with_probe.Write(writer);
+  sack.Write(writer);
+  parked_->OnSackSent(context_.now, is_last);
+}
+
+// A needless timeout moves the peer's chunks to another address of ours, so none of those may be dead.
+bool Receiver::HidesNewestChunk() const {
+  return hole_watch_.hides_newest() && tcb_.steering.is_usrsctp && !tcb_.doubts_inbound() &&
+         (context_.MatesAddressIsUsable() || tcb_.local_addresses.size() == 1);
 }
 
 // It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.

@@ -5,6 +5,7 @@
 #include "sctp/packets/bundler.h"
 #include "sctp/receiving/hole_brake.h"
 #include "sctp/receiving/hole_watch.h"
+#include "sctp/receiving/parked_probe.h"
 #include "sctp/receiving/receive_window.h"
 #include "sctp/receiving/sack_delay.h"
 #include "wire/sack.h"
@@ -55,7 +56,8 @@ class Receiver {
   bool CanSkipFlush();
   Instant deadline() const {
     return std::min({hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever,
-                     braking_ ? brake_->NextSackAt(tcb_.inbound.received) : kNever});
+                     braking_ ? brake_->NextSackAt(tcb_.inbound.received) : kNever,
+                     parked_ ? parked_->deadline() : kNever});
   }
   // Of a SACK that has the usual delay.
   Instant sack_deadline() const { return delay_.postponed() ? kNever : delay_.deadline(); }
@@ -64,10 +66,16 @@ class Receiver {
   struct KeptProbe {
     wire::Data data;
     Payload bytes;
+    Instant came_at;
   };
 
   Outcome Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy);
+  bool TakesToPark(Tsn tsn, const wire::Data& data);
+  void OnCopyOfParkedProbe();
+  wire::Sack MakeSack();
   void WriteSack(Bundler& bundler);
+  void WriteWithParkedProbe(Bundler& bundler, const Route& route, wire::Sack sack);
+  bool HidesNewestChunk() const;
   bool IsSackRoutine() const;
   bool LetsPeerGoOn() const;  // without a SACK
   bool DelaysSack();
@@ -84,11 +92,13 @@ class Receiver {
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
   std::unique_ptr<HoleBrake> brake_;       // while there is a hole
+  std::unique_ptr<ParkedProbe> parked_;
   uint32_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
-  bool peer_waits_ = false;  // for that SACK, as far as we can tell
-  bool braking_ = false;     // that SACK
+  bool peer_waits_ = false;                // for that SACK, as far as we can tell
+  bool braking_ : 1 = false;               // that SACK
+  bool may_have_long_timeout_ : 1 = true;  // by the copies of its window probes
 };
 
 }  // namespace hitless::sctp

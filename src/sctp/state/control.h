@@ -108,6 +108,7 @@ struct Steering {
   std::optional<Side> requested;  // by the ASCONF that is not yet acknowledged
   wire::AsconfSerial serial;      // of that ASCONF, or else of the next
   uint8_t sides_reached = 0;      // a bit for each side whose address the peer has probed or used
+  bool is_usrsctp = false;        // or FreeBSD, as a heartbeat has shown. Fields leaves it out: each fact appends it.
 
   bool HasReached(Side side) const { return (sides_reached >> Index(side) & 1) != 0; }
   bool IsValid() const { return peer_primary <= Side::kB && requested <= Side::kB; }

@@ -125,7 +125,7 @@ struct SteeringChanged {
   static constexpr uint8_t kType = 13;
   AssociationId id;
   Steering steering;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering); }
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering, Appended(self.steering.is_usrsctp)); }
 };
 
 struct AsconfAnswered {

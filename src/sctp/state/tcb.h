@@ -47,7 +47,7 @@ struct Image {
   static void Fields(auto& self, auto&& visit) {
     visit(self.control, self.inbound, self.outbound, Appended(self.probation),
           Appended(self.control.addresses.translated), Appended(self.control.lowered_mtu),
-          Appended(self.control.newest_refused));
+          Appended(self.control.newest_refused), Appended(self.control.steering.is_usrsctp));
   }
 };
 

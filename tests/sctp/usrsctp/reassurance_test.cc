@@ -117,13 +117,28 @@ TEST_F(RealUsrsctp, PeerThatSendsOnPastAForgottenHoleFillsItWithinTwoSeconds) {
   EXPECT_EQ(received(), messages);
 }
 
-// Fails with: still waits behind the hole
-TEST_F(RealUsrsctp, KnownBugPeerWithATimeoutOfASecondFillsAForgottenHoleInTime) {
-  size_t messages = MakePeerForgetItsLastChunks();
-  peers[0].SetTimeout(1s);
-  for (Duration left = 3s; left > 0s; left -= 50ms, Run(50ms)) messages += peers[0].Send(100);
-  EXPECT_EQ(received(), messages) << "the stream still waits behind the hole";
+class ForgottenHole : public RealUsrsctp {
+ protected:
+  void ExpectFilledInTime(Duration between_messages) {
+    size_t messages = MakePeerForgetItsLastChunks();
+    peers[0].SetTimeout(1s);
+    for (Duration left = 3s; left > 0s; left -= between_messages, Run(between_messages)) messages += peers[0].Send(100);
+    EXPECT_EQ(received(), messages) << "the stream still waits behind the hole";
+  }
+};
+
+TEST_F(ForgottenHole, BusyPeerWithATimeoutOfASecondFillsItInTime) {
+  gateway.engine().SetHoldsMatesAddress(gateway.now(), true);
+  ExpectFilledInTime(50ms);
 }
+
+TEST_F(ForgottenHole, QuietPeerWithATimeoutOfASecondFillsItInTime) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  ExpectFilledInTime(500ms);
+}
+
+// Fails with: still waits behind the hole
+TEST_F(ForgottenHole, KnownBugPeerFillsItInTimeThoughAnAddressIsDead) { ExpectFilledInTime(50ms); }
 
 // journal/bug-closes-that-meet-a-dead-path.md
 // Fails with: has given up its close
@@ -141,6 +156,44 @@ TEST_F(RealUsrsctp, KnownBugCloseOutlastsABurstOrAChokedLink) {
     for (const Bytes& packet : std::exchange(uncommitted, {})) peer.Receive(packet);
   }
   EXPECT_FALSE(has_aborted) << "the peer has given up its close";
+}
+
+// Input waits so long that every window is down to one chunk, and a commit takes 30 ms.
+TEST_F(RealUsrsctp, CloseOutlastsTheNarrowWindowsOfAnOverload) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  bool has_aborted = false;
+  loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), false; };
+  std::vector<Bytes> uncommitted;
+  loses_outbound = [&](const Bytes& packet) { return uncommitted.push_back(packet), true; };
+  size_t messages = 0;
+  for (int commits = 0; commits < 150; ++commits) {
+    while (commits < 100 && messages < received() + 100) messages += peer.Send(250);
+    if (commits == 100) peer.Shutdown();
+    gateway.engine().OnInputWait(gateway.now(), 30ms, /*is_for_link=*/true);
+    Run(30ms);
+    for (const Bytes& packet : std::exchange(uncommitted, {})) peer.Receive(packet);
+  }
+  EXPECT_FALSE(has_aborted);
+  EXPECT_EQ(received(), messages);
+}
+
+TEST_F(RealUsrsctp, CloseOutlastsAPeersShareOfASlowApplication) {
+  RealPeer& peer = AddPeer();
+  AddPeer();
+  Run(100ms);
+  gateway.StopReading();
+  bool has_aborted = false;
+  loses_inbound = [&](const Bytes& packet) { return has_aborted |= Has(packet, kAbort), false; };
+  size_t messages = 0;
+  for (int step = 0; step < 700; ++step) {
+    for (int count = 0; count < 5 && step < 600 && messages < received() + 200; ++count) messages += peer.Send(500);
+    if (step == 600) peer.Shutdown();
+    Run(kStep);
+    gateway.Read(gateway.inbox().ups.front().id, Charge(500));
+  }
+  EXPECT_FALSE(has_aborted);
+  EXPECT_EQ(received(), messages);
 }
 
 // journal/bug-messages-missing-in-surge.md
@@ -225,6 +278,82 @@ TEST_F(RealUsrsctp, PeersOutlastHalfAMinuteWithoutMemory) {
   gateway.ResumeReading();
   Run(3s);
   EXPECT_EQ(received(), messages);
+}
+
+// journal/bug-full-memory-costs-associations.md
+class StoppedApplication : public RealUsrsctp {
+ protected:
+  void Connect(int count) {
+    gateway.config.addresses[1].clear();
+    while (count-- > 0) AddPeer();
+    Run(2s);
+    gateway.StopReading();
+  }
+  void SendFor(Duration duration, size_t size = 1200) {
+    for (; duration > 0s; duration -= 100ms, Run(100ms)) {
+      for (RealPeer& peer : peers) messages_ += peer.Send(size) + peer.Send(size);
+    }
+  }
+  void ExpectAllToArrive(Duration within = 60s) {
+    EXPECT_EQ(open(), peers.size());
+    gateway.ResumeReading();
+    for (; within > 0s && received() < messages_; within -= 1s) Run(1s);
+    EXPECT_EQ(received(), messages_);
+  }
+
+ private:
+  size_t messages_ = 0;
+};
+
+TEST_F(StoppedApplication, PeersWaitWithoutUsingUpTheReserve) {
+  gateway.config.receive_memory = kMiB;
+  Connect(100);
+  SendFor(60s);
+  const size_t held = gateway.store().inbound_bytes();
+  SendFor(30s);
+  EXPECT_EQ(gateway.store().inbound_bytes(), held);
+  ExpectAllToArrive();
+}
+
+TEST_F(StoppedApplication, PeersWaitThroughChangesOfPrimary) {
+  gateway.config.receive_memory = kMiB;
+  Connect(100);
+  for (int changes = 0; changes < 3; ++changes) {
+    SendFor(20s);
+    for (int there_and_back = 0; there_and_back < 2; ++there_and_back) gateway.HandOver({.has_predecessor = true});
+  }
+  SendFor(20s);
+  ExpectAllToArrive();
+}
+
+TEST_F(StoppedApplication, SuccessorNeedNotWaitForATimerThatHasBackedOff) {
+  gateway.config.listeners[0].group.receive_window = 32 * kKiB;
+  Connect(1);
+  peers[0].SetTimeout(1s);
+  peers[0].SetLongestTimeout(60s);
+  for (const Duration stop : {10s, 20s, 35s}) {
+    gateway.StopReading();
+    SendFor(stop);
+    for (int there_and_back = 0; there_and_back < 2; ++there_and_back) gateway.HandOver({.has_predecessor = true});
+    Run(1s);
+    ExpectAllToArrive(1s);
+  }
+}
+
+TEST_F(StoppedApplication, PeersWaitAmidLargeMessagesThoughPacketsAreLost) {
+  gateway.config.receive_memory = kMiB;
+  Connect(60);
+  std::mt19937 dice;
+  loses_inbound = loses_outbound = [&](const Bytes&) { return dice() % 50 == 0; };
+  SendFor(60s, 100'000);
+  ExpectAllToArrive();
+}
+
+TEST_F(StoppedApplication, PeerWaitsBelowTheCeilingOfItsOwnWindow) {
+  gateway.config.listeners[0].group.receive_window = 4 * kKiB;
+  Connect(1);
+  SendFor(30min);
+  ExpectAllToArrive();
 }
 
 class LoweredLimit : public RealUsrsctp {

@@ -109,6 +109,61 @@ TEST_F(Nat, LateCopyOfARejectionEndsNothing) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
 }
 
+// journal/bug-nat-passes-only-heartbeats.md
+class NatWithStaleTags : public Nat {
+ protected:
+  NatWithStaleTags() {
+    gateway.config.listeners[0].transport = peer.route.transport = Transport::kIp;
+    peer.route.remote_udp_port = 0;
+    Connect();
+    ProveStandbysPaths();
+    TakeOverAndAdopt();
+    peer.AnswerEveryHeartbeat();
+    gateway.Advance(2s);
+    peer.Take();
+  }
+};
+
+TEST_F(NatWithStaleTags, RejectionOfTheSecondPathIsCheckedOnThatOfTheHandshake) {
+  Send(1);
+  const SentPacket data = Next(kData);
+  ASSERT_EQ(data.route.local, kSideB);
+  RejectByIcmp(data);
+  RejectByAbort(data.route);
+  ASSERT_TRUE(inbox().downs.empty());
+  peer.AnswerEveryHeartbeat();
+  Send(1);
+  const SentPacket next = Next(kData);
+  EXPECT_EQ(next.route.local, kSideA);
+  RejectByIcmp(next);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
+TEST_F(NatWithStaleTags, RejectionEndsNothingWhileTheFormerPrimaryDoesNotServeYet) {
+  for (int there_and_back = 0; there_and_back < 2; ++there_and_back) gateway.HandOver();
+  Send(1);
+  const SentPacket data = Next(kData);
+  RejectByIcmp(data);
+  EXPECT_TRUE(inbox().downs.empty());
+  gateway.Advance(1s);
+  RejectByIcmp(data);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+}
+
+TEST_F(NatWithStaleTags, DataLeavesAPathThatAnswersOnlyHeartbeats) {
+  int lost = 0;
+  for (uint32_t number = 1; number <= 10; ++number) {
+    Send(1);
+    for (SentPacket data = Next(kData); data.route.local == kSideB; data = peer.LastPacketWith(kData)) {
+      ++lost;
+      while (peer.Take(kData).empty()) gateway.Advance(10ms);
+    }
+    peer.Send(peer.Sack(number));
+    for (int step = 0; step < 100; ++step, peer.AnswerEveryHeartbeat()) gateway.Advance(10ms);
+  }
+  EXPECT_EQ(lost, 2);
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

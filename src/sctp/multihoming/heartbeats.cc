@@ -61,6 +61,7 @@ bool Heartbeats::IsDue(Path& path) {
   using enum Path::Suspicion;
   const bool its_turn = path.heartbeat_at <= context_.now;
   if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
+  if (its_turn && path.other_losses > 0) --path.other_losses;
   if (HasMovedUnannounced(path)) return true;
   if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
   const Path::Suspicion suspicion = path.suspicion;

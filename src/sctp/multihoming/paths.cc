@@ -70,7 +70,8 @@ bool Paths::FollowAddresses() {
     // What a predecessor could not reach, we may.
     const auto suspicion = destination.errors > 0 ? Path::Suspicion::kWorthAsking : Path::Suspicion::kNone;
     Path& path = paths_.emplace_back(
-        known == old_paths.end() ? Path{ends, suspicion, destination.errors > 0, destination.errors} : *known);
+        known == old_paths.end() ? Path{ends, suspicion, destination.errors > 0, /*other_losses=*/0, destination.errors}
+                                 : *known);
     path.destination = ends.destination;
   }
   const auto same_address = [](const Destination& a, const Destination& b) { return a.address == b.address; };
@@ -124,7 +125,8 @@ uint64_t Paths::RankOf(const Path& path) const {
   };
   then(!IsUsable(path), 1);
   then(!IsConfirmed(path), 1);
-  then(path.errors + untried, 24);
+  then(path.errors + untried, 23);
+  then(path.may_pass_only_heartbeats(), 1);
   then(path.heartbeat_lost_at != kNever && path.heartbeat_sent_at < silent_at_, 1);  // unanswered for a whole timeout
   then(DestinationOf(path).errors, 24);
   then(untried, 1);
@@ -149,7 +151,14 @@ void Paths::CheckSteady() {
   }
 }
 
+void Paths::CountOtherLosses(Path& path, uint8_t losses) {
+  if (path.local == 0 || tcb_.identity.transport != Transport::kIp) return;
+  EndSteady();
+  path.other_losses = std::min<uint8_t>(path.other_losses + losses, Path::kMostOtherLosses);
+}
+
 void Paths::OnTimeout(Path& path) {
+  CountOtherLosses(path);
   CountAgainst(path);
   CountAgainstDestination(path.destination);
   AskTheOthers(path);
@@ -173,10 +182,24 @@ void Paths::OnHeartbeatLost(Path& path) {
   AskTheOthers(path);
 }
 
+bool Paths::MayStillWork(const Path& path) const {
+  constexpr Duration kLongestChangeOfRoles = 1s;  // until the mate serves, or we have adopted its address
+  const bool may_be_usable = IsUsable(path) || context_.now < context_.common.mate_left_at + kLongestChangeOfRoles;
+  return may_be_usable && HasWorked(tcb_, path) && path.errors <= tcb_.group.path_max_retransmissions;
+}
+
 // A NAT rejects a path that has never worked, and forgets one that has been out of use. But a peer that has forgotten
 // the association will reject the heartbeat on the best path too.
 bool Paths::OnRejected(Path& path) {
   const bool has_worked = HasWorked(tcb_, path);
+  // Only on the path of the handshake has a NAT surely seen this association's tags.
+  Path* const first = Find(tcb_.local_addresses.front(), DestinationOf(path).address);
+  if (has_worked && tcb_.identity.transport == Transport::kIp && first && first != &path && MayStillWork(*first)) {
+    CountAgainst(path);
+    CountOtherLosses(path, Path::kMostOtherLosses);
+    Suspect(*first, Path::Suspicion::kWorthAsking);
+    return false;
+  }
   const bool has_moved = !IsOwn(path) && IsUsable(path) && path.answered_at < context_.common.mates_address_moved_at;
   // A wall may have opened between two probes, and the answer to the second have overtaken the rejection of the first.
   constexpr Duration kLongestOvertaking = 20ms;
@@ -232,6 +255,7 @@ void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
 }
 
 void Paths::OnAnswer(Path& path, bool to_heartbeat) {
+  if (!to_heartbeat) path.other_losses = 0;
   if (steady() && &path == &Best()) return void(path.answered_at = context_.now);
   EndSteady();
   if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {

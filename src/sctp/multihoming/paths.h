@@ -34,10 +34,16 @@ struct Path : PathEnds {
     kAsked,        // it was doubted, and its heartbeat is on the way
   };
 
+  static constexpr uint8_t kMostOtherLosses = 2;
+
   bool doubted() const { return suspicion >= Suspicion::kDoubted; }
+  // Linux's connection tracking can pass only heartbeats on a path that did not carry the handshake, if it remembers an
+  // earlier association there. Their answers then prove nothing, so the path stays a second choice.
+  bool may_pass_only_heartbeats() const { return other_losses == kMostOtherLosses; }
 
   Suspicion suspicion : 2 = Suspicion::kNone;
   bool lost_a_heartbeat : 1 = false;  // since one was last answered; its errors may otherwise be only of DATA
+  uint8_t other_losses : 2 = 0;       // than of heartbeats, in a row. Each regular heartbeat forgives one.
   uint16_t errors = 0;
   Instant answered_at = kLongAgo;
   Instant heartbeat_at = kNever;  // when the next regular one is considered; kNever until it has been planned
@@ -99,6 +105,7 @@ class Paths {
 
   // A chunk that was sent on the path has timed out, or a heartbeat has; or either has been answered.
   void OnTimeout(Path& path);
+  void CountOtherLosses(Path& path, uint8_t losses = 1);
   void OnHeartbeatLost(Path& path);
   void OnAnswer(Path& path, bool to_heartbeat = false);
   // A host has answered a packet on this path by saying that it knows no such association. That may be a NAT, or a
@@ -126,6 +133,7 @@ class Paths {
 
  private:
   bool HasFailedSelfTest(const Path& path) const;
+  bool MayStillWork(const Path& path) const;
   void HeedSelfTest();
   const Path& FindBest() const;
   bool Works(const Path& path) const;

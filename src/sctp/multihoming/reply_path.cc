@@ -25,7 +25,9 @@ void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, I
   }
   if (!duplicate || is_our_doing) return;
   for (Path& path : paths.all()) {
-    if (last_taken_.AreOf(path)) paths.Suspect(path, kDoubted);
+    if (!last_taken_.AreOf(path)) continue;
+    if (!path.doubted()) paths.CountOtherLosses(path);
+    paths.Suspect(path, kDoubted);
   }
 }
 
@@ -42,8 +44,8 @@ const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
   const bool through_mate = came_through_mate_ && !HasShortcut(paths, now);
   const auto rank = [&](const Path& path) {
     const bool elsewhere = path.destination != came_.destination;
-    return std::tuple(!paths.IsUsable(path), !paths.IsConfirmed(path), path.errors > 0, path.doubted(), elsewhere,
-                      !HasWorked(paths.tcb(), path) && !came_.AreOf(path),
+    return std::tuple(!paths.IsUsable(path), !paths.IsConfirmed(path), path.errors > 0, path.doubted(),
+                      path.may_pass_only_heartbeats(), elsewhere, !HasWorked(paths.tcb(), path) && !came_.AreOf(path),
                       !elsewhere && paths.IsOwn(path) == through_mate, !came_.AreOf(path), paths.RankOf(path));
   };
   const Path& usual = paths.all().front();

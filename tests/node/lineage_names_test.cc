@@ -289,6 +289,36 @@ TEST_F(PrimaryWithoutMateAndArbiter, FlagsNothingThatOnlyItHasHad) {
   EXPECT_EQ(pair.maybe_seen.value, 3U);
 }
 
+class LonePrimaryThatRestartsInAnOutage : public WalOnDisk {
+ protected:
+  bool FlagsItsMessages(Duration before_and_after) {
+    pair.wal_always = true;
+    pair.configure = [](pair::Config& config) { config.cold_start_after = pair::Config().cold_start_after; };
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    EXPECT_TRUE(IsSackedWithin(100ms));
+    pair.PowerOff(Side::kB);
+    pair.RunFor(20s);
+    pair.arbiter_away = true;
+    pair.RunFor(before_and_after);
+    pair.Kill(Side::kA);
+    pair.Start(Side::kA);
+    pair.RunFor(before_and_after);
+    pair.arbiter_away = false;
+    pair.RunFor(2s);
+    pair.Bid(Side::kA, {1}, 65536);
+    pair.RunFor(1s);
+    EXPECT_EQ(pair.messages_delivered, 2U);
+    return pair.maybe_seen.value == 3;
+  }
+};
+
+TEST_F(LonePrimaryThatRestartsInAnOutage, FlagsCopiesIfBothProcessesTogetherWereCutOffForLong) {
+  EXPECT_TRUE(FlagsItsMessages(8s));
+}
+
+TEST_F(LonePrimaryThatRestartsInAnOutage, FlagsNothingIfThatIsShort) { EXPECT_FALSE(FlagsItsMessages(4s)); }
+
 TEST_F(ForgetfulArbiter, IsNotGivenTheRecordOfAnEndedCluster) {
   EndLineageOfSleepingA(/*in_empty_store=*/true);
   ExpectLineageToEndAsAWakes();

@@ -8,7 +8,9 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <cstring>
 
 #include "host/system/file_descriptor.h"
 
@@ -20,7 +22,9 @@ struct RevealedNote::Page {
 
   uint64_t layout;
   std::atomic<uint64_t> writes;
-  std::array<pair::Revealed, 2> slots;
+  std::array<std::array<uint8_t, offsetof(pair::Revealed, in_touch_at)>, 2> slots;
+  // 2.0.0 knows only the slots. What it leaves here is too early, which can only flag some messages in vain.
+  Instant in_touch_at;
 };
 
 namespace {
@@ -69,13 +73,17 @@ absl::StatusOr<pair::Revealed> RevealedNote::Open(const std::filesystem::path& r
   page_ = static_cast<Page*>(mapped);
   if (page_->layout != Page::kLayout) Write({});
   page_->layout = Page::kLayout;
-  return page_->slots[page_->writes % 2];
+  pair::Revealed revealed{.in_touch_at = page_->in_touch_at};
+  std::ranges::copy(page_->slots[page_->writes % 2], reinterpret_cast<uint8_t*>(&revealed));
+  return revealed;
 }
 
 void RevealedNote::Write(const pair::Revealed& revealed) {
   if (!page_) return;
   const uint64_t writes = page_->writes.load(std::memory_order_relaxed) + 1;
-  page_->slots[writes % 2] = revealed;
+  auto& slot = page_->slots[writes % 2];
+  std::memcpy(slot.data(), &revealed, slot.size());
+  page_->in_touch_at = revealed.in_touch_at;
   page_->writes.store(writes, std::memory_order_release);
 }
 

@@ -27,6 +27,7 @@ constexpr Duration kOnlyPeerAfter = 3s;                       // in which no oth
 constexpr Duration kRoundIsSettledIn = 500ms;                 // with the next one, which tells loss from a cut
 
 constexpr size_t kPeersInInquiry = 3;
+constexpr int kMostUnluckyRounds = 10;  // in a row, each of that many probes
 constexpr Duration kPauseInInquiry = 15ms;
 constexpr Duration kPauseIfCutOff = 250ms;
 constexpr Duration kPauseIfIdle = 1500ms;
@@ -309,7 +310,8 @@ void PeerProbes::AskAnybody(const sctp::Store& store) {
   if (is_due && is_overdue) {
     // A machine that still gets packets may be mute, but is more likely to have been unlucky.
     const bool receives = table_.received_at > unanswered_->second + kPauseInInquiry + 2 * round_trip_;
-    if (++silent_rounds_ % 3 == 1 || !receives || silent_rounds_ > 13) Report({.outcome = Outcome::kSilent});
+    if (++silent_rounds_ % 3 == 1 || !receives || silent_rounds_ > kMostUnluckyRounds)
+      Report({.outcome = Outcome::kSilent});
   }
   if (!unanswered_) unanswered_ = {watch.now(), watch.awake()};
   packets_spent_ = std::min(packets, packets_spent_ + kPacketsPerProbe);

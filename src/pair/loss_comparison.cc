@@ -25,6 +25,11 @@ constexpr Duration kRoutinePause = 100ms;
 constexpr Duration kGentlePause = 36ms;
 constexpr int kGentleBurst = 5;
 constexpr Duration kPauseOnceLossy = 24ms;
+// A machine whose light loss seems to be over hurries for the rest of its answers. That may exceed a rate limit, which
+// would then keep it blamed. So it does not hurry after a loss that a hurry may have caused.
+constexpr double kMissingLossesToHurry = 5;
+constexpr Duration kPauseInHurry = 8ms;
+constexpr Duration kHurryCausesLossFor = 500ms;
 constexpr Duration kQuickPause = 4ms;
 
 }  // namespace
@@ -36,6 +41,8 @@ void LossComparison::Note(Side side, const LossCounts& counts) {
   const uint32_t answered = counts.answered - before.answered, lost = counts.scattered - before.scattered;
   if (answered > 0) answered_at_ = watch_.awake();
   if (lost > 0 || counts.retransmissions != before.retransmissions) hinted_at_ = watch_.awake();
+  if (lost > 0 && Hurries(machine)) machine.lost_in_hurry_at = watch_.awake();
+  if (lost > 0) machine.may_hurry = watch_.AwakeSince(machine.lost_in_hurry_at) > kHurryCausesLossFor;
   machine.answers = lost > 0 ? 0 : machine.answers + answered;
   const bool begins_spell = lost > 0 && watch_.AwakeSince(machine.spell_began_at) >= 100ms;
   if (begins_spell) machine.spell_began_at = watch_.awake();
@@ -95,7 +102,8 @@ void LossComparison::Judge(Machine& machine, const Machine& mate) {
 bool LossComparison::PollProbe(bool is_blamed) {
   const AwakeTime now = watch_.awake();
   if (now < probed_at_ + kQuickPause) return false;
-  const Duration pause = std::min(PauseBetweenProbes(), is_blamed ? kPauseOnceLossy : kRoutinePause);
+  const Duration if_blamed = std::ranges::any_of(machines_, Hurries) ? kPauseInHurry : kPauseOnceLossy;
+  const Duration pause = std::min(PauseBetweenProbes(), is_blamed ? if_blamed : kRoutinePause);
   if (now < probed_at_ + pause && (pause == kRoutinePause || now < gentle_at_)) return false;
   probed_at_ = now;
   gentle_at_ = std::clamp(gentle_at_, now - kGentleBurst * kGentlePause, now) + kGentlePause;
@@ -114,6 +122,11 @@ Duration LossComparison::PauseBetweenProbes() const {
     if (lately.lost >= kSeveral && lately.rate() >= suspect_rate && !is_wary()) pause = kQuickPause;
   }
   return pause;
+}
+
+bool LossComparison::Hurries(const Machine& machine) {
+  return machine.loss == Loss::kLight && machine.answers * machine.blamed_for >= kMissingLossesToHurry &&
+         machine.may_hurry;
 }
 
 void LossComparison::Inherit(Side side) {

@@ -54,12 +54,15 @@ class LossComparison {
     std::array<Window, 16> windows;  // Each is twice as long as the one before.
     std::optional<LossCounts> counts;
     AwakeTime spell_began_at = kLongAgoAwake;
+    AwakeTime lost_in_hurry_at = kLongAgoAwake;
+    bool may_hurry = true;
     uint32_t answers = 0;  // since its last loss
     Loss loss = Loss::kNone;
     double blamed_for = 0;  // the rate
   };
 
   Duration PauseBetweenProbes() const;
+  static bool Hurries(const Machine& machine);
   void Judge(Machine& machine, const Machine& mate);
   bool both_lose() const;
   bool is_wary() const { return watch_.AwakeSince(both_lost_at_) < 30s; }

@@ -200,8 +200,7 @@ TEST_F(Probes, LightLossIsReportedSteadilyAndMovesNoRole) {
   EXPECT_TRUE(site_->Ever(is_protected_, 4s));
 }
 
-// Fails with: is_protected_, 2s
-TEST_F(Probes, KnownBugLightLossIsClearedWithinTwoSeconds) {
+TEST_F(Probes, LightLossIsClearedWithinTwoSeconds) {
   Form(1);
   Lose(12, 0);
   site_->Run(45s);
@@ -296,9 +295,6 @@ class RateLimit : public Probes {
     return site_->Ever(is_unprotected_, 2min);
   }
 
-  std::optional<Side> unlimited_;
-
- private:
   bool Passes(Side side) {
     if (side == unlimited_) return true;
     constexpr Duration kEach = Duration(1s) / 70;
@@ -308,6 +304,7 @@ class RateLimit : public Probes {
     return true;
   }
 
+  std::optional<Side> unlimited_;
   std::array<Duration, 2> full_at_{};
 };
 
@@ -320,6 +317,17 @@ TEST_F(RateLimit, ProbesBlameNoMachineAfterAChanceLoss) {
   EXPECT_FALSE(IsEverUnprotected(one_in_200));
   unlimited_ = Side::kB;
   EXPECT_FALSE(IsEverUnprotected(one_in_200));
+}
+
+TEST_F(RateLimit, KeepsNoMachineBlamedWhoseLightLossIsOver) {
+  Form(1);
+  site_->is_answered = [count = 0](const Probe& probe) mutable {
+    return probe.from == Side::kA || !probe.is_full_size || ++count % 25 != 0;
+  };
+  ASSERT_TRUE(site_->Ever(Fails(Side::kB, Check::kLightLoss), 2min));
+  site_->is_answered = [&](const Probe& probe) { return Passes(probe.from); };
+  EXPECT_TRUE(site_->Ever(is_protected_, 15s));
+  EXPECT_FALSE(site_->Ever(is_unprotected_, 15s));
 }
 
 // Its answers wait half a second to be read.

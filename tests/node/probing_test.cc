@@ -91,8 +91,7 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
   EXPECT_TRUE(GivesWayWithin(site_, 230ms));  // as docs/failures.md says
 }
 
-// Fails with: GivesWayWithin(site_, 200ms)
-TEST_F(Probing, KnownBugRepeatedAnswerHoldsUpNoVerdictForOver200Ms) {
+TEST_F(Probing, RepeatedAnswerHoldsUpNoVerdictForOver200Ms) {
   RunUnderLoad(site_);
   Cut(site_, Side::kA);
   site_.on_tick = [&] { site_.RepeatLastAnswer(Side::kA); };

@@ -52,10 +52,10 @@ def data(tsn, payload=b"four", flags=3, stream=0):
     return struct.pack("!BBHIHHI", Chunk.DATA, flags, 16 + len(payload), tsn, stream, 0, 0) + payload
 
 
-def send(payload, to="192.0.2.9", segment=0):
+def send(payload, to="192.0.2.9", segment=0, port=9899):
     with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as udp:
         udp.setsockopt(socket.SOL_UDP, UDP_SEGMENT, segment)
-        udp.sendto(payload, (to, 9899))
+        udp.sendto(payload, (to, port))
 
 
 def test_each_frame_is_put_down_to_its_port_and_other_ports_are_ignored(capture):
@@ -93,6 +93,14 @@ def test_a_chunk_that_overruns_its_packet_and_a_fragment_are_not_passed_over(cap
     send(packet(data(1))[:-1])
     send(packet(data(1, bytes(2000))))
     assert capture.stop()["kind"].tolist() == [Seen.UNDECODABLE] * 3
+
+
+def test_a_frame_of_the_gateways_search_is_passed_over_only_on_its_own_port(capture):
+    frame = struct.pack("!H", 23) + bytes(23 + 20)
+    send(frame, port=7410)
+    send(frame)
+    send(packet(data(1)), port=7410)
+    assert capture.stop()["kind"].tolist() == [Seen.UNDECODABLE, Seen.FIRST_CHUNK]
 
 
 def test_what_a_full_ring_drops_is_counted(capture):

@@ -29,7 +29,9 @@ constexpr size_t kInitHeader = 20;
 constexpr size_t kShutdownSize = 8;
 constexpr uint16_t kBfdPort = 3784;  // RFC 5881, 4
 constexpr size_t kBfdSize = 24;
-constexpr uint8_t kLastingDataFlags = 0x07;  // A retransmission may differ in the I bit (RFC 9260, 3.3.1).
+constexpr uint16_t kSearchPort = 7410;  // The gateways look for each other there, and no peer has to do with that.
+constexpr size_t kSearchFraming = 2 + 16 + 4;  // a length, a tag and a mark
+constexpr uint8_t kLastingDataFlags = 0x07;    // A retransmission may differ in the I bit (RFC 9260, 3.3.1).
 
 uint16_t Read16(Bytes bytes, size_t at) { return static_cast<uint16_t>(bytes[at] << 8 | bytes[at + 1]); }
 uint32_t Read32(Bytes bytes, size_t at) { return uint32_t{Read16(bytes, at)} << 16 | Read16(bytes, at + 2); }
@@ -40,13 +42,32 @@ IpAddress ToAddress(Bytes bytes) {
   return address;
 }
 
-// On a routed site, a machine that has just booted may refuse its router's BFD before its own bird is listening.
-bool RefusesBfd(uint8_t protocol, Bytes unreachable) {
+// Empty unless it quotes a whole UDP header.
+Bytes QuotedUdp(uint8_t protocol, Bytes unreachable) {
   constexpr size_t kIcmpHeader = 8;
   const bool ipv4 = protocol == IPPROTO_ICMP;
   const size_t udp = kIcmpHeader + (ipv4 ? kIpv4Header : kIpv6Header);
-  return unreachable.size() >= udp + kUdpHeader && unreachable[kIcmpHeader + (ipv4 ? 9 : 6)] == IPPROTO_UDP &&
-         Read16(unreachable, udp + 2) == kBfdPort && Read16(unreachable, udp + 4) == kUdpHeader + kBfdSize;
+  const bool is_udp =
+      unreachable.size() >= udp + kUdpHeader && unreachable[kIcmpHeader + (ipv4 ? 9 : 6)] == IPPROTO_UDP;
+  return is_udp ? unreachable.subspan(udp) : Bytes();
+}
+
+// On a routed site, a machine that has just booted may refuse its router's BFD before its own bird is listening.
+bool RefusesBfd(uint8_t protocol, Bytes unreachable) {
+  const Bytes udp = QuotedUdp(protocol, unreachable);
+  return !udp.empty() && Read16(udp, 2) == kBfdPort && Read16(udp, 4) == kUdpHeader + kBfdSize;
+}
+
+bool HasSearchPort(Bytes udp) { return Read16(udp, 0) == kSearchPort || Read16(udp, 2) == kSearchPort; }
+
+bool IsSearch(Bytes udp) {
+  return udp.size() > kUdpHeader + kSearchFraming && HasSearchPort(udp) &&
+         udp.size() == kUdpHeader + kSearchFraming + Read16(udp, kUdpHeader);
+}
+
+bool RefusesSearch(uint8_t protocol, Bytes unreachable) {
+  const Bytes udp = QuotedUdp(protocol, unreachable);
+  return !udp.empty() && HasSearchPort(udp);
 }
 
 Sighting::Data DigestData(Bytes chunk) {
@@ -115,6 +136,7 @@ void Digester::DigestTransport(uint8_t protocol, Bytes payload, uint16_t segment
   if (protocol == IPPROTO_UDP) {
     if (payload.size() <= kUdpHeader) return Add(Sighting::Kind::kUndecodable);
     if (Read16(payload, 2) == kBfdPort && payload.size() == kUdpHeader + kBfdSize) return;  // on a routed site
+    if (IsSearch(payload)) return;
     const size_t step = segment_size != 0 ? segment_size : payload.size();
     for (size_t at = kUdpHeader; at < payload.size(); at += step) {
       DigestSctp(payload.subspan(at, std::min(step, payload.size() - at)));
@@ -124,7 +146,7 @@ void Digester::DigestTransport(uint8_t protocol, Bytes payload, uint16_t segment
   if (payload.empty()) return;
   if ((protocol == IPPROTO_ICMP && payload[0] == ICMP_DEST_UNREACH) ||
       (protocol == IPPROTO_ICMPV6 && payload[0] == ICMP6_DST_UNREACH)) {
-    if (!RefusesBfd(protocol, payload)) Add(Sighting::Kind::kUnreachable);
+    if (!RefusesBfd(protocol, payload) && !RefusesSearch(protocol, payload)) Add(Sighting::Kind::kUnreachable);
   }
 }
 

@@ -30,13 +30,26 @@ bool AddGatewaysReleases(const host::Config& config, mailbox::Releases& releases
 }
 
 // A WAL that was put back can pass for the last state, so a copy that has got further in any respect is not older.
-bool IsOlder(const spool::Index& copy, const spool::Index& last) {
+bool IsOlder(const spool::Index& copy, const spool::Index& later) {
   const mailbox::SpoolSummary& then = copy.head->summary;
-  const mailbox::SpoolSummary& at_end = last.head->summary;
-  return copy.head->branch == last.head->branch && copy.label.epoch <= last.label.epoch && then.last <= at_end.last &&
-         then.last_request <= at_end.last_request &&
-         (copy.label.epoch < last.label.epoch || (copy.head->index != 0 && copy.head->index < last.head->index) ||
-          last.head->summary.exact);
+  const mailbox::SpoolSummary& at_end = later.head->summary;
+  if (copy.head->branch != later.head->branch || then.last > at_end.last || then.last_request > at_end.last_request)
+    return false;
+  if (copy.label.epoch != later.label.epoch) return copy.label.epoch < later.label.epoch;
+  return at_end.exact || (copy.head->index != 0 && copy.head->index < later.head->index);
+}
+
+// Whether all that the older copy has beyond the later one was dealt with in between.
+bool Supersedes(const spool::Index& later, const spool::Index& older) {
+  const std::string& application = older.label.application;
+  if (later.label.application != application || later.label.lineage != older.label.lineage) return false;
+  const bool is_whole = !later.is_leftover() && !later.is_damaged() && !later.head->is_partial &&
+                        !later.head->is_salvaged && later.head->lacks_through == mailbox::DeliveryNumber{};
+  if (!is_whole || older.head->is_salvaged || !IsOlder(older, later)) return false;
+  if (later.head->summary.exact) return true;
+  if (mailbox::RetainedReads::IsMailboxOfOne(application)) return false;
+  // A stale primary may have gone on taking messages from peers, so an application's own spool needs an exact copy.
+  return mailbox::AsideQueue::IsMailboxOfOne(application);
 }
 
 }  // namespace
@@ -64,14 +77,8 @@ SpoolFilter SpoolFilters::For(const spool::Index& index) const {
 
 std::optional<spool::ReleaseFilter> SpoolFilters::LastStateAfter(const spool::Index& older) const {
   if (!older.head || older.head->summary.exact) return std::nullopt;
-  // Nothing would flag a repeat of these, so any later copy counts.
-  const bool is_set_aside = mailbox::AsideQueue::IsMailboxOfOne(older.label.application) &&
-                            !mailbox::RetainedReads::IsMailboxOfOne(older.label.application);
-  const auto last = std::find_if(spools_.rbegin(), spools_.rend(), [&](const spool::Index& other) {
-    return other.label.application == older.label.application && other.label.lineage == older.label.lineage &&
-           !other.is_leftover() && !other.shows_loss() && other.label.id != older.label.id &&
-           (other.head->summary.exact || is_set_aside) && IsOlder(older, other);
-  });
+  const auto last = std::find_if(spools_.rbegin(), spools_.rend(),
+                                 [&](const spool::Index& other) { return Supersedes(other, older); });
   if (last == spools_.rend()) return std::nullopt;
   mailbox::ReleasedNames names{.lineage = last->label.lineage};
   for (const auto& [number, entry] : last->blocks) {

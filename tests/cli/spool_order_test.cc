@@ -5,6 +5,7 @@
 #include "../host/scratch_folder.h"
 #include "aside/lines.h"
 #include "cli/command.h"
+#include "cli/spool_filter.h"
 #include "host/spool/disk_folder.h"
 #include "spool/file.h"
 
@@ -53,6 +54,21 @@ TEST_F(SeveralSpools, OfADamagedWalAreExportedInOrderAndTheLossIsTold) {
   Add({1}, {.is_salvaged = true}, "after");
   EXPECT_TRUE(absl::IsDataLoss(Export()));
   EXPECT_EQ(Exported(), "before after");
+}
+
+TEST(OlderSpoolOfSetAsideMessages, IsSupersededOnlyByAWholeCopy) {
+  const host::ScratchFolder scratch;
+  host::DiskFolder folder(host::SpoolPath(scratch.path()));
+  const auto is_superseded_by = [&](const spool::Head& head) {
+    const spool::Index older{.label = {.id = {1}, .application = "echo/aside", .epoch = {1}}, .head = spool::Head{}};
+    const spool::Index later{.label = {.id = {2}, .application = "echo/aside", .epoch = {2}}, .head = head};
+    const SpoolFilters filters({.run_dir = scratch.path()}, folder, {older, later});
+    return filters.For(older).LeavesOut({.number = 1, .sends = {{.message = {Payload(AsBytes("one"))}}}}, 0);
+  };
+  EXPECT_TRUE(is_superseded_by({}));
+  EXPECT_FALSE(is_superseded_by({.is_partial = true}));
+  EXPECT_FALSE(is_superseded_by({.is_salvaged = true}));
+  EXPECT_FALSE(is_superseded_by({.branch = 7}));
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ TEST(SpoolExport, OfRetainedReadsIsImportedOnlyIfItIsWhole) {
   for (const uint64_t tsn : {1, 2}) mailbox::AddToBlock(block, 0, {.tsn = tsn, .payload = AsBytes("read")});
   FILE* const file = std::fopen(path.c_str(), "w");
   const auto exporter = ExportAsJsonLines(file);
-  exporter->Begin({.label = {.application = "app/retained/aside"}});
+  exporter->Begin({.label = {.application = "app/retained/aside"}}, {});
   exporter->Add({}, sctp::Send{.message = {Payload(block)}});
   exporter->End();
   std::fclose(file);
@@ -37,7 +37,7 @@ TEST(SpoolExport, HasRetainedReadsInTheOrderInWhichThePairGotThem) {
   const std::filesystem::path path = folder.path() / "export";
   FILE* const file = std::fopen(path.c_str(), "w");
   const auto exporter = ExportAsJsonLines(file);
-  exporter->Begin({.label = {.application = "app/retained/aside"}});
+  exporter->Begin({.label = {.application = "app/retained/aside"}}, {});
   for (const uint8_t number : {2, 1}) {
     Bytes block;
     mailbox::AddToBlock(block, 0, {.tsn = number, .payload = {&number, 1}});

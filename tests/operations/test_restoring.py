@@ -5,6 +5,7 @@ import json
 import subprocess
 import time
 
+import pytest
 from commands import Operator, line
 from rig import PEER, eventually
 
@@ -22,15 +23,23 @@ def _lose_standby(operator):
     return primary, standby
 
 
+@pytest.mark.xfail(shows="a dropped message is back")
+def test_an_older_copy_brings_back_nothing_of_a_queue_that_was_emptied(make_site):
+    _drop_one_between_two_failures(Operator(make_site()), kept=set())
+
+
 def test_an_older_copy_brings_back_no_message_that_was_dropped(make_site):
-    operator = Operator(make_site())
-    operator.mailbox("import", stdin=line("dropped") + line("kept"))
+    _drop_one_between_two_failures(Operator(make_site()), kept={"kept"})
+
+
+def _drop_one_between_two_failures(operator, kept):
+    operator.mailbox("import", stdin=line("dropped") + "".join(map(line, kept)))
     primary, _ = _lose_standby(operator)
     operator.mailbox("drop", "--name", "dropped", node=primary)
     operator.cut_power(primary)
     operator.boot("a", "b")
-    eventually(lambda: len(operator.spools("a")) == 2)
-    assert {each["name"] for each in _export(operator)} == {"kept"}
+    eventually(lambda: len(operator.spools("a")) == 1 + bool(kept))
+    assert {each["name"] for each in _export(operator)} == kept, "a dropped message is back"
 
 
 def test_a_late_copy_exports_no_message_that_was_released(make_site):

@@ -22,6 +22,9 @@ AdminReply ListReleases(Daemon& daemon, const AdminRequest& request) {
   const auto body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
   if (!body.contains("after") || !body["after"].is_number_unsigned())
     return AdminReply::Error(400, "`after` must be a number");
+  const auto role = daemon.OnLoop([&daemon] { return daemon.gateway().node().role(); });
+  if (role != node::Role::kPrimary && role != node::Role::kStandby)
+    return AdminReply::Error(409, "this node lacks the pair's state");
   const auto next = daemon.OnLoop([&daemon, after = body["after"].get<uint64_t>()]() -> std::optional<NumberedPiece> {
     const auto& pieces = daemon.gateway().node().releases().pieces();
     const auto found = pieces.upper_bound(after);

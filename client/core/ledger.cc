@@ -1,6 +1,12 @@
 #include "core/ledger.h"
 
 namespace hitless::client {
+namespace {
+
+constexpr Duration kOverdraftAfter = 2s;
+constexpr size_t kOverdraft = 64 * kKiB;
+
+}  // namespace
 
 Status Ledger::Admit(const Outgoing& outgoing) {
   const auto found = entries_.find(AssociationId{outgoing.association});
@@ -12,6 +18,11 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   if (entry.queued >= entry.buffer) {
     if (!std::exchange(entry.refused, true)) watched_[found->first] = {};
   } else if (!budgets_.IsSpent(*entry.budget, queued_)) {
+    entry.overdraws = false;
+    entry.budget->overdraft_limit.reset();
+    return Status::kOk;
+  } else if (entry.may_overdraw()) {
+    entry.overdraws = true;
     return Status::kOk;
   } else if (!std::exchange(entry.refused_for_peer, true)) {
     entry.budget->refused.push_back(found->first);
@@ -88,9 +99,7 @@ std::vector<AssociationId> Ledger::Ask(RequestNumber accepted) {
   while (next != watched_.end() && ids.size() < frame::kMaxRelayedInquiry / 4) {
     const auto found = entries_.find(asked_through_ = next->first);
     const Entry* const entry = found == entries_.end() ? nullptr : &found->second;
-    const bool holds_up_others =
-        entry != nullptr && entry->budget && !entry->budget->refused.empty() && entry->budget->fullest == next->first;
-    if (holds_up_others || (entry != nullptr && (entry->inherited > 0 || entry->is_refused()))) {
+    if (entry != nullptr && (entry->inherited > 0 || entry->is_refused() || entry->HoldsUpOthers(next->first))) {
       ids.push_back(next++->first);
     } else {
       next = watched_.erase(next);
@@ -108,6 +117,9 @@ void Ledger::OnAnswer(Instant now, std::span<const frame::RelayedQueue> queues) 
     if (watched == watched_.end() || found == entries_.end() || queue.buffer == 0) continue;
     watched->second.OnAnswer(now, queue);
     Entry& entry = found->second;
+    if (entry.HoldsUpOthers(queue.association) && watched->second.length() >= kOverdraftAfter &&
+        !entry.budget->overdraft_limit)
+      entry.budget->overdraft_limit = entry.budget->queued + kOverdraft;
     const size_t own = std::min<size_t>(queue.queued, entry.unconfirmed.ChargeThrough(accepted_when_asked_));
     entry.inherited = std::min<size_t>(entry.inherited, queue.queued - own);
     Recount(queue.association, entry);
@@ -204,12 +216,23 @@ void Ledger::WakeRefused(PeerBudgets::Budget& budget) {
   }
 }
 
+void Ledger::WakeOverdrawers(PeerBudgets::Budget& budget) {
+  std::erase_if(budget.refused, [&](AssociationId id) {
+    const auto found = entries_.find(id);
+    if (found == entries_.end() || !found->second.refused_for_peer || !found->second.may_overdraw()) return false;
+    found->second.refused_for_peer = false;
+    inbox_.NoteWritable(id.value);
+    return true;
+  });
+}
+
 void Ledger::Recount(AssociationId id, Entry& entry) {
   const size_t charge = entry.inherited + entry.unconfirmed.charge();
   Count(entry, IsSaidEnded(entry) ? std::min(charge, entry.queued) : charge);
   if (entry.budget && !entry.budget->refused.empty()) {
     if (entry.state == State::kEnded || IsSaidEnded(entry) || !budgets_.IsSpent(*entry.budget, queued_))
       WakeRefused(*entry.budget);
+    if (entry.budget->overdraft_limit) WakeOverdrawers(*entry.budget);
   }
   const bool has_room = entry.queued < entry.buffer || entry.state == State::kEnded;
   if (has_room && std::exchange(entry.refused, false)) inbox_.NoteWritable(id.value);

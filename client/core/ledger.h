@@ -63,7 +63,8 @@ class Ledger {
     State state = State::kEnded;
     bool refused = false;
     bool refused_for_peer = false;
-    uint32_t ended_in = 0;  // the attachment that said so; an old WAL may since have forgotten it
+    bool overdraws = false;  // Its last send was admitted beyond its peer's budget.
+    uint32_t ended_in = 0;   // the attachment that said so; an old WAL may since have forgotten it
     uint16_t streams = 0;
     uint64_t tags = 0;
     size_t buffer = 0;
@@ -78,6 +79,10 @@ class Ledger {
 
     bool is_refused() const { return refused || refused_for_peer; }
     bool waits_for_others() const { return refused_for_peer && queued == 0; }
+    bool HoldsUpOthers(AssociationId own) const { return budget && !budget->refused.empty() && budget->fullest == own; }
+    bool may_overdraw() const {
+      return (queued == 0 || overdraws) && budget->queued < budget->overdraft_limit.value_or(0);
+    }
   };
 
   bool IsSaidEnded(const Entry& entry) const { return entry.ended_in == attachment_; }
@@ -87,6 +92,7 @@ class Ledger {
   void OpenBudget(Entry& entry);
   void WakeRefused(PeerBudgets::Budget& budget);
   void WatchFullestQueues();
+  void WakeOverdrawers(PeerBudgets::Budget& budget);
 
   Inbox& inbox_;
   EarlierSends& earlier_;

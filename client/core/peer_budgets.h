@@ -17,6 +17,8 @@ class PeerBudgets {
     size_t queued = 0;                   // in units of sctp::Charge, over all of its associations
     std::vector<AssociationId> refused;  // since it last had room
     AssociationId fullest;  // Its progress stands for the peer's, while an association with an empty queue is refused.
+    // While that one is stuck, those that had nothing queued may go on, up to this.
+    std::optional<size_t> overdraft_limit;
   };
 
   // Returns whether they have changed, which makes void every budget that was opened before.

@@ -69,21 +69,56 @@ TEST_F(SlowPeer, IsStalledOnlyWhileTheGatewaySaysThatItTakesNextToNothing) {
   }
 }
 
-class PeerWithTwoLinks : public Site {};
-
-TEST_F(PeerWithTwoLinks, IsStalledOnTheIdleOneWhileTheOtherHoldsItsMemoryAndDoesNotRead) {
-  a().config.peer_send_memory = 64 * kKiB;
+// Fails with: no stall is told
+TEST_F(Site, KnownBugStallIsToldWhenStuckPeersHoldAllSendMemory) {
+  a().config.send_memory = kMiB;
   const AssociationId stuck = a().replica->Open();
-  const AssociationId idle = a().replica->Open();
   Application& application = StartOwner();
   application.Receive();
-  ASSERT_EQ(application.Send(stuck, std::string(64 * kKiB, 'x')), Status::kOk);
+  ASSERT_EQ(application.Send(stuck, std::string(kMiB, 'x')), Status::kOk);
   ASSERT_EQ(application.Send(stuck, "more"), Status::kQueueFull);
   Run(5s);
-  const auto stalled_ms = [&] { return application.core.Send({idle.value, AsBytes("answer")}).stalled_ms; };
-  EXPECT_EQ(stalled_ms(), 0);
-  Run(2s);
-  EXPECT_NEAR(stalled_ms(), 2000, 200);
+  EXPECT_GT(application.core.Send({stuck.value, AsBytes("more")}).stalled_ms, 4000) << "no stall is told";
+}
+
+// One link has spent the peer's memory, and does not read.
+class PeerWithTwoLinks : public Site {
+ protected:
+  PeerWithTwoLinks() {
+    a().config.peer_send_memory = 64 * kKiB;
+    application = &StartOwner();
+    application->Receive();
+    EXPECT_EQ(application->Send(stuck, std::string(64 * kKiB, 'x')), Status::kOk);
+    EXPECT_EQ(application->Send(other, "answer"), Status::kQueueFull);
+    Run(2200ms);
+  }
+
+  AssociationId stuck = a().replica->Open();
+  AssociationId other = a().replica->Open();
+  Application* application = nullptr;
+};
+
+TEST_F(PeerWithTwoLinks, GoesOnWithTheOtherAfterTwoSeconds) {
+  EXPECT_THAT(application->Receive(), ElementsAre("writable 2"));
+  for (int count = 0; count < 100; ++count) {
+    for (int send = 0; send < 2; ++send) ASSERT_EQ(application->Send(other, std::string(4 * kKiB, 'x')), Status::kOk);
+    Run();
+    a().replica->Confirm(other);
+    Run();
+  }
+  EXPECT_EQ(application->Send(stuck, "more"), Status::kQueueFull);
+}
+
+TEST_F(PeerWithTwoLinks, IsStalledOnEveryLinkOnceItHasTakenALittleMore) {
+  ASSERT_EQ(application->Send(other, std::string(64 * kKiB, 'x')), Status::kOk);
+  const AssociationId idle = a().replica->Open();
+  Run();
+  application->Receive();
+  const auto refusal = [&] { return application->core.Send({idle.value, AsBytes("answer")}); };
+  ASSERT_EQ(refusal().status, Status::kQueueFull);
+  EXPECT_EQ(refusal().stalled_ms, 0);
+  Run(5s);
+  EXPECT_NEAR(refusal().stalled_ms, 5000, 200);
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ class Attachment {
   bool is_watched() const { return trial_.watches(); }
   Trial& trial() { return trial_; }
   std::optional<DeliveryNumber> in_trial_of() const { return trial_.awaited(); }
-  InHand in_hand() const { return trial_.InHandAt(share_, delivered_); }
+  InHand in_hand() const { return trial_.InHandAt(share_, delivered_, requests_.consumed() > 0); }
 
  private:
   enum class Yielding : uint8_t { kNo, kToAsk, kAsked };

@@ -1,6 +1,11 @@
 #include "mailbox/redeliveries.h"
 
 namespace hitless::mailbox {
+namespace {
+
+constexpr size_t kRelapsesOfALoop = 6;
+
+}  // namespace
 
 std::vector<DeliveryNumber> Redeliveries::OnOwnerChanges(const Mailbox& mailbox, uint32_t max_deliveries) {
   constexpr size_t kMostCrashes = 1024;
@@ -27,16 +32,19 @@ std::vector<DeliveryNumber> Redeliveries::OnOwnerChanges(const Mailbox& mailbox,
 void Redeliveries::CountRelapse(const InHand& in_hand) {
   constexpr Duration kLongestLifeInALoop = 30s;
   if (!relapses_ || !in_hand.Has(relapses_->message, relapses_->association)) return;
-  if (in_hand.lived > kLongestLifeInALoop && in_hand.stage != Stage::kSearching) return relapses_.reset();
-  ++relapses_->count;
-  relapses_->shortest_life = std::min(relapses_->shortest_life, in_hand.lived);
+  const bool has_lived_on = in_hand.lived > kLongestLifeInALoop && in_hand.stage != Stage::kSearching;
+  if (has_lived_on || in_hand.has_consumed) return relapses_.reset();
+  if (in_hand.stage == Stage::kWatched || in_hand.stage == Stage::kSearching) return;
+  relapses_->lives.push_back(in_hand.lived);
+  if (relapses_->lives.size() > kRelapsesOfALoop) relapses_->lives.pop_front();
 }
 
-// Other messages wait for that long, so it grows only in what is surely a crash loop.
+// Other messages wait for that long, so it grows only in a crash loop that serves none of them anyway.
 Duration Redeliveries::TimeToOutlive() const {
-  constexpr int kRelapsesOfALoop = 6;
-  const bool is_loop = relapses_ && relapses_->count >= kRelapsesOfALoop;
-  return std::max<Duration>(1s, is_loop ? 2 * relapses_->shortest_life : 0s);
+  if (!relapses_ || relapses_->lives.size() < kRelapsesOfALoop) return 1s;
+  std::array<Duration, kRelapsesOfALoop> lives{};
+  std::ranges::partial_sort_copy(relapses_->lives, lives);
+  return std::max<Duration>(1s, 2 * lives[kRelapsesOfALoop / 2]);
 }
 
 void Redeliveries::Acquit(DeliveryNumber number, AssociationId id) {

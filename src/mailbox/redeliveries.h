@@ -15,7 +15,7 @@
 // they do not outlive.
 //
 // To outlive a message normally takes a second. But one may kill more slowly than that. If instances keep crashing with
-// a message that an earlier one had outlived, it takes twice as long as they have lived.
+// a message that an earlier one had outlived, and consume nothing, it takes twice as long as they have lived.
 namespace hitless::mailbox {
 
 enum class Stage : uint8_t {
@@ -33,6 +33,7 @@ struct InHand {
   Stage stage = Stage::kOver;
   DeliveryNumber outlived;  // in its search
   Duration lived{};         // since it attached; zero if no crash had come before
+  bool has_consumed = false;
 
   bool Has(DeliveryNumber number, AssociationId id) const { return number <= through && share.Has(id); }
 };
@@ -67,8 +68,7 @@ class Redeliveries {
   struct Relapses {
     DeliveryNumber message;
     AssociationId association;
-    int count = 0;
-    Duration shortest_life = Duration::max();
+    std::deque<Duration> lives;  // of the latest instances that were not being watched
   };
 
   void CountRelapse(const InHand& in_hand);
@@ -97,13 +97,14 @@ class Trial {
   void OnHolderBusy() { held_since_ = kNever; }  // with a message, of which it may yet die
   bool watches() const { return awaited_ || first_ || stage_ == Stage::kWatched; }
   std::optional<DeliveryNumber> awaited() const { return awaited_; }
-  InHand InHandAt(Share share, DeliveryNumber delivered) const {
+  InHand InHandAt(Share share, DeliveryNumber delivered, bool has_consumed) const {
     return {share,
             std::min(delivered, tried_.value_or(delivered)),
             alone_ == delivered ? alone_ : std::nullopt,
             stage_,
             outlived_,
-            lived_};
+            lived_,
+            has_consumed};
   }
 
  private:

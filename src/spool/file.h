@@ -55,13 +55,15 @@ struct Head {
   std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
   mailbox::DeliveryNumber
       lacks_through;  // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
+  // Some messages waited for earlier ones of their streams, which a machine that went on from this copy may have got.
+  bool has_holes = false;
 
   bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }
   static void Fields(auto& self, auto&& visit) { visit(self.summary, self.branch, self.releases, self.is_partial); }
   // Version 2.0.0 lacks these, so whatever carries a head appends them.
   static void LaterFields(auto& self, auto&& visit) {
     visit(Appended(self.is_salvaged), Appended(self.summary.seating), Appended(self.index), Appended(self.loss_ends_at),
-          Appended(self.lacks_through));
+          Appended(self.lacks_through), Appended(self.has_holes));
   }
 };
 

@@ -98,6 +98,10 @@ bool Reading::LacksOldest(std::span<const Spool* const> spools) {
   return latest.is_partial && !latest.is_salvaged;
 }
 
+bool Reading::HasHoles(std::span<const Spool* const> spools) {
+  return HeadOf(**std::ranges::max_element(spools, {}, Recency)).has_holes;
+}
+
 bool Reading::HasGap(std::span<const Spool* const> spools) {
   const Head& latest = HeadOf(**std::ranges::max_element(spools, {}, Recency));
   const auto closes_it = [&](const Spool* other) {

@@ -25,6 +25,8 @@ class Reading {
   static bool LacksOldest(std::span<const Spool* const> spools);
   // Moreover, no other has got as far as the messages that it lacks.
   static bool HasGap(std::span<const Spool* const> spools);
+  // Whether the latest of them has messages that would overtake some of a later copy's.
+  static bool HasHoles(std::span<const Spool* const> spools);
   // The reader is told that something is missing, though all that is here can be read.
   void ReportDamage() { opened_.damaged = true; }
 

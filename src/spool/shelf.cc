@@ -158,8 +158,10 @@ void Shelf::Review() {
     const std::vector<const Spool*> spools = SpoolsOf(application, lineage);
     if (!HasSomethingToGive(spools)) continue;
     report_.offers[application] = lineage;
-    const bool awaits_former_mate = view_.custody.MayBeOnFormerHolder(lineage) && Reading::HasGap(spools);
-    if ((view_.lacks_mate && Reading::LacksOldest(spools)) || awaits_former_mate)
+    const bool has_holes = Reading::HasHoles(spools);
+    const bool awaits_former_mate =
+        view_.custody.MayBeOnFormerHolder(lineage) && (has_holes || Reading::HasGap(spools));
+    if ((view_.lacks_mate && (has_holes || Reading::LacksOldest(spools))) || awaits_former_mate)
       report_.awaiting_mate.insert(application);
   }
   std::set<std::string> unread = std::move(held_up);

@@ -68,6 +68,22 @@ TEST_F(PartialSpoolBesideASpare, SaysDamagedAtOnceIfNoMachineCanHaveTheRest) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' damaged"));
 }
 
+TEST_F(Spools, WithAMessageBehindAHoleWaitsForTheMachineThatMayHaveFilledIt) {
+  a().replica->ArriveBehindHole(id, "second");
+  const Bytes stale = a().replica->log;
+  const Bytes later = Strand({"first"});
+  Lose();
+  b().lacks_mate = true;
+  b().Spool(now, kFirst, {1}, stale, /*exact=*/false);
+  Run(2s);
+  ASSERT_THAT(application->Receive(), IsEmpty());
+  ComeBack(later, /*exact=*/false);
+  b().lacks_mate = false;
+  Run(1s);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "first", "second"));
+}
+
 TEST_F(Spools, OfSeveralClustersComeInTheOrderOfTheirEpochs) {
   const Bytes older = Strand({"one"});
   const Bytes newer = Strand({"two"});

@@ -260,6 +260,14 @@ TEST_F(BesideAStuckPeer, DeadlyMessageIsSetAside) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
+// Fails with: it was never set aside
+TEST_F(BesideAStuckPeer, KnownBugDeadlyMessageIsSetAsideThoughNoWorkerLivesForOverThreeSeconds) {
+  a().replica->Arrive(even, "put by");
+  a().replica->Arrive(odd, "bad");
+  for (int count = 0; count < 6; ++count) Live(3s);
+  EXPECT_THAT(SetAside(), ElementsAre("bad")) << "it was never set aside";
+}
+
 TEST_F(BesideAStuckPeer, DeadlyMessageAmongAThousandThatArePutByTakesFewCrashes) {
   for (int count = 0; count < 1000; ++count) a().replica->Arrive(even, count == 617 ? "bad" : "put by");
   for (int count = 0; count < 15 && SetAside().empty(); ++count) Live(40s);

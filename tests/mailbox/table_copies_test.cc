@@ -101,6 +101,13 @@ TEST_F(TableCopies, FreshResumedComesWithTheDeletionsThatWaitBehindIt) {
   EXPECT_EQ(second.Receive().back(), "table first deleted");
 }
 
+TEST_F(TableCopies, WorkerThatIsSeatedAfterADeletionHearsOfItThoughTheDeleterHasReceivedNothing) {
+  LoseTheStateAndLetTheFirstCommit();
+  ASSERT_TRUE(first.Commit(Delete({}, "first")));
+  Run(600ms);
+  EXPECT_THAT(second.Receive(), Contains("table first deleted"));
+}
+
 TEST_F(TableCopies, WorkerThatIsSeatedAfterADeletionHearsOfItBeforeItRestores) {
   LoseTheStateAndLetTheFirstCommit();
   first.Receive();

@@ -142,6 +142,14 @@ TEST_P(AfterARepair, TheSameFaultMovesTheRoleAtOnceHoweverOftenItReturns) {
   for (int fault = 0; fault < 30; ++fault) EXPECT_TRUE(MovesAfter(61s));
 }
 
+TEST_P(AfterARepair, ThatLastsAnHourTheRoleMovesAgainThoughItHadStopped) {
+  for (int hour = 0; hour < 2; ++hour) {
+    EXPECT_TRUE(MovesAfter(1h));
+    for (int fault = 0; fault < 2; ++fault) MovesAfter(500ms);
+    for (int fault = 0; fault < 2; ++fault) EXPECT_FALSE(MovesAfter(500ms));
+  }
+}
+
 TEST_P(AfterARepair, ThatNeverLastsASecondTheRoleStopsMoving) {
   for (int fault = 0; fault < 5; ++fault) EXPECT_TRUE(MovesAfter(3s));
   for (int fault = 0; fault < 30; ++fault) EXPECT_FALSE(MovesAfter(500ms));

@@ -89,6 +89,8 @@ add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class 
          --reach "load: a slow link was shown")
 add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036 --seeds 8
          --reach "load: packets waited" "fault: crash")
+add_test(NAME sim.rejoins_while_a_storm_fills_the_link COMMAND hitless-sim --stall rejoin-in-a-storm --seeds 3)
+add_test(NAME sim.keeps_calls_and_standby_through_a_large_commit COMMAND hitless-sim --stall large-commit --seeds 8)
 add_test(NAME sim.keeps_the_promises_with_shards COMMAND hitless-sim --shards --seeds 200 --reach "shards: forked")
 foreach(class rejoin rollback relays surges)
   add_test(NAME sim.${class}_with_shards COMMAND hitless-sim --shards --class ${class} --seeds 40)

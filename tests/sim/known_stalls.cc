@@ -151,6 +151,48 @@ void PausePrimaryAmidBursts(Site& site, Variant /*variant*/) {
   }
 }
 
+// The two that follow are mended, and have no control.
+
+// journal/back-pressure.md
+void PrepareStormOnAThinLink(Plan& plan, Variant /*variant*/) {
+  SetPeers(plan, 24, {.heartbeat_interval = 300ms, .give_up_after = 1200ms});
+  plan.storm = {.per_packet = 40us, .between_writes = 1ms};
+  plan.weather[Index(Wire::kPeers)] = {.latency = 100us};
+  plan.weather[Index(Wire::kLink)].per_byte = 1us;
+}
+
+void RestartPrimary(Site& site, Variant /*variant*/) {
+  Pass(site, 2s);
+  Machine& primary = *site.primary();
+  site.run.Trace("fault", "crash: {}", Name(primary.place));
+  site.KillGateway(primary);
+  Pass(site, 1s);
+  site.Start(primary);
+  for (const Instant limit = site.run.now() + 30s; !site.IsProtected(); Pass(site, 50ms))
+    site.run.Require(site.run.now() < limit, "the mate does not catch up while the storm lasts");
+}
+
+// journal/sharing-a-slow-link.md. The commit takes the link for longer than these peers bear silence.
+void PrepareLargeCommit(Plan& plan, Variant /*variant*/) {
+  SetPeers(plan, 2,
+           {.rto_min = 120ms,
+            .rto_max = 120ms,
+            .heartbeat_interval = 120ms,
+            .give_up_after = 550ms,
+            .heeds_cookie_acks = true});
+  plan.style = Style::kCommitter;
+  plan.correspondence.largest = 5000;
+  plan.between_bursts = 50ms;
+  plan.weather[Index(Wire::kLink)].per_byte = 1us;
+}
+
+void CommitAtOnce(Site& site, Variant /*variant*/) {
+  Pass(site, 3s);
+  site.applications().front()->Write(700);  // about 650 KB
+  Pass(site, 3s);
+  site.run.Require(site.run.times("event: unprotected") == 0, "a large commit has cost the standby");
+}
+
 }  // namespace
 
 // Nothing that the seed draws here should matter, so the site is a plain and sound one.
@@ -184,6 +226,8 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"burst", {PrepareBurst, BurstFromAStarvedPeer}},
       {"crowd", {PrepareCrowd, CutPowerInACrowd}},
       {"thin-link", {PrepareThinLink, PausePrimaryAmidBursts}},
+      {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
+      {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };
   return stalls;
 }

@@ -4,9 +4,9 @@
 
 namespace hitless::sim {
 
-// The history of an open bug that the real programs show only by chance, or on a large machine. It is played as it is
-// written, so that it does not depend on the luck of a seed. Its control lacks the one thing that the known issue
-// blames, and must pass.
+// The history of a stall that shows only by chance, or on a large machine. It is played as it is
+// written, so that it does not depend on the luck of a seed. While the bug is open, its control lacks the one thing
+// that the known issue blames, and must pass.
 struct KnownStall {
   enum class Variant { kBug, kControl };
 

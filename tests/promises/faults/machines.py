@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import glob
 import os
 import resource
 import shutil
@@ -148,6 +149,10 @@ class Machines:
         if how in ("full", "emptied") and site.s.full_disk_refuses:
             flag = "+i" if how == "full" else "-i"
             subprocess.run(["find", site.state(node) + "/", "-type", "f", "-exec", "chattr", "-f", flag, "{}", "+"])
+            # Its exit status says nothing, since a file may go meanwhile.
+            files = glob.glob(site.state(node) + "/*")
+            refuses = any(not os.access(file, os.W_OK) and os.path.exists(file) for file in files)
+            assert refuses or how == "emptied" or not files, "chattr has not worked"
         if how == "full":
             self.filled.add(node)
             with open(filler, "ab") as f:

@@ -49,6 +49,9 @@ void PeerAssociation::OnChunk(size_t path, const Chunk& chunk) {
       return OnHeartbeatAck(chunk);
     case ChunkType::kCookieEcho:
       return Send(path, {{ChunkType::kCookieAck}});
+    case ChunkType::kCookieAck:
+      if (profile_.heeds_cookie_acks) last_answer_ = run_.now();
+      break;
     case ChunkType::kAbort:
       ending_ = MeaningOfAbort(chunk);
       break;

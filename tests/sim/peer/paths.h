@@ -37,6 +37,7 @@ struct PeerProfile {
   // Its timeouts follow the round trips, and one resends only what is older than their estimate. A chunk that has
   // changed paths gets no fast retransmission.
   bool resends_as_usrsctp = false;
+  bool heeds_cookie_acks = false;  // usrsctp takes one for a sign of life.
 };
 
 // One of the gateway's addresses.

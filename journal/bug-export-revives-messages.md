@@ -11,7 +11,9 @@
 
 **Attempts that failed.** The first filter left the count in the export's first line as it was, so `import` took the export for one that was cut off. And it heeded only exact copies, though a lone primary's is not exact after a power cut.
 
-**Left as it is.** With the gateway stopped, the releases are only in the WAL, and the export says that it may have released messages. An older copy that is exported after the later one was removed has nothing to be compared with.
+The second let an unfinished catch-up's copy count as the later one. The outside test of that fix then got an empty export of 20 messages' only copy, and the manual's `remove` destroyed them. The later copy must now be whole (`OlderSpoolOfSetAsideMessages.*`).
+
+**Still open.** An emptied queue has no later spool, and an application's later spool is seldom exact. To heed an inexact one would hide what a stale primary had taken from peers. With the gateway stopped, the releases are only in the WAL, and the export says that it may have released messages. An older copy that is exported after the later one was removed has nothing to be compared with.
 
 **Cost.** An export reads each spool twice.
 

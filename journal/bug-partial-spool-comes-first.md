@@ -14,3 +14,8 @@ A spool also sorted an association's sends by their numbers, whose top bit marks
 **Tests.** `PartialSpool.*` and `SpooledSends.*`.
 
 **Cost.** Those messages, and the application's later spools, wait up to ten minutes.
+
+## Messages behind a hole
+
+A later outside check of the record lost some packets just before the standby failed. Its spool gave the messages behind the holes, and the primary's later spool the ones before them.
+A copy that is not exact, and has such messages, is now held back in the same way (`Spools.WithAMessageBehindAHole*`). The first attempt exempted a copy with no successor, and changed nothing: that is said of an epoch, so it holds for a dropped standby's copy too.

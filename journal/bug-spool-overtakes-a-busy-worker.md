@@ -12,3 +12,5 @@ To wait without end would let one hung process keep every spooled message from t
 **Cost.** A spool comes as much later as the slowest instance takes over its buffer, or 10 s later if one hangs.
 
 **Tests.** `WorkersSpool.WaitsForAWorker*` and `*AWorkerThatHangs*`. `HasTheCheckpointOfWhatItLeavesOut*` had pinned the 1 s, and now waits 13.
+
+The outside test of this fix paused the busy worker for 1 s, so that the reader went on, and 2,112 second copies had no flag. One of several workers now gets all its messages ahead of `Lost` flagged.

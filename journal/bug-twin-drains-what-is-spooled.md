@@ -17,3 +17,5 @@ The word counts only on the connection over which that process had served the li
 **Cost.** Up to 17 bytes in `Role`. A program that reads no spool leaves a bufferful more in it. If that machine's disk is destroyed before its spool is copied, the library no longer has those messages; the application is told that some may be missing.
 
 **Tests.** `OwnerOfASpooledCopy.*`.
+
+The outside test of this fix restarted that gateway before the library had seen the next lineage, and 3,300 messages came again without a flag. They are now flagged when the word lapses.

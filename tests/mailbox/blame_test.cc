@@ -292,6 +292,29 @@ TEST_F(BesideAStuckPeer, SoIsOneBehindMessagesThatArePutBy) {
   EXPECT_THAT(SetAside(), ElementsAre("bad"));
 }
 
+TEST_F(BesideAStuckPeer, ManyKillsOfInstancesThatServeOthersHoldNobodyUpForLong) {
+  a().replica->Arrive(even, "put by");
+  for (int count = 0; count < 12; ++count) {
+    a().replica->Arrive(odd, "good");
+    Live(6s);
+  }
+  a().replica->Arrive(odd, "good");
+  Live(2500ms);
+  const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
+  EXPECT_EQ(mailbox.Find(mailbox.position().last), nullptr);
+  EXPECT_THAT(SetAside(), IsEmpty());
+}
+
+// Fails with: it is never set aside
+TEST_F(BesideAStuckPeer, KnownBugMessageThatKillsLateWhileOthersAreServedIsSetAside) {
+  a().replica->Arrive(even, "bad");
+  for (int count = 0; count < 25; ++count) {
+    a().replica->Arrive(odd, "good");
+    Live(60s, /*dying=*/2500ms);
+  }
+  EXPECT_THAT(SetAside(), ElementsAre("bad")) << "it is never set aside";
+}
+
 // Fails with: the search holds the share up
 TEST_F(BesideAStuckPeer, KnownBugSearchForADeadlyMessageEndsWithinThreeSeconds) {
   for (int count = 0; count < 1000; ++count) a().replica->Arrive(even, count == 617 ? "bad" : "put by");

@@ -145,6 +145,24 @@ TEST_F(ForgetfulArbiter, ThatConfirmsAStalePrimaryHasItsMessagesFlagged) {
   EXPECT_EQ(pair.maybe_seen.value, 3U);  // The first delivery is the Up.
 }
 
+// journal/bug-two-primaries.md
+// Fails with: they come again
+TEST_F(ForgetfulArbiter, KnownBugThatConfirmsAStalePrimaryRepeatsNothingThatWasSpooled) {
+  pair.PowerOff(Side::kB);
+  pair.RunFor(2s);
+  pair.paused = Side::kA;
+  pair.carries_heartbeats = [](pair::Network) { return false; };
+  const pair::Reading as_it_left_it = pair.arbiter();
+  ASSERT_EQ(SpooledBy(Side::kB), 2U);
+  pair.PowerOff(Side::kB);
+  pair.arbiter() = as_it_left_it;
+  pair.paused.reset();
+  pair.RunFor(2s);
+  pair.Bid(Side::kA, {1}, 65536);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.messages_delivered, 0U) << "they come again";
+}
+
 class PrimaryWithoutMateAndArbiter : public TwoDisks {
  protected:
   void LoseBoth() {

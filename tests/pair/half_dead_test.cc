@@ -96,6 +96,14 @@ TEST_F(CutOffPrimary, ThatKnowsNoPeerLosesToAStandbyThatIsAnswered) {
 // Fails with: Winner()
 TEST_F(CutOffPrimary, KnownBugLosesThoughNeitherHasEverHeardOfAPeer) { EXPECT_EQ(Winner(), Side::kB); }
 
+// The standby's host gives it no time for a while: journal/bug-site-loss-on-full-hosts.md
+// Fails with: nobody takes over
+TEST_F(Pair, KnownBugThatHasJustDroppedAStarvedStandbySurvivesTheLossOfItsPrimarysSite) {
+  PauseB(500ms);
+  TimeTakeover();
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary) << "nobody takes over";
+}
+
 TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {
   b_->peers_answer = false;
   a_->heard = false;

@@ -74,7 +74,8 @@ void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
   if (found == peers.end()) return;
   Peer& peer = found->second;
   if (sample.is_walled && peer.unheard && std::exchange(peer.wall, Wall::kPresent) != Wall::kPresent) {
-    peer.any.rows = {};
+    const Row former = std::exchange(peer.any.rows, {})[0];
+    for (const Side each : kSides) peer.any.rows[0].GiveTime(each, former.proven_at(each));
     peer.ways.clear();
     peer.probed_at = kLongAgoAwake;
     return;  // The sample that tells of a wall is no round's outcome.

@@ -175,9 +175,7 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
                                reason == pair::Reason::kSwitchover || reason == pair::Reason::kGaveWay ||
                                context_.peers.found().suspects_wall ||
                                context_.peers.anybody.failures(side) < PeerTable::kRoundsOfInquiry;
-  const bool is_excused = (may_be_shut_out && context_.peers.MayBeWalledOff(side)) ||
-                          (side != self() && context_.watch.AwakeSince(borrowed_at_) <
-                                                 context_.config.pair.address_move + pair::kAddressMove);
+  const bool is_excused = (may_be_shut_out && context_.peers.MayBeWalledOff(side)) || HasLentAddress(side);
   pair::PeerReach found = context_.peers.of(side);
   // Behind such walls the standby has no answers to compare ours with. But it no longer finds us on the segment.
   if (side == self() && paired_as_ == pair::Role::kPrimary && context_.peers.MayBeWalledOff(Other(side)) &&
@@ -256,13 +254,29 @@ bool SelfTest::WantsRouteTrial() const {
   return host_.between_route_trials > 0s && !host_.route && host_.route_proven_at < due_if_before && MayTryRoute();
 }
 
+// A mate cannot probe while we borrow its address. That is no news against it, so a proof that it had just before
+// stands.
+bool SelfTest::OutlastsBorrowing(Side side) const {
+  return HasLentAddress(side) && context_.verdict.is_protected() &&
+         context_.watch.AwakeSince(context_.peers.answered_at[Index(side)]) < pair::kPeerIsDeadAfter;
+}
+
+bool SelfTest::HasLentAddress(Side side) const {
+  return side != self() &&
+         context_.watch.AwakeSince(borrowed_at_) < context_.config.pair.address_move + pair::kAddressMove;
+}
+
 void SelfTest::Compare(std::array<pair::Findings, 2>& findings) const {
   // If neither has ever reached the other's port, they may not be meant to. The peers are the better test.
   const bool are_apart = std::ranges::all_of(findings, [](const pair::Findings& machine) {
     return machine[Check::kPort].result() <= pair::Result::kNothingToTest;
   });
   for (const Side side : kSides) {
-    const pair::PeerReach reach = ReachOf(side);
+    pair::PeerReach reach = ReachOf(side);
+    if (OutlastsBorrowing(side)) {
+      if (reach.reach == pair::Reach::kUntested) reach.reach = pair::Reach::kAnswered;
+      reach.is_in_doubt = false;
+    }
     const bool is_known = context_.peers.found().machines[Index(side)].is_answered || reach.misses_peers ||
                           reach.half_works || reach.reach == pair::Reach::kCutOff;
     if (are_apart || is_known) findings[Index(side)].Set(Check::kPort, {});

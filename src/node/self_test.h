@@ -77,6 +77,8 @@ class SelfTest {
   void FollowRecord();
   PeerProbes::State StateOfProbes() const;
   bool PrimaryDoesBetter() const;
+  bool OutlastsBorrowing(Side side) const;
+  bool HasLentAddress(Side side) const;  // to us, a moment ago, for the test of a Wall
   bool CanProbe() const;
   bool MayTryRoute() const;
   bool has_sound_routers() const { return !host_.bfd && (host_.route || host_.between_route_trials > 0s); }

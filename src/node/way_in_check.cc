@@ -9,6 +9,7 @@ constexpr Duration kPassLasts = kBetweenTrials + 3s;
 constexpr Duration kPauseAfterPass = 500ms;
 // A trial that fails costs the peer a timeout. With RFC 9260's timers it repeats itself after 1 s and 3 s.
 constexpr Duration kPauseAfterFailure = 3500ms;
+constexpr Duration kFirstTrialIsOverIn = 1s;
 constexpr Duration kTwoRounds = 100ms;
 
 }  // namespace
@@ -19,6 +20,7 @@ bool WayInCheck::HasTrials() const {
 
 void WayInCheck::Step(bool may_try, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();
+  if (is_proven() && context_.verdict.is_protected()) protected_at_ = now;
   const bool draws = context_.steering.loan().draws();
   const bool can_try = may_try && HasTrials() && !table_.found().awaits_mate;
   const AwakeTime lost_at = table_.found().lost_peer_answered_at;
@@ -56,11 +58,18 @@ bool WayInCheck::MateDiverts() const {
   return table_.proven_at <= lent_until && context_.watch.now() < lent_until + context_.config.pair.address_move;
 }
 
+bool WayInCheck::is_proven() const {
+  return proven_at() >= std::max(believed_since_, context_.watch.awake() - kPassLasts);
+}
+
 pair::Finding WayInCheck::finding() const {
   using enum pair::Result;
   if (proven_at() == kNeverAwake || !context_.mate.alive()) return {};
   const Duration age = context_.watch.AwakeSince(proven_at());
-  if (age <= kPassLasts && proven_at() >= believed_since_) return {kPassed, age, kPassLasts};
+  if (is_proven()) return {kPassed, age, kPassLasts};
+  // A new peer's way is untested until its first trial is over. That is a caveat, and no reason to doubt a sound pair.
+  if (protected_at_ > believed_since_ && context_.watch.AwakeSince(protected_at_) < kFirstTrialIsOverIn)
+    return {kNothingToTest, age, kPassLasts};
   return {!HasTrials() ? kNothingToTest : has_failed_ ? kFailed : kUntested, age, kPassLasts};
 }
 

@@ -29,6 +29,7 @@ class WayInCheck {
   enum class State : uint8_t { kIdle, kAsking, kOnTrial };
 
   void EndTrial(bool has_passed);
+  bool is_proven() const;  // or there is no such peer
   AwakeTime proven_at() const { return table_.found().came_in_at; }
 
   const Context& context_;
@@ -37,6 +38,7 @@ class WayInCheck {
   AwakeTime searched_at_ = kLongAgoAwake;  // for a lost peer, in a trial that began then
   AwakeTime next_trial_at_ = kLongAgoAwake;
   AwakeTime believed_since_ = kLongAgoAwake;  // Older proofs do not count.
+  AwakeTime protected_at_ = kLongAgoAwake;    // with every such way proven
   bool has_failed_ = false;                   // the last trial
 };
 

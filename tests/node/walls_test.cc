@@ -57,6 +57,21 @@ TEST_P(BehindAWall, SoundPairIsProtectedAndStaysSoThroughASwitchover) {
   }
 }
 
+TEST_P(BehindAWall, SoundPairIsPartlyProtectedWhileItFirstTestsANewPeer) {
+  Form(0);
+  site_->is_answered = [](const ProbedPair::Probe& probe) { return probe.peer != 1 || probe.address != GetParam(); };
+  site_->AddPeerThatProbesBoth();
+  site_->Run(3s);
+  site_->AddPeer(Other(GetParam()));
+  bool has_had_caveat = false;
+  site_->on_tick = [&] {
+    for (const auto& caveat : site_->verdict().Caveats()) has_had_caveat |= caveat.name == "way-in-untested";
+  };
+  EXPECT_FALSE(IsEver(false, 5s)) << site_->verdict().WhyUnprotected();
+  EXPECT_TRUE(has_had_caveat);
+  EXPECT_EQ(site_->verdict().Word(), "protected");
+}
+
 TEST_P(BehindAWall, AssociationIsExposedOnlyIfAMachineCannotReachThePeerFromTheAddressThatItTakes) {
   Form(2);
   site_->Run(5s);

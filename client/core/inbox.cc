@@ -46,6 +46,11 @@ void Inbox::FlagLostMessages() {
   for (Entry& entry : entries_) entry.event.maybe_seen |= entry.own && entry.event.As<Message>() != nullptr;
 }
 
+void Inbox::FlagThrough(uint64_t sequence) {
+  for (Entry& entry : entries_)
+    entry.event.maybe_seen |= !entry.own && entry.event.As<Message>() != nullptr && entry.event.sequence <= sequence;
+}
+
 void Inbox::NoteRefused(Refused refused) {
   if (refused_.size() == kMaxRefusals) refused_.pop_front();
   refused_.push_back(std::move(refused));

@@ -27,6 +27,8 @@ class Inbox {
   void PushLost();
   // Another instance may read the messages that wait ahead of a Lost from their spool.
   void FlagLostMessages();
+  // Of the present lineage: another instance may have had those up to this sequence number.
+  void FlagThrough(uint64_t sequence);
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
   // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next

@@ -54,7 +54,8 @@ void CopiedMessages::DoubtCopies() {
   }
 }
 
-void CopiedMessages::RecordDoubts(Recorder& recorder) {
+bool CopiedMessages::RecordDoubts(Recorder& recorder) {
+  bool has_changed = false;
   for (auto& [application, marks] : marks_) {
     if (!marks.is_doubt_due && marks.copied.empty()) continue;
     const Mailbox* const mailbox = store_.Find(application);
@@ -70,8 +71,11 @@ void CopiedMessages::RecordDoubts(Recorder& recorder) {
     if (std::exchange(marks.is_doubt_due, false)) doubt.through = std::max(doubt.through, marks.last);
     FollowHeld(*mailbox, after, marks.doubted, doubt.through);
     doubt.covers_held = !marks.doubted.empty();
-    if (doubt != position.doubt) recorder.Record(Offered{application, position.offered, doubt});
+    if (doubt == position.doubt) continue;
+    recorder.Record(Offered{application, position.offered, doubt});
+    has_changed = true;
   }
+  return has_changed;
 }
 
 // Moves `last` to each new message that has one of those chunks, and forgets the associations that hold no more.

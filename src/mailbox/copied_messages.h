@@ -37,8 +37,8 @@ class CopiedMessages {
 
   // From an instance that has had all of its deliveries through `delivered`.
   bool AreWithheld(const std::string& application, DeliveryNumber delivered);
-  // Before anything that has arrived is offered or reordered.
-  void RecordDoubts(Recorder& recorder);
+  // Before anything that has arrived is offered or reordered. Returns whether any has changed.
+  bool RecordDoubts(Recorder& recorder);
   void OnOvertaken(const Overtaken& step) { step.MoveBack(marks_[step.application].last); }
 
  private:

@@ -349,6 +349,7 @@ struct Role {
   // The last lineage that this process has stopped serving without a handover. It keeps its copy until a successor or a
   // spool has each unconsumed message.
   std::optional<Lineage> stepped_aside_from;
+  DeliveryNumber doubted;  // Any instance may have had the deliveries up to here from a spool, even those already sent.
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
@@ -356,7 +357,8 @@ struct Role {
           Appended(self.ping_interval), Appended(self.stamp), Appended(self.pair), Appended(self.seal),
           Appended(self.answers_inquiries), Appended(self.former_spools.leftovers), Appended(self.endpoints),
           Appended(self.revision), Appended(self.spool), Appended(self.last_read), Appended(self.request_window),
-          Appended(self.table_room), Appended(self.is_watching), Appended(self.stepped_aside_from));
+          Appended(self.table_room), Appended(self.is_watching), Appended(self.stepped_aside_from),
+          Appended(self.doubted));
   }
 };
 

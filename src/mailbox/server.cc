@@ -354,12 +354,13 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
 }
 
-// A WAL may have forgotten what was offered to the last owner.
+// A WAL may have forgotten what was offered to the last owner. And a mate of 2.0.0 keeps a Doubt only in this form.
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
-  const DeliveryNumber maybe_seen = service_->from_wal ? last_inherited_[application] : DeliveryNumber{};
-  if (maybe_seen > service_->store.PositionOf(application).offered)
-    service_->recorder.Record(Offered{application, maybe_seen});
+  const Position& position = service_->store.PositionOf(application);
+  const DeliveryNumber maybe_seen = std::max(service_->from_wal ? last_inherited_[application] : DeliveryNumber{},
+                                             std::min(position.doubt.through, position.last));
+  if (maybe_seen > position.offered) service_->recorder.Record(Offered{application, maybe_seen});
   CountCrashes(application);
 }
 
@@ -448,6 +449,7 @@ void Server::Announce(const Connection& connection) {
     role.last_read = connection.attachment->last_request();
     role.request_window = connection.window.size();
     role.is_watching = connection.attachment->is_watched();
+    role.doubted = service_->store.PositionOf(connection.application).doubt.through;
   }
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));

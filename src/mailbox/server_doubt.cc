@@ -11,7 +11,7 @@ bool Server::IsWithheldFrom(const Connection& connection) {
 
 // A library of any version dials again at once, keeps its ownership, and is welcomed with the new flags.
 void Server::FlagCopiedMessages(Instant now) {
-  service_->copied->RecordDoubts(service_->recorder);
+  if (service_->copied->RecordDoubts(service_->recorder)) AnnounceToAll();
   for (auto next = connections_.begin(); next != connections_.end();) {
     const Connection& connection = *(next++)->second;
     if (!connection.attachment || !connection.attachment->WouldLackFlags() || IsWithheldFrom(connection)) continue;

@@ -73,7 +73,7 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
     delivery.Visit(Overloaded{
         [&](const mailbox::Received& received) {
           remnants_[received.association].messages.push_back(
-              {received.tsns, &received.message, number <= position.offered});
+              {received.tsns, &received.message, number <= std::max(position.offered, position.doubt.through)});
         },
         [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
         [&](const mailbox::Up& up) {

@@ -261,6 +261,13 @@ TEST_F(PrimaryWithoutMateAndArbiter, LeavesThemFlaggedThroughAChangeOfRoles) {
   ExpectAllFlagged(Side::kB, 2);
 }
 
+TEST_F(PrimaryWithoutMateAndArbiter, GivesANewInstancesFlagsAFormThatAnEarlierMateKeeps) {
+  LoseBoth();
+  BringBackArbiter();
+  ExpectAllFlagged(Side::kA, 2);
+  EXPECT_EQ(pair.node(Side::kA).copies().back()->mailboxes.PositionOf("echo").maybe_seen.value, 3U);
+}
+
 TEST_F(PrimaryWithoutMateAndArbiter, LeavesThemFlaggedThroughItsOwnRestart) {
   LoseBoth();
   pair.Kill(Side::kA);

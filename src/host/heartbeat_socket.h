@@ -21,6 +21,8 @@ class HeartbeatSocket {
   void SetKeys(const Config& config);
   void Send(ByteView heartbeat);
   ByteView Sign(ByteView heartbeat);  // Returns the datagram, which lasts until the next call of either.
+  // Nothing is repeated until the next heartbeat is sent.
+  void StopRepeats() { latest_.Post({}); }
   // Hands over what has arrived, up to a limit. The loop calls it too.
   void Receive();
   // Whether of late the mate's address has sent only heartbeats that our keys do not verify.

@@ -245,6 +245,17 @@ TEST_P(PeerNetworkTest, HangsWhileAPeersQueueIsNotServedAndNoLonger) {
   EXPECT_FALSE(a_.Hangs(start + 202ms));
 }
 
+TEST_P(PeerNetworkTest, HangThatBeginsJustAfterALookIsFoundAsSoon) {
+  const Instant start = Now();
+  EXPECT_FALSE(a_.Hangs(start));
+  a_.Send({a_to_b_, Bytes(16)}, 0);
+  PacketThreads& threads = a_.sender().threads();
+  for (unsigned number = 0; number < threads.queue_count(); ++number)
+    threads.queue(number).Submit();  // Nobody is woken.
+  for (Duration passed = 5ms; passed < 200ms; passed += 5ms) EXPECT_FALSE(a_.Hangs(start + passed));
+  EXPECT_TRUE(a_.Hangs(start + 225ms));
+}
+
 TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownAwayIfItIsNot) {
   for (const size_t count : {1, 50}) {  // The loop sends a few itself.
     const Instant lapsed = Now();

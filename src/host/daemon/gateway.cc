@@ -234,7 +234,14 @@ Headroom::Work Gateway::work() const {
 bool Gateway::WaitsForHungHelper(Instant now) {
   const bool hung_before = std::exchange(helper_hangs_, peers_.Hangs(now) || connections_.WriterHangs(now));
   if (helper_hangs_ && !hung_before) {
+    hang_found_at_ = now;
     log_.Write(Severity::kWarning, "stalled", "A thread that carries traffic stands still, so the loop waits for it.");
+  }
+  // To find the hang took 0.2 s. Half of that counts against the mate's patience, so that it takes over within 0.4 s.
+  constexpr Duration kAlreadyBorne = 100ms;
+  const bool is_overdue = helper_hangs_ && now + kAlreadyBorne >= hang_found_at_ + config_.node.pair.max_timeout;
+  if (is_overdue && node_.role() == pair::Role::kPrimary) {
+    for (const auto& socket : heartbeats_) socket->StopRepeats();
   }
   return helper_hangs_;
 }

@@ -144,6 +144,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant waste_measured_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
+  Instant hang_found_at_;
   bool has_bare_ip_ = false;
   Instant bare_ip_tried_at_ = kLongAgo;
   uint64_t interfaces_renewed_ = 0;

@@ -243,10 +243,11 @@ Duration PeerNetwork::Behind(Instant now) const {
 
 bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
-  if (now < progress_at_ + kHang) return false;
-  if (OldestHelperRead() < now - kHang || sender_.threads().IsStuck()) return true;
-  progress_at_ = now;
-  return false;
+  constexpr Duration kLookEvery = 25ms;
+  if (now < progress_at_ + kLookEvery) return false;
+  if (OldestHelperRead() < now - kHang) return true;
+  if (!sender_.threads().IsStuck()) progress_at_ = now;
+  return now >= progress_at_ + kHang;
 }
 
 Instant PeerNetwork::OldestHelperRead() const {

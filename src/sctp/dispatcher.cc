@@ -82,7 +82,8 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
   if (!tcb) return;
   const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
                                                         : header.tag == tcb->identity.peer_tag;
-  if (!genuine) return;
+  // A NAT that has seen the handshake end rejects the answer to a late INIT, and still passes the association.
+  if (!genuine || wire::SeemsToBeginWith(ChunkType::kInitAck, packet)) return;
   OnRejected(*tcb, quoted.route,
              {.reason = CloseReason::kPeerAborted, .why = "the peer's host does not speak SCTP", .by_icmp = true});
 }

@@ -65,8 +65,8 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   if (!context_.store.table().IsFree(existing ? existing->id : AssociationId{}, control.identity, control.addresses)) {
     return RefuseCookie(incoming, "a cookie that names another association's address");
   }
-  // Only in a collision do several cookies have one tag. Otherwise a stamp later than the cookie's own would, when the
-  // tombstone is forgotten, make stale every cookie that had waited behind this one.
+  // Only in a collision does a peer echo several cookies with one tag. Otherwise a stamp later than the cookie's own
+  // would, when the tombstone is forgotten, make stale every cookie that had waited behind this one.
   const CookieStamp stamp = existing && !existing->is_up() ? context_.stamp() : cookie.stamp;
   if (existing && existing->is_up()) {
     control.restart_of = existing->id;

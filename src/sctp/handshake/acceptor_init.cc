@@ -95,7 +95,8 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
       break;
   }
   if (existing && existing->state != State::kCookieWait) {
-    if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return nullptr;
+    // The INIT that opened it has been answered, and an answer now would have another tag (RFC 9260, 5.2.2).
+    if (existing->is_up() && incoming.may_be_a_copy() && offer.tag == existing->identity.peer_tag) return nullptr;
     if (existing->state == State::kShutdownAckSent) {  // RFC 9260, 9.2
       association_table_.Attend(*existing).RepeatShutdownAck();
       return existing;
@@ -128,6 +129,7 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
   Proposal proposal = collision ? Proposal::Of(*existing)
                                 : Proposal::Draw(context_, incoming.endpoint(), group,
                                                  Arrange(context_.config, owner.local_addresses, written_to));
+  if (!collision) proposal.DeriveFrom(context_.store, incoming, scratch_);
   // A peer takes its scope from what it dials. Only the addresses that it lists beside its source show more of that.
   const auto listed = std::span(offer.addresses).subspan(1);
   proposal.addresses = InScopeOfPeer(context_.config, proposal.addresses, written_to, listed);

@@ -1,6 +1,8 @@
 #include "sctp/handshake/negotiation.h"
 
+#include "base/codec.h"
 #include "sctp/packets/authentication.h"
+#include "sctp/packets/hmac.h"
 #include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
@@ -18,6 +20,17 @@ void WriteAddresses(wire::Writer& writer, const Config& config, const LocalAddre
   }
 }
 
+bool TakeIfUnused(const Store& store, VerificationTag tag, wire::Tsn initial_tsn, Proposal& proposal) {
+  Identity identity = proposal.identity;
+  identity.local_tag = tag;
+  if (tag == VerificationTag{} || store.table().FindByKey(identity.key()) || store.tombstones().Find(identity.key())) {
+    return false;
+  }
+  proposal.identity = identity;
+  proposal.initial_tsn = initial_tsn;
+  return true;
+}
+
 }  // namespace
 
 Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group,
@@ -26,15 +39,19 @@ Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const Pe
                     .streams = group.streams,
                     .inbound_streams = group.inbound()};
   proposal.addresses = std::move(addresses);
-  const auto is_taken = [&](uint64_t key) {
-    return context.store.table().FindByKey(key) || context.store.tombstones().Find(key);
-  };
-  do {
+  for (;;) {
     const uint64_t drawn = context.random.Next();
-    proposal.identity.local_tag = {static_cast<uint32_t>(drawn >> 32)};
-    proposal.initial_tsn = {static_cast<uint32_t>(drawn)};
-  } while (proposal.identity.local_tag == VerificationTag{} || is_taken(proposal.identity.key()));
-  return proposal;
+    const VerificationTag tag{static_cast<uint32_t>(drawn >> 32)};
+    if (TakeIfUnused(context.store, tag, {static_cast<uint32_t>(drawn)}, proposal)) return proposal;
+  }
+}
+
+void Proposal::DeriveFrom(const Store& store, const Incoming& init, Bytes& scratch) {
+  scratch.clear();
+  Encoder{scratch}(init.endpoint(), init.route.remote_udp_port);
+  const Digest digest =
+      Hmac(HmacAlgorithm::kSha256, store.secret(), {AsBytes("tag"), scratch, init.chunks.front().value()});
+  TakeIfUnused(store, {wire::Load32(digest, 0)}, {wire::Load32(digest, sizeof(uint32_t))}, *this);
 }
 
 Proposal Proposal::Of(const Tcb& tcb) {

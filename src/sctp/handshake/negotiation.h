@@ -21,6 +21,12 @@ struct Proposal {
   // The one that a dialled association has made.
   static Proposal Of(const Tcb& tcb);
 
+  // Takes the tag and the TSN that the lineage's secret gives to this INIT, unless that tag has been used.
+  //
+  // Copies of one INIT come from the standby, from a successor's replay and from the peer's timer. The peer keeps the
+  // tag of the first answer, and a NAT or firewall that of the last, so all of the answers must agree.
+  void DeriveFrom(const Store& store, const Incoming& init, Bytes& scratch);
+
   static void Fields(auto& self, auto&& visit) {
     visit(self.identity, self.initial_tsn, self.streams, self.inbound_streams, self.addresses);
   }

@@ -30,6 +30,7 @@ struct Tenure {  // one spell of one process as the owner
   std::vector<std::pair<uint64_t, const Record*>> committed;
   uint64_t accepted = 0, kept = 0, spooled = 0;
   uint64_t accepted_until = 0;  // the time of the last record that an accepted commit covers
+  uint64_t lost_at = 0;         // when it was first told `Lost`
   bool lost = false, deposed = false, finished = false, last = false;
   std::optional<uint16_t> tag;  // of its lineage, if it has received anything live
   int lineage = 0;              // a worker's, counted from the start of the run
@@ -156,6 +157,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
         tenure->accepted = r->id, tenure->finished = true, ++counts["finished"];
       } else if (r->type == kLost) {
         losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
+        if (!tenure->lost_at) tenure->lost_at = r->time;
       } else if (r->type == kDeposed) {
         ++counts["deposed"], tenure->deposed = true;
         if (!commits) Find("deposed_without_rival", *r);
@@ -592,6 +594,23 @@ void Account() {
   }
 }
 
+// At `Lost`, a send's own library returns it as unknown unless its notice is committed. It cannot know that another
+// worker, which has the association, has read that notice.
+bool IsReturnedBesideUncommittedNotice(const Record& sent, Step returned, Step notice) {
+  const Log& process = *returned.tenure->process;
+  const bool is_sender = std::less_equal<>()(process.begin(), &sent) && std::less<>()(&sent, process.end());
+  return is_sender && returned.tenure->lost && returned.record->time >= returned.tenure->lost_at &&
+         !(returned.record->flags & kNeverSent) && notice.tenure->process != &process &&
+         notice.record->time > notice.tenure->accepted_until;
+}
+
+// The history goes by tenures, so either of the two may come first in it.
+bool MayComeBackToBothWorkers(const Message& send, Step second) {
+  const Step first{send.notice, send.listed};
+  return IsReturnedBesideUncommittedNotice(*send.sent, first, second) ||
+         IsReturnedBesideUncommittedNotice(*send.sent, second, first);
+}
+
 }  // namespace
 
 int main(int, char** argv) {
@@ -662,6 +681,8 @@ int main(int, char** argv) {
     else if (!found->second.listed)
       found->second.listed = tenure, found->second.notice = r, found->second.never_sent = r->flags & kNeverSent,
       ++counts[r->flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
+    else if (mode == "worker" && !(r->flags & kFromSpool) && MayComeBackToBothWorkers(found->second, {r, tenure}))
+      found->second.never_sent |= bool(r->flags & kNeverSent), ++counts["out_listed_to_both_workers"];
     else if (found->second.listed == tenure || !(may_repeat || r->flags & kFromSpool))
       Find("send_listed_twice", *r, "flags " + std::to_string(r->flags));
     else if (WasReleasedBefore(kOut, *r, *tenure))

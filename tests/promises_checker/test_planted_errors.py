@@ -18,7 +18,7 @@ from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
 
 # These are as in tests/promises/common.h.
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
-SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 11, 13
+SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
 MAYBE_SEEN, LATE, NEVER_SENT = 1, 2, 4
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
@@ -264,3 +264,39 @@ def test_the_error_is_found_and_only_if_it_was_planted(history):
     history(spoilt, planted=True)
     assert sound.findings() <= {"association_failed"}
     assert history.__name__ in spoilt.findings()
+
+
+@pytest.mark.parametrize("sender, holder", [("worker1", "worker2"), ("worker2", "worker1")])
+@pytest.mark.parametrize(
+    "error, finding",
+    [
+        (None, None),
+        ("notice committed", "send_listed_twice"),
+        ("before the loss", "send_listed_twice"),
+        ("to one worker", "send_listed_twice"),
+        ("another name", "name_of_send_changed"),
+        ("on the wire", "out_never_sent_was_sent"),
+    ],
+)
+def test_a_relayed_send_comes_back_to_its_sender_too_only_at_a_loss(sender, holder, error, finding):
+    run = Run()
+    seat_two_workers(run)
+    run.message(sender, SEND, 9)
+    run.add(sender, COMMIT, aux=2)
+    run.add(sender, ACCEPTED, id=2)
+    if error == "on the wire":
+        run.message("wire", WIRE_DATA, 9, aux=1000, flags=FROM_GATEWAY | WHOLE_MESSAGE)
+    told = sender if error == "to one worker" else holder
+    run.message(told, SEND_FAILED, 9, flags=NEVER_SENT)
+    run.fail(told)
+    run.add(told, COMMIT, aux=3)
+    if error == "notice committed":
+        run.add(told, ACCEPTED, id=3)
+    if error != "before the loss":
+        run.add(sender, LOST)
+    run.message(sender, SEND_FAILED, 9, name=LINEAGE | (8 if error == "another name" else 9))
+    if error == "before the loss":
+        run.add(sender, COMMIT, aux=3)
+        run.add(sender, LOST)
+    run.add(holder, LOST)
+    assert run.findings() - {"association_failed", "application_told_lost"} == {finding} - {None}

@@ -99,7 +99,7 @@ void Extract::TakeAssociation(const sctp::Tcb& tcb) {
   for (const sctp::Extent extent : sctp::StrandedMessages(tcb)) {
     whole[extent.last] = extent.first;
     remnant.messages.push_back({extent, &assembled_.emplace_back(tcb.held.MessageAt(extent)), /*offered=*/false});
-    head_.has_holes |= !copy_.exact && !copy_.no_successor && !assembled_.back().unordered;
+    head_.has_holes |= !copy_.exact && !assembled_.back().unordered;
   }
   for (const auto& [tsn, chunk] : tcb.held.chunks()) {
     const auto next = whole.lower_bound(tsn);

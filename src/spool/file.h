@@ -55,7 +55,7 @@ struct Head {
   std::optional<uint64_t> loss_ends_at;  // Nothing of the log was lost after that index. Zero, for a torn write.
   mailbox::DeliveryNumber
       lacks_through;  // A partial copy may lack the deliveries up to here. Zero if none, or unknown.
-  // Some messages waited for earlier ones of their streams, which a machine that went on from this copy may have got.
+  // Some messages waited for earlier ones of their streams, which a later copy may have.
   bool has_holes = false;
 
   bool has_lost_some() const { return is_salvaged && loss_ends_at != 0U; }

@@ -247,7 +247,7 @@ TEST_F(OwnerOfASpooledCopy, GetsWhatMayBeTheLastCopyIfThatGatewayDies) {
   Run(2s);
   ColdStart();
   Run(100ms);
-  EXPECT_THAT(owner.Receive(), ::testing::Contains("one"));
+  EXPECT_THAT(owner.Receive(), ::testing::Contains("one (seen?)"));
 }
 
 TEST_F(OwnerOfASpooledCopy, MissesNothingIfTheMateGoesOnWithTheLineage) {

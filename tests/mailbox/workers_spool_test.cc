@@ -86,10 +86,11 @@ TEST_F(WorkersSpool, WaitsForAWorkerThatTakesSecondsOverEachOfItsLastMessages) {
   Application& slow = *std::exchange(second.application, nullptr);
   b().Spool(now, kFirst, {1}, a().replica->log, /*exact=*/true);
   ColdStart();
+  Run();
   for (int count = 0; count < 4; ++count) {
     std::vector<client::Event> events;
     slow.core.Receive(events, 1);
-    ASSERT_EQ(Line(events.at(0)), "slow");
+    ASSERT_EQ(Line(events.at(0)), "slow (seen?)");
     Settle(4s);
     ASSERT_EQ(first.application->core.ReadSpool(events, SIZE_MAX), client::Status::kNoSpool);
     ASSERT_TRUE(slow.core.Commit({}, std::nullopt));

@@ -304,6 +304,8 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-restart-cuts-a-replay](bug-exec-restart-cuts-a-replay.md): Under `hitless exec`, a peer's restart cut a successor's replay short.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
+- [exec-faults-and-poll-errors](bug-exec-faults-and-poll-errors.md): A bad buffer killed the program, and `poll` showed no error.
+- [exec-open-bugs-tried](exec-open-bugs-tried.md): What was tried for each open bug of `hitless exec`.
 - [retained-reads-on-new-disks](bug-retained-reads-on-new-disks.md): Retained reads were lost when both machines got new disks in turn.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.

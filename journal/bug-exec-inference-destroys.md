@@ -21,7 +21,24 @@ Each second the sidecar says which of its seconds may go. It counts only time in
 | Stop feeding at the bound. | An STP that has dropped one message owes an answer for ever, and two restarts at the rated load fill the bound with copies of finished work. Either would stop the service. |
 
 So at first the oldest copies went at the bound. They now [move to the disks](bug-exec-retained-reads-are-evicted.md).
-We deleted no heuristic: each still decides whether the operator is told of a message. A second look, once no copy was evicted, found none that only guarded a last copy.
+
+## Which heuristics are left
+
+A retained read raises no alarm. So a heuristic is needless only if, without it, each held message is still set aside. We turned each off in turn, and ran the 26 tests of held messages and some programs written for the purpose.
+
+One is deleted: a program that had had an effect, and owed an answer, was not taken to rest for a second. The count of answers holds those reads anyway. A server with a ledger behind TCP carried 9,456 messages/s with it, and 10,640 without.
+
+| stays | without it, these held messages are only retained |
+| --- | --- |
+| the look for sleepers | those of workers that write more than they read, of a helper's queue, and a request whose answer is cut |
+| 1,024 reads behind a sleeper | those of such workers |
+| a late answer may be the first of several parts | the request of such an answer, at a kill |
+| all reads since the program last owed nothing | those behind uneven timers, and of a fixed number of open requests |
+| presuming sooner when parking is full | 6 of 23, with messages of 16 kB; with it, 0 of 34 |
+| what is in hand | a helper's queue, and a batch that is answered and not yet stored |
+| an exit finishes only a sole read, or a habit's | the queue of a program that has written as much as it has read |
+
+Two more made no difference in those runs, and stay for a case that `balance_test.cc` has. The latest reads stay suspect for a program that turns to answering the oldest first. And one read for each thread stays unfinished for a pool that answers before it stores, where we cannot see the store.
 
 ## What it costs
 
@@ -40,5 +57,5 @@ And a drop just after a takeover took the living program's copies, so a primary 
 
 ## Tests
 
-`tests/exec_pair/test_shapes.py` and `test_shapes_of_diameter.py` cross nine shapes of program with seven ends. Their power cut stops both processes, so that no connection closes.
+`tests/exec_pair/test_shapes.py` and `test_shapes_of_diameter.py` cross eleven shapes of program with seven ends. Their power cut stops both processes, so that no connection closes.
 `test_retained.py` and `tests/mailbox/retained_test.cc` have the rules of expiry.

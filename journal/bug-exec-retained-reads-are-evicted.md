@@ -26,6 +26,9 @@ A program that queued every tenth of 4,002 messages of 64 KiB lost the copies of
 `Expiry` now knows a queue by two things that grow together: the reads that no write has matched, and the memory. Nothing expires then, and at the disk's bound the program is not fed.
 Its cost is that a program whose heap grows while it ignores a sixteenth of its reads keeps up to 32 times that growth for a while.
 
+We also built the plain rule, by which nothing expires while any answer is owed. An echo that had ignored one message was then stopped for good after 4,033 of 6,000, on disks of 512 MiB. With the bound it answered all.
+An STP with one unroutable message would so be stopped once its disk was full, at 9 MB/s. So a bare debt still keeps only the latest copies, and `KnownBugOneRequestThatIsHeld*` shows what that costs.
+
 ## A drop after a change of roles
 
 A new primary did not know the owner's run, and spared the latest. That was an ended program's if the successor was idle. If a deposed twin's block had come last, the drop even took the copies of the program at work.

@@ -37,6 +37,8 @@ The second reading was independent of the changes. It built nothing and ran no t
 | `mailbox/retained_test.cc`, `exec/replay_test.cc` | `TheOldestMakeRoom` has become its opposite, and the run at work does not expire. A helper answers registrations. | Stricter. The expected failure's demand is in `AtTheBoundNoCopyGoes*`. | a second reading |
 | `tests/model`, `tests/drills`, `exec_pair/test_runtimes.py`, `docs/promises.md`, `tests/promises/promises.md`, `docs/threat-model.md` | Nothing. | They are as at c1eee994, so no line has left a list of promises or the threat model. | a comparison of the trees |
 
+The old histories of the two weaker tests of `hitless exec` are now [expected failures](exec-open-bugs-tried.md#two-tests-that-had-become-weaker), and known issues.
+
 ## From fd0c6cd3 to 8a78886b
 
 This is a second reading of `git diff --diff-filter=MD fd0c6cd3 8a78886b -- tests drill`. All of it was read, not run. New files, and files that only gained cases, are left out.

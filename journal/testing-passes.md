@@ -70,5 +70,4 @@ hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected w
 - `fleet reload` fails while an idle spare runs 2.0.0.
 - `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left.
 - At the rated load, with 300 MB held and a power cut, sends once waited 8.5 s.
-- A deposed twin that wakes can write a few records out of order, and Kamailio's children outlive a killed `hitless exec`.
 - The WAL that a return to an earlier version leaves behind may repeat messages, or revive a block.

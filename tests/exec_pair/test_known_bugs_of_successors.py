@@ -10,6 +10,7 @@ from lab import eventually
 from test_commits import answers_of_a_successor
 from test_other_calls import polls_after_a_refusal
 from test_reads import ASP_UP, ASP_UP_ACK
+from test_unanswered import SPINNER
 
 
 def pause(process):
@@ -139,3 +140,23 @@ say_unfenced("set")
     os.kill(program.child(), signal.SIGUSR1)
     time.sleep(0.5)
     assert program.said("set"), "each is a round trip"
+
+
+@pytest.mark.xfail(shows="the waits add up")
+def test_a_restart_of_a_program_that_never_rests_holds_messages_up_for_at_most_3_s(run, peer, port):
+    text = f"""
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+{SPINNER}
+ours = listening().accept()[0]
+while message := ours.recv(100): ours.send({ASP_UP_ACK} if message == {ASP_UP} else message)
+"""
+    first, association = run(text, "--replay", "m3ua"), peer.connect(port)
+    for each in ASP_UP, b"first":
+        peer.send(association, each)
+    peer.await_last(b"first")
+    began = time.monotonic()
+    first.stop()
+    run(text, "--replay", "m3ua")
+    peer.send(association, b"second")
+    peer.await_last(b"second")
+    assert time.monotonic() - began < 3, "the waits add up"

@@ -148,7 +148,9 @@ def test_a_restart_of_a_program_that_never_rests_holds_messages_up_for_at_most_3
 signal.signal(signal.SIGTERM, signal.SIG_IGN)
 {SPINNER}
 ours = listening().accept()[0]
-while message := ours.recv(100): ours.send({ASP_UP_ACK} if message == {ASP_UP} else message)
+try:
+    while message := ours.recv(100): ours.send({ASP_UP_ACK} if message == {ASP_UP} else message)
+finally: time.sleep(100)
 """
     first, association = run(text, "--replay", "m3ua"), peer.connect(port)
     for each in ASP_UP, b"first":

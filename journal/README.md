@@ -482,6 +482,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
 - [unsigned-blocks](bug-unsigned-blocks.md): The primary applied its mate's blocks unsigned.
 - [untaken-answer-consumed](bug-untaken-answer-consumed.md): A commit consumed an `Answered` that the program had not taken.
+- [verdicts-that-lag](bug-verdicts-that-lag.md): A sound pair said "unprotected", and two verdicts came late.
 - [verdict-flickers](bug-verdict-flickers.md): The verdict went back and forth as a port or a network returned.
 - [verdict-outlives-a-dead-peer](bug-verdict-outlives-a-dead-peer.md): A pair stayed unprotected for minutes after a peer that its standby had missed was dead.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth could not connect over IP.

@@ -18,7 +18,10 @@ Its spools then passed for the living lineage's. They were never offered, and we
 At first the step was only random. A name then recurred once in 500 times if the arbiter and the founder's own disk had both forgotten it while the mate was away.
 Nothing but the clock is left to tell two such cold starts apart. So the name is now the time in seconds, if that is above the known epochs.
 
-**Still open.** Otherwise the step is random as before. That takes a clock that was reset, or a record that has skipped ahead of it: each restoration adds 10,000 to the next cold start, which the clock makes up in three hours.
+A founder that has heard nothing of its mate's epochs draws its random step from a thousandth of the epochs that are left below 2^31. That is two million at first, so a name recurs once in a million, and not once in 500.
+The range shrinks as it is used, so a million such cold starts do not use up the epochs: `LoneFoundersWithResetClocks.*`. One wide step leaves the record up to 24 days ahead of a sound clock.
+
+**Still open.** With an unusable clock the step is still only random. That takes a clock that was reset, or a record that has skipped ahead of it: each restoration adds 10,000 to the next cold start, which the clock makes up in three hours.
 A random part of 64 bits would end it, but changes the formats of the WAL, the spool and the application's protocol.
 
 **The order of spools.** A single gateway offered the spools of several lineages in random order, because it sorted them by their random cluster ids.

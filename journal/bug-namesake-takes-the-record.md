@@ -20,3 +20,7 @@ A lead of the same test held too. With the longest names a swap did not fit the 
 
 The outside test of the operator's tools then restored etcd from a snapshot that was older than both a change of key and one of `ports.admin`. The pair refused its own record, and could no longer take over.
 A foreign record that was written to another store now counts as none, as no pair trusts it anyway. A record of the cluster that the client last read is ours, whatever it names. `ARestoredRecordWithAFormerKey*` is the test.
+
+That fix let a waiting namesake take the restored record before its owner had written it again. It was a lead of the same test, and `APairThatWasRefusedARecordIsRefusedItsRestoredCopy` is its test.
+A client that was refused a record, and has never had one, now goes on refusing its restored copy, and an emptied store for 5 s. A machine that has never seen a record leaves any restored one alone for 3 s (`Pair.ThatHasNeverHadARecord*`).
+A lone primary writes no record again, so a namesake still takes an emptied store from that.

@@ -16,6 +16,9 @@
 
 **Cost.** A peer or an application that misleads us on purpose can cause a hitless switchover every few seconds. Before, it was twenty a year.
 
-**What is left.** One peer or application is not followed if it has lost each machine in turn, and never reached both for a second. That cannot be told from one that ignores whichever is the primary.
+**A fault that moved from one machine to the other** was still not followed, since its cause never reached both. But the pause is only for a cause that follows the role. So it now ends once the cause has reached the *primary* for a second.
+That gives a misleading peer no more switchovers than it had. The tests are `*FaultThatMovesToTheOtherMachineAfterSomeSeconds*` and `HonestApplication.ThatLosesEachMachineInTurn*`.
+
+**What is left.** A cause that loses each new primary within that second is not followed. `KnownBugFaultThatStrikesEachMachineInTurnIsFollowed` gives the pair the same packets as `PeerThatIgnoresWhicheverIsPrimary*`, so no rule passes both.
 
 **Tests.** `PrimaryThatMissesAPeer.*`, `PortOfOneNetwork.*`, `AfterARepair.*`. In the outside script the longest wait is now 1.02 s.

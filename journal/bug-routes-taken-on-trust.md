@@ -34,3 +34,6 @@ Attacked: behind a router that takes 0.3 s, a standby's restart moved the role; 
 The repeats were attacked at 3,000 messages a second, one a second, and also with lost pings that made them last: 54 kills, power cuts, pauses, cuts and switchovers, and 14 pauses of one gateway as a trial began, lost nothing and stalled for at most 1.4 s. Without a fault no role moved, at that interval or the default.
 
 **How it ended.** The proof of a route has an age, which the status shows, and `drain` has the trial repeated ([one verdict](one-verdict.md)). The needless switchover behind a slow router [is mended](routed-probes.md).
+
+**A trial every second was tried as the default,** behind bird. The metrics' verdict showed a refusal after 3.2 s. But a sound pair then changed the router's table 36 times in 10 s, where it made no change before.
+Each change moves live traffic through the other machine, and a router that damps flapping routes (RFC 2439) would withdraw both addresses. So the minute stays.

@@ -15,4 +15,15 @@
 | Routine writes go to a second member after 100 ms, not 10. | Left out. The load stayed. |
 | Each pair polls at a slightly different rate. | Left out. It was never measured alone. |
 
-**Still open.** A machine that gets half of its time is a second fault, and nothing here makes up for it. There is no test on one machine.
+**On one machine,** 24 pairs ran on three cores, and 12 lost their primary at once (`hitless-drill --fleet 24`). No run lost a message or restarted an association.
+
+| run | worst takeover | worst stall |
+| --- | --- | --- |
+| as it is | 456 ms | 516 ms |
+| beside eight busy programs on each core | 470 ms | 529 ms |
+| the same, bearing a late standby for 1.5 s | 490 ms | 487 ms |
+
+So busy neighbours do not starve a gateway as a hypervisor does, and more patience with the standby gained nothing that this could show. It would stall a carrier's peers for longer than they bear.
+The first run failed the drill, since two spared pairs changed their primary. So did four in a repeat, each by a hitless switchover for being `starved`, on a machine that was compiling.
+
+**Still open.** A machine that gets half of its time is a second fault, and nothing here makes up for it. `Pair.KnownBugThatHasJustDroppedAStarvedStandby*` shows the restart. The stalls have no test.

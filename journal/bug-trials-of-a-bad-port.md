@@ -47,3 +47,12 @@ The gentle probes were attacked with real gateways and an idle usrsctp peer: a l
 **How it ended.** Quick probes now need four losses of gentle ones within a second, which mends the rate limit ([one verdict](one-verdict.md)). Probes can still be lucky.
 
 **A mended port could stay blamed for over 5 s,** in about one run of `verdicts` in a thousand. The primary had convicted the standby, whose own count fell just short. So it probed at the routine rate, and took 3 s over the 32 answers that clear it. A machine now also probes briskly whenever the verdict blames it.
+
+**Lower thresholds were tried for the lucky probes,** with 1,000 faults each. Every one fails `LightLossIsReportedSteadilyAndMovesNoRole`, at a loss of 12%, and none comes near zero. So none was kept.
+
+| heavy loss is | standard deviations | blamed after over 1 s |
+| --- | --- | --- |
+| **25%** | **3.4** | 32 |
+| 25% | 2.8 | 25 |
+| 25% | 2.2 | 25 |
+| 15% | 3.4 | 14 |

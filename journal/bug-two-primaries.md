@@ -44,12 +44,39 @@ And one message that a worker had left unconsumed stopped every association at t
 
 **Tests.** `ForgetfulArbiter.LetsNoStalePrimaryRepeatMessagesBeforeItsMateIsBack`, `ThatConfirmsAStalePrimaryHasItsMessagesFlagged`, `PrimaryWithoutMateAndArbiter.*` and `tests/model/lineages.pml`.
 
+## The doubt is a fact
+
+At first the flag reached only a new instance of that very primary, and only for messages that were in the mailbox. A mailbox's position now has a `Doubt`, which `Offered` changes. So it outlasts a change of roles and a restart.
+Chunks that waited behind a gap when the mate left are followed by their TSNs, and move the doubt on as their messages arrive. A node that becomes the primary after 13.5 s out of touch doubts all that it has inherited.
+
+Only `Attached` tells a library of 2.0.0 what to flag. So the gateway hangs up on an instance that has yet to get such messages, and that resumes 25 ms later. A new frame alone would have left those libraries out.
+
+The outside test of this fix found three gaps, all mended.
+
+| what still came unflagged | cause | now |
+| --- | --- | --- |
+| 20 of 20, after one restart of the cut-off primary | Each process counted its own isolation. | The note of what was revealed has the time of the last confirmation. |
+| 537 of 600, after a switchover to 2.0.0. The fix had caused this. | That version passes over the `Doubt`. | A change of owner also raises `offered`, as it did before. |
+| 600 of 600 that a library had buffered. Our own test had used a small buffer, and left those out. | The flag was set on arrival. | `Role` names the doubt, and the library flags what it holds. |
+
+**Cost.** One byte in each `Offered`, eight in each `Role`, and one walk over the associations when the mate leaves, if any holds a chunk. A flag covers a prefix, so a late message from behind a gap has those before it flagged too.
+
+**Tests.** `PrimaryWithoutMateAndArbiter.*`, `LonePrimaryThatRestartsInAnOutage.*` and `tests/operations/test_doubted_messages.py`.
+
+## The search passes routers
+
+A primary that can do harm is one that peers reach at its service addresses. So each frame also goes there by UDP, and the primary sends its own to whoever has just called (`host::RoutedSockets`).
+A routed site's machines need routes only to the peers. So over IPv4 a frame is also handed straight to the BGP neighbour, through a raw socket. IPv6 goes by the host's routes.
+`test_it_has_also_stopped_where_only_a_router_joins_the_machines` shows it, and fails once UDP 7410 is filtered.
+
+It costs one more open port on the peers' network, whose frames count as load. The drill's capture took those frames for malformed SCTP, and failed every drill until it was taught them.
+
 ## Still open
 
-Machines that share no segment, as on a routed site or without `interface`, or that have lost every network, still make two primaries: `OneSegment.KnownBugPrimaryThatSharesNoSegmentStopsBeforeItsMateBeginsALineage`. So does a primary of 2.0.0, which also withholds nothing.
-For a complete cut, the primary cannot tell this from a dead mate and arbiter, and the mate cannot tell it from a dead primary. So one of those two must stop serving for no reason, and we have chosen neither. A search over routed addresses was not tried.
+Machines that have lost every network, or whose firewall drops the search, still make two primaries: `OneSegment.KnownBugPrimaryThatSharesNoNetworkStopsBeforeItsMateBeginsALineage`. So does a primary of 2.0.0, which also withholds nothing.
+For a complete cut, the primary cannot tell this from a dead mate and arbiter, and the mate cannot tell it from a dead primary. So one of those two must stop serving for no reason. We have chosen neither, since nothing is lost while a disk survives, and the repeats are flagged.
 
 What the cut-off primary's twin still holds [is left to the spool](bug-twin-drains-what-is-spooled.md).
 
-After a confirmation by an arbiter that was put back, the flag reaches only a new instance of that primary's, and only for messages that were in the mailbox. It misses an instance that was attached all along, messages that waited behind a gap, and all after a change of roles.
-To cover those takes a fact for the flag, and a frame that raises it: `PrimaryWithoutMateAndArbiter.KnownBugFlagsThemForAnInstanceThatWasAttachedAllAlong`.
+A stale primary that an older arbiter confirms still repeats messages: `ForgetfulArbiter.KnownBugThatConfirmsAStalePrimaryRepeatsNothingThatWasSpooled`. Its inputs are exactly those of `ThatConfirmsAStalePrimaryHasItsMessagesFlagged`, where nobody else has the messages.
+A library flags what it holds only once the gateway has told it, so not while that is paused, and one of 2.0.0 never does.

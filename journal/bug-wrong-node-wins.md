@@ -16,6 +16,6 @@ Review: E9 of [the ledger](ledger.md). Found by the authors, whose documents adm
 
 **Still open.**
 - Neither node has ever heard of a peer. A cut of the primary's port and one of the standby's then give both nodes the same inputs, so no rule can choose rightly in both. No association exists that could suffer. `CutOffPrimary.KnownBugLosesThoughNeitherHasEverHeardOfAPeer`.
-- The peers are over 300 ms away, or the firewall has not yet shown itself, or it fixes the ports at both ends. Left to try for the first is a larger `kFarthestPeers`, which would lengthen those pairs' takeovers and every stop's wait. The others leave both nodes without an answer, as above.
+- The peers are over 300 ms away, or the firewall has not yet shown itself, or it fixes the ports at both ends. For the first we tried a `kFarthestPeers` of 1 s, with peers 600 ms away. The sound machine then won, but every takeover after a power cut took 608 ms and not 18. That makes the common fault worse for a rare one, and was not kept. The others leave both nodes without an answer, as above.
 
 Attacked: 10,000 new seeds each of `splits` and `cuts`, and the outside check's `apart` and `cuts`, passed. The probe from the service's port [broke promise 3](bug-probe-shows-a-new-tag.md), which is mended.

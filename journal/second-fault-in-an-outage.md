@@ -1,7 +1,7 @@
 # Second faults that still drop calls
 
 One of these cases is mended: a follower can now decline an admission whose answer was lost. For the others, the node that must decide has the same evidence in two histories, and the wrong guess gives wrong answers.
-So they end in a restart that is reported, or in a wait. Each section says what was considered, and what a later design could still narrow. Only the first was built.
+So they end in a restart that is reported, or in a wait. Each section says what was considered, and what a later design could still narrow. Where a design was built and not kept, it has the results.
 
 ## The arbiter dies over a swap, and then the standby
 
@@ -9,7 +9,8 @@ The primary cannot know whether its swap has landed, so its output waits for the
 
 For an admission, [the follower now promises](bug-admission-meets-a-dead-arbiter.md) never to promote on the edition that the swap would make.
 A switchover or a takeover is different, since that edition names the mate as *primary*. The mate could promise not to serve on it. But the record would then depose the one machine that has the state, and a third swap would have to give the role back to a node that the record does not vouch for.
-That is a new kind of epoch, which 2.0.0 would misread, for a window of one round trip to the arbiter. It was not built.
+We built that for a switchover, whose record names the former primary as the standby, so that the third swap is a plain takeover. `*DiesOverASwitchover` then passed, and no other of the 200 tests of the arbiter's faults failed.
+But if the swap had landed and it was the *primary's* machine that then failed, the lineage ended, where today the standby serves as soon as the arbiter is back. So it trades a stall for dropped calls, and was not kept.
 
 ## The arbiter is away, and then the primary's machine fails
 
@@ -21,10 +22,15 @@ The standby is in failsafe mode, and hears nothing more.
 A takeover in the second history loses those messages and reuses TSNs. Only the primary could tell them apart, and its death notice does so when its host survives. A broadcast that it goes on alone proves nothing by its absence.
 Without failsafe mode this order of faults would be borne, and the other order, the arbiter and then the standby, would stop all traffic. During an outage only one machine can have the right to go on alone.
 
+We built the other choice: the standby promises nothing, and the primary goes on alone only upon its death notice. `*DiesDuringALongOutage*` passed. But a standby's power cut or pause in an outage then stopped all traffic, as `FailsafeModeLetsThePrimaryGoOnWithNeitherArbiterNorStandby` showed, and 2.0.0 promises otherwise.
+
 ## The primary dies between a restoration and the admission
 
 These are the same two histories, since a restored record names no standby. [To name it](bug-arbiter-reset-twice.md) made two primaries, as `model.needs_RestorationNamesNoStandby` shows.
 A death notice could vouch for the follower if only the process died. That would let a node take over which the record does not name, for a window of some milliseconds. It was not built.
+
+We did build a wider rule: a whole follower may take over from the very edition that a restoration has made, and the primary writes another before it goes on alone. `*DiesBeforeTheAdmission*` passed.
+But `hitless-sim --class resets` then failed 7 of 500 seeds from 2703130000, and none without it. In the four that we read, two transactions followed the same one. So it was not kept.
 
 ## A successor crashes while its WAL is filling
 
@@ -52,3 +58,6 @@ A witness at the arbiter would put its round trip before every SACK, and make it
 2. The log is whole, and both lie.
 
 The other peers pass their probation in both, so no majority tells them apart. To go on in the first history lets the application work from commits that were undone. So two witnesses end the lineage.
+
+We built the other choice, in which each witness loses only its own associations, and only the last peer that has any ends the lineage. 800 seeds of `rollback` from 2703130000 passed with it, as they do without it.
+That shows only that `WalResumed` tells the application. In the first history it would go on from undone commits though two peers had given the log away. A wrong answer is worse than dropped calls, so it was not kept.

@@ -64,7 +64,6 @@ hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected w
 
 - One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
 - In `put-back`, 5 of 10 faults gave `spool_damaged`. The rig copies a WAL while it is being written, so the copy may really have a hole. That is a guess.
-- After etcd's restore, a second pair of the same name might take the live pair's record.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
 - `Wal::removal_failed_` is never cleared, and checkpoints seem to lie outside the disk's budget.
 - `fleet reload` fails while an idle spare runs 2.0.0.

@@ -88,7 +88,7 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
   RunUnderLoad(site_);
   Cut(site_, Side::kA);
   site_.on_tick = [&] { site_.RepeatLastAnswer(Side::kA); };
-  EXPECT_TRUE(GivesWayWithin(site_, 230ms));  // as docs/failures.md says
+  EXPECT_TRUE(GivesWayWithin(site_, 230ms));
 }
 
 TEST_F(Probing, RepeatedAnswerHoldsUpNoVerdictForOver200Ms) {

@@ -177,8 +177,8 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, Reading& reading) {
   const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
   Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
   if (!path || info->epoch != context_.epoch) return;
+  reading.replies.EndPacket();  // Either kind of answer may call for another heartbeat.
   if (MtuProbes::IsProbe(*info)) {
-    reading.replies.EndPacket();
     if (MtuProbes(context_, tcb_).OnAnswer(paths_.RouteOf(*path), *info)) sender_.OnPathNarrowed();
     return;
   }

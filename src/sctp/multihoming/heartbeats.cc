@@ -180,7 +180,14 @@ bool Heartbeats::OnAck(Path& path, const HeartbeatInfo& info, const IpAddress& a
   // If the mate could not take it, it has left from our own address. Then it does not prove the mate's.
   if (arrived_at != info.local && !paths_.IsOwn(path) && !HasWorked(tcb_, path)) return false;
 
+  const bool is_first_answer = !HasWorked(tcb_, path);
   if (!RecordProof(path)) return false;
+  // Connection tracking that remembers an earlier association has taken one tag from that answer, and forgotten the
+  // other. Until another heartbeat it drops our DATA, and a successor on these ports could never replace the first tag.
+  if (is_first_answer && tcb_.identity.transport == Transport::kIp) {
+    Bundler bundler(context_, tcb_);
+    Write(bundler, paths_.RouteOf(path));
+  }
   path.heartbeat_lost_at = kNever;
   path.lost_a_heartbeat = false;
   path.suspicion = Path::Suspicion::kNone;

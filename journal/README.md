@@ -167,6 +167,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
 - [feed-on-another-link](bug-feed-on-another-link.md): `mailbox feed` delivered on another link.
+- [firewall-keeps-a-brief-associations-tag](bug-firewall-keeps-a-brief-associations-tag.md): A firewall kept the tag of a brief association, and its successor had only one path.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot took a new send's TSN.
 - [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
@@ -380,6 +381,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [one-application-ends-the-lineage](bug-one-application-ends-the-lineage.md): Nine bytes from any application ended every association.
 - [one-application-moves-the-role](bug-one-application-moves-the-role.md): One application kept the role moving.
 - [one-id-for-two-peers](bug-one-id-for-two-peers.md): A former primary's probes took one peer for another.
+- [one-init-two-tags](bug-one-init-two-tags.md): One INIT got two tags, and a peer behind a NAT could not reopen its associations.
 - [one-peer-condemns-the-wal](bug-one-peer-condemns-the-wal.md): One peer's false SACK ended every association.
 - [one-peer-passes-for-many](bug-one-peer-passes-for-many.md): One peer passed for many, and forced switchovers.
 - [one-trouble-hides-the-flaws](bug-one-trouble-hides-the-flaws.md): One trouble hid every flaw from `drain`.

@@ -135,8 +135,8 @@ def test_blocks_outlast_a_cold_start_by_a_machine_that_missed_commands(make_site
     site.b.ask("reset", "--peer", "north")  # Its WAL is now one that the record names.
     site.arbiter.kill()  # So the arbiter misses them too.
     site.arbiter.wait()
-    site.b.ask("unblock", "--peer", "west")
-    site.b.ask("block", "--peer", "north")
+    assert "is in force" in site.b.ask("unblock", "--peer", "west", expect=1)["error"]
+    assert "is in force" in site.b.ask("block", "--peer", "north", expect=1)["error"]
     site.b.kill()
     site.start_arbiter()
     site.a.config.write_text(site.a.config.read_text().replace("[failover]", "[failover]\ncold_start_after_ms = 2500"))

@@ -12,7 +12,10 @@ Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(contex
 
 void Gating::Step(const std::optional<FollowerProgress>& follower) {
   const NodeStatus& mate = context_.mate.node_status();
-  if (!record().standby && mate.failsafe_through == record().sequence + 1 && mate.reading == context_.arbiter.reading())
+  // A later incarnation declines too, but output may have gone on by the word of the one that the open swap names.
+  const bool is_relied_on = state_ == State::kAlone && context_.arbiter.MayNameStandby(failsafe_through_, {});
+  if (!is_relied_on && !record().standby && mate.failsafe_through == record().sequence + 1 &&
+      mate.reading == context_.arbiter.reading())
     declined_ = {mate.member.incarnation, mate.failsafe_through};
   if (context_.mate.HasPromisedOn(record())) {
     failsafe_on_ = mate.failsafe_on;

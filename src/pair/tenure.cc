@@ -16,6 +16,9 @@ void Tenure::Step(bool is_lone_primary) {
   const bool is_free = context_.watch.AwakeSince(unused_since_) >= Search::kAnswerLasts || (has_record && MateAgrees());
   until_ = wants_side && !is_contested_ && (holds() || is_free) ? wanted : kLongAgo;
   has_held_ |= holds();
+  // The routine read may leave a turn late.
+  const bool ends_soon = until_ < now + context_.config.heartbeat_interval + context_.config.arbiter_timeout;
+  if (holds() && ends_soon && !arbiter.lost() && !arbiter.awaits_answer()) context_.arbiter.ReadSoon();
 }
 
 Duration Tenure::held_for() const {

@@ -51,7 +51,7 @@ class WalDuty {
   uint64_t next_id_ = context_.random.Next();
   Disks disks_ = Disks::kWorking;
   bool indispensable_ = false;
-  bool begun_ = false;  // Once it has been wanted beside a standby, the WAL is written until it is void.
+  bool begun_ = always();  // Once it has been wanted beside a standby, the WAL is written until it is void.
   AwakeTime waived_at_ = context_.watch.awake();
   Duration rest_{};  // A waiver lasts at least so long, since each try of a bad disk stalls the traffic.
 };

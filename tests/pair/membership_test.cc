@@ -522,6 +522,44 @@ TEST_F(FollowerReturns, AndNeverTakesOverByAnAdmissionThatItHasDeclined) {
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
+TEST_F(FollowerReturns, AndItsNextIncarnationUndoesNothingThatItHasDeclined) {
+  a_->swaps_reach_arbiter = false;
+  ASSERT_TRUE(GoesOnWhenItDiesInTheOutage());
+  b_->membership.OnDismissed();
+  b_->running = true;
+  Run(1s);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+// The mate's next process is heard between the two steps.
+TEST_F(Pair, SuccessorOfAStoppingPrimaryGoesOnWithTheWalThatItBeganForIt) {
+  const auto hear = [&](bool stopping) {
+    NodeStatus status = a_->membership.node_status();
+    status.stopping = stopping;
+    b_->mate.OnHeartbeat(Network::kLink, a_->mate.PollHeartbeat(status).value());
+  };
+  hear(true);
+  const WalDuty duty({b_->config, b_->watch, b_->mate, b_->arbiter, world_, world_});
+  ASSERT_TRUE(duty.Wanted(/*has_standby=*/true));
+  hear(false);
+  EXPECT_TRUE(duty.Wanted(/*has_standby=*/true));
+}
+
+// Its poll is due between two turns, and its tenure ends before the second.
+TEST_F(Pair, LastMachineMakesAColdStartWithTheShortestTenureThatIsLegal) {
+  a_->running = false;
+  world_.store = {.arbiter = 2, .revision = 2};
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->config.arbiter_poll = 1001ms;
+  b_->config.arbiter_timeout = 2ms;
+  b_->config.vacant_after = 2006ms;
+  for (const Instant end = world_.now + 20s; world_.now < end; world_.now += 4ms) {
+    Turn(*b_, *a_);
+    Turn(*b_, *a_);  // for the answers to the first
+  }
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
 TEST_F(FollowerReturns, InAnOutageAndNeedsAllItsTimeAgainToGiveThePrimaryUp) {
   a_->reaches_arbiter = b_->reaches_arbiter = false;
   Run(16s);

@@ -156,6 +156,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [admission-meets-a-dead-arbiter](bug-admission-meets-a-dead-arbiter.md): An admission that was sent to an arbiter that had just died bound the primary for the whole outage.
 - [arbiter-reset-twice](bug-arbiter-reset-twice.md): An arbiter that was reset twice could leave two primaries, or no protection for ever.
+- [audit-aborts-a-sound-primary](bug-audit-aborts-a-sound-primary.md): The audit aborted a primary, and a last machine never started.
 - [backlog-fills-the-disks](bug-backlog-fills-the-disks.md): A backlog filled both disks, and could then not be read.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [commands-that-a-disk-missed](bug-commands-that-a-disk-missed.md): A machine whose disk had missed a block, or was new, went on without the command.

@@ -70,3 +70,5 @@ hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected w
 - `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left.
 - At the rated load, with 300 MB held and a power cut, sends once waited 8.5 s.
 - The WAL that a return to an earlier version leaves behind may repeat messages, or revive a block.
+- At 5876588a, `hitless-sim --class outage --shards --seed 2703246345` fails. At e9e48c94 it leaves a lone primary that accepts nothing: its disk had failed in an outage, its mate is lost, and the arbiter is back older. By reading, output waits for a mark that no restored record can take.
+- At about 2b8cd2e3, `hitless-sim --class spares --seed 2703160224` releases no spool in 90 s, though both machines have all of them. That is untraced.

@@ -193,6 +193,72 @@ void CommitAtOnce(Site& site, Variant /*variant*/) {
   site.run.Require(site.run.times("event: unprotected") == 0, "a large commit has cost the standby");
 }
 
+// journal/bug-private-addresses.md
+void PrepareNat(Plan& plan, Variant /*variant*/) {
+  PeerProfile peer = FactoryPeer();
+  peer.quick_failover = false;
+  peer.is_beyond_nat = peer.offers_asconf = true;
+  plan.between_bursts = 50ms;
+  plan.peers.front().addresses = {Address(/*ipv6=*/false, 0, 1, 10)};
+  SetPeers(plan, 16, peer);
+  for (const Side side : kSides)
+    plan.config.sctp.addresses[Index(side)] = {Address(/*ipv6=*/false, 0, 0, 1 + Index(side))};
+  plan.config.sctp.subnets.clear();
+  plan.config.pair.adoption = true;
+}
+
+// The control has no fault. It fails if the gateway steers the peers to its inner addresses.
+void CutPowerBehindANat(Site& site, Variant variant) {
+  variant == Variant::kBug ? CutPrimarysPower(site, variant) : Pass(site, 15s);
+}
+
+// journal/bug-shared-faults.md
+void PrepareTwoNetworks(Plan& plan, Variant /*variant*/) {
+  SetPeers(plan, 4, FactoryPeer());
+  plan.signaling = Signaling::kTwo;
+  const bool ipv6 = plan.peers.front().addresses.front().family() == Family::kIpv6;
+  for (PeerProfile& peer : plan.peers) peer.addresses.push_back(Address(ipv6, 1, 1, 10 + peer.port % 100));
+  for (const Side side : kSides)
+    plan.config.sctp.addresses[Index(side)].push_back(Address(ipv6, 1, 0, 1 + Index(side)));
+  plan.config.sctp.subnets.clear();
+}
+
+void CutPowerWithOneNetworkDown(Site& site, Variant variant) {
+  Pass(site, 3s);
+  const Action mend = variant == Variant::kBug ? site.segment.Begin({.network = 1}) : Action([] {});
+  CutPrimarysPower(site, variant);
+  mend();
+}
+
+// The survivor must write its whole WAL before it may answer anybody.
+void PrepareMemoryAlone(Plan& plan, Variant /*variant*/) {
+  SetPeers(plan, 4, FactoryPeer());
+  plan.config.pair.wal_always = false;
+}
+
+void CutPowerBeforeASlowFirstSync(Site& site, Variant variant) {
+  for (Machine* machine : site.machines) machine->disk.SetLatency(variant == Variant::kBug ? 1400ms : 10ms);
+  CutPrimarysPower(site, variant);
+  for (Machine* machine : site.machines) machine->disk.SetLatency(site.plan.disk_latency);
+}
+
+// journal/bug-one-address-peer-gives-up.md
+void PrepareOneAddress(Plan& plan, Variant variant) {
+  PeerProfile peer{.give_up_after = 1min};
+  if (variant == Variant::kBug) peer.wall = Wall::kOnlyDialled;
+  SetPeers(plan, 1, peer);
+  plan.config.pair.adoption = true;
+}
+
+void MutePrimary(Site& site, Variant /*variant*/) {
+  Pass(site, site.run.dice.Between(2s, 3s));
+  const Place place = site.primary()->place;
+  site.run.Trace("fault", "peers cut outbound: {}", Name(place));
+  site.fabric.Cut(Wire::kPeers, place, /*inbound=*/false, /*outbound=*/true, +1);
+  Pass(site, 5s);
+  site.fabric.Cut(Wire::kPeers, place, /*inbound=*/false, /*outbound=*/true, -1);
+}
+
 }  // namespace
 
 // Nothing that the seed draws here should matter, so the site is a plain and sound one.
@@ -226,6 +292,10 @@ const std::map<std::string, KnownStall>& KnownStalls() {
       {"burst", {PrepareBurst, BurstFromAStarvedPeer}},
       {"crowd", {PrepareCrowd, CutPowerInACrowd}},
       {"thin-link", {PrepareThinLink, PausePrimaryAmidBursts}},
+      {"nat", {PrepareNat, CutPowerBehindANat}},
+      {"network-down", {PrepareTwoNetworks, CutPowerWithOneNetworkDown}},
+      {"memory-alone", {PrepareMemoryAlone, CutPowerBeforeASlowFirstSync}},
+      {"mute-holder", {PrepareOneAddress, MutePrimary}},
       {"rejoin-in-a-storm", {PrepareStormOnAThinLink, RestartPrimary}},
       {"large-commit", {PrepareLargeCommit, CommitAtOnce}},
   };

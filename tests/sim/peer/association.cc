@@ -1,5 +1,7 @@
 #include "peer/association.h"
 
+#include "peer/authentication.h"
+
 namespace hitless::sim {
 
 constexpr size_t kRoomForChunks = 1400;
@@ -15,6 +17,10 @@ PeerAssociation::PeerAssociation(Run& run, Witness& witness, const PeerProfile& 
       receiver_(run, witness, profile, conversation, terms_.gateway_tsn),
       last_answer_(run.now()) {
   for (const IpAddress& address : terms_.gateway_addresses) paths_.push_back({address});
+  if (profile.is_beyond_nat) {
+    for (PeerPath& path : paths_) path.confirmed = path.is_out_of_scope = true;
+    paths_.insert(paths_.begin(), {terms_.gateway_addresses.front()});
+  }
   paths_.front().confirmed = true;
   paths_.front().last_probe = run.now();
 }
@@ -23,6 +29,7 @@ void PeerAssociation::OnPacket(const IpAddress& from, const Packet& packet) {
   size_t path = 0;
   while (path < paths_.size() && paths_[path].address != from) ++path;
   run_.Require(path < paths_.size(), "a packet came from {}, which the handshake did not list", from.ToString());
+  if (paths_[path].is_out_of_scope) return;  // It seems to come from a stranger.
 
   const Instant sack_was_due = sack_due_;
   for (const Chunk& chunk : packet.chunks) {
@@ -55,6 +62,8 @@ void PeerAssociation::OnChunk(size_t path, const Chunk& chunk) {
     case ChunkType::kAbort:
       ending_ = MeaningOfAbort(chunk);
       break;
+    case ChunkType::kAsconf:
+      return OnAsconf(path, chunk);
     case ChunkType::kShutdown:
       return OnShutdown(chunk);
     case ChunkType::kShutdownAck:
@@ -87,6 +96,23 @@ void PeerAssociation::OnHeartbeatAck(const Chunk& chunk) {
   paths_[path].errors = 0;
   paths_[path].probe_unanswered = false;
   last_answer_ = run_.now();
+}
+
+// RFC 5061, 5.2.
+void PeerAssociation::OnAsconf(size_t path, const Chunk& chunk) {
+  constexpr uint16_t kSetPrimary = 0xc004;
+  run_.Count("peer: got an ASCONF");
+  Reader reader(chunk.value);
+  const uint32_t serial = reader.U32();
+  const std::vector<Parameter> requests = ParseParameters(reader.rest()).value();
+  for (const auto& [type, value] : requests) {
+    if (type != kSetPrimary) continue;
+    for (PeerPath& each : paths_) {
+      const bool is_named = each.address == IpAddress::FromBytes(value.subspan(4));
+      each.was_made_primary = is_named && each.is_out_of_scope == profile_.is_beyond_nat;
+    }
+  }
+  Send(path, Authenticated(terms_.shared_key, {ChunkType::kAsconfAck, 0, Writer{}.U32(serial).bytes}));
 }
 
 void PeerAssociation::OnShutdown(const Chunk& chunk) {
@@ -175,6 +201,7 @@ Instant PeerAssociation::ServiceShutdown() {
 }
 
 void PeerAssociation::Send(size_t path, std::vector<Chunk> chunks) {
+  if (paths_[path].is_out_of_scope) return;
   transmit_(paths_[path].address, {profile_.port, terms_.gateway_port, terms_.gateway_tag, std::move(chunks)});
 }
 

@@ -15,6 +15,7 @@ struct Terms {
   uint16_t gateway_port = 0;
   uint16_t outbound_streams = 0;
   std::vector<IpAddress> gateway_addresses;  // the one that the handshake used comes first
+  Bytes shared_key;
 };
 
 // A peer's association from its establishment on: paths, heartbeats and shutdown (RFC 9260, 8 and 9).
@@ -56,6 +57,7 @@ class PeerAssociation {
   void OnChunk(size_t path, const Chunk& chunk);
   Ending MeaningOfAbort(const Chunk& chunk) const;
   void OnHeartbeatAck(const Chunk& chunk);
+  void OnAsconf(size_t path, const Chunk& chunk);
   void OnShutdown(const Chunk& chunk);
   void SendData();
   Instant ServiceHeartbeat(size_t path);

@@ -22,6 +22,9 @@ enum class ChunkType : uint8_t {
   kCookieEcho = 10,
   kCookieAck = 11,
   kShutdownComplete = 14,
+  kAuth = 15,
+  kAsconfAck = 0x80,
+  kAsconf = 0xc1,
 };
 
 inline constexpr uint8_t kTagReflected = 1;

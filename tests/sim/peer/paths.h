@@ -38,12 +38,17 @@ struct PeerProfile {
   // changed paths gets no fast retransmission.
   bool resends_as_usrsctp = false;
   bool heeds_cookie_acks = false;  // usrsctp takes one for a sign of life.
+  // It knows the gateway by the address of a one-to-one NAT, so those that the gateway names lead nowhere.
+  bool is_beyond_nat = false;
+  bool offers_asconf = false;  // It obeys Set-Primary, and only acknowledges the other requests.
 };
 
 // One of the gateway's addresses.
 struct PeerPath {
   IpAddress address;
   bool confirmed = false;
+  bool is_out_of_scope = false;  // usrsctp takes it for confirmed, and drops what it sends there.
+  bool was_made_primary = false;
   unsigned errors = 0;
   Instant last_probe = kLongAgo;
   bool probe_unanswered = false;
@@ -67,11 +72,12 @@ struct PeerPath {
   }
 };
 
-// The confirmed path with the fewest demerits, and of those the primary, which comes first.
+// The confirmed path with the fewest demerits, and of those the primary, which at first is the first.
 inline size_t ActivePath(const std::vector<PeerPath>& paths, const PeerProfile& profile) {
   size_t best = 0;
   for (size_t path = 1; path < paths.size(); ++path) {
-    if (paths[path].confirmed && paths[path].Demerits(profile) < paths[best].Demerits(profile)) best = path;
+    const unsigned to_beat = paths[best].Demerits(profile) + (paths[path].was_made_primary ? 1 : 0);
+    if (paths[path].confirmed && paths[path].Demerits(profile) < to_beat) best = path;
   }
   return best;
 }

@@ -1,5 +1,7 @@
 #include "peer/peer.h"
 
+#include "peer/authentication.h"
+
 namespace hitless::sim {
 
 constexpr uint16_t kIpv4Address = 5;
@@ -122,6 +124,7 @@ Writer Peer::WriteInit(const Terms& terms) const {
   for (const IpAddress& address : profile_.addresses) {
     init.Tlv(address.family() == Family::kIpv4 ? kIpv4Address : kIpv6Address, address.bytes());
   }
+  if (profile_.offers_asconf) Append(init.bytes, OfferOfAsconf());
   return init;
 }
 
@@ -137,6 +140,7 @@ Bytes Peer::ReadInit(const IpAddress& from, const Packet& packet, Terms& terms) 
   run_.Require(reader.ok() && parameters && terms.gateway_tag != 0, "{} got a malformed INIT or INIT ACK", name_);
 
   Bytes cookie;
+  if (profile_.offers_asconf) terms.shared_key = SharedKey(*parameters);
   terms.gateway_addresses = {from};
   for (const auto& [type, value] : *parameters) {
     if (type == kStateCookie) Append(cookie, value);

@@ -81,7 +81,8 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
   }
   // With adoption, the primary must find out which of the two has lost the segment.
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) probes_.AskNow();
-  if (mate.hears_segment) mate_heard_segment_at_ = context_.watch.awake();
+  // A primary does not probe the segment, and may have lost it by the time that it has given way.
+  if (mate.hears_segment || mate.role == pair::Role::kPrimary) mate_heard_segment_at_ = context_.watch.awake();
   const PeerProbes::State state = StateOfProbes();
   probes_.Step(store, state);
   way_in_.Step(state == PeerProbes::State::kProbing && !host_.steers_late && context_.verdict.ReachesAllPeers(self()),

@@ -108,7 +108,7 @@ void PeerAssociation::OnAsconf(size_t path, const Chunk& chunk) {
   for (const auto& [type, value] : requests) {
     if (type != kSetPrimary) continue;
     for (PeerPath& each : paths_) {
-      const bool is_named = each.address == IpAddress::FromBytes(value.subspan(4));
+      const bool is_named = each.address == IpAddress::FromBytes(value.subspan(8));
       each.was_made_primary = is_named && each.is_out_of_scope == profile_.is_beyond_nat;
     }
   }

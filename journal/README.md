@@ -173,6 +173,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [frozen-adopter-keeps-the-route](bug-frozen-adopter-keeps-the-route.md): A frozen machine kept the route to its successor's own address.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [handshake-and-close](bug-handshake-and-close.md): Wrong answers in the handshake and the close.
+- [inherited-backlog-is-not-timed](bug-inherited-backlog-is-not-timed.md): Each loss in an inherited backlog cost a whole timeout.
 - [key-without-a-secret](bug-key-without-a-secret.md): A key file with no secret was accepted.
 - [late-host-passes-for-silent-segment](bug-late-host-passes-for-silent-segment.md): A standby took its own wait for a silent segment.
 - [late-samples-lengthen-the-timeout](bug-late-samples-lengthen-the-timeout.md): One slow sync after a handshake made a later power cut stall for over 3 s.
@@ -184,6 +185,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [machines-differ-yet-protected](bug-machines-differ-yet-protected.md): Machines that differed stayed "protected".
 - [missed-key-makes-a-second-primary](bug-missed-key-makes-a-second-primary.md): A machine that had missed a change of the key deposed the primary.
 - [namesake-takes-the-record](bug-namesake-takes-the-record.md): A second pair of the same name took a live pair's record.
+- [nat-passes-only-heartbeats](bug-nat-passes-only-heartbeats.md): A NAT's rejection of the second path ended associations.
 - [one-address-peer-gives-up](bug-one-address-peer-gives-up.md): A peer that takes one address gave up before that address moved.
 - [one-application-hides-another](bug-one-application-hides-another.md): One application hid another, and a "protected" pair stood still.
 - [one-application-locks-out-another](bug-one-application-locks-out-another.md): One application locked out another.
@@ -203,6 +205,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [shutdown-ack-behind-a-firewall](bug-shutdown-ack-behind-a-firewall.md): A stateful firewall dropped every SHUTDOWN ACK of some closes.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
 - [site-loss-on-full-hosts](bug-site-loss-on-full-hosts.md): The loss of a site stalled pairs on overloaded hosts.
+- [slow-core-stays-behind](bug-slow-core-stays-behind.md): One overloaded core stays behind the peers' timers.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalled for up to 11 s at the next.
 - [spare-deaf-after-an-older-arbiter](bug-spare-deaf-after-an-older-arbiter.md): A spare ignored every offer once the arbiter had gone back in time.
 - [starved-primary-keeps-its-role](bug-starved-primary-keeps-its-role.md): A flaw of a starved primary's own kept the role in place.

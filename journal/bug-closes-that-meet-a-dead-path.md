@@ -35,3 +35,13 @@ so its first SHUTDOWN left with 0.25 s to spare. Two sends that the application 
 It has passed twice since, which proves little. A closing peer that is itself part of the burst still waits, and so does every peer for the log itself. In `little-memory` 192401 one peer again aborted there, between two answered probes, which fits its guard.
 
 A successor never sends from the address that it has adopted. In one run of `multihomed` that was the only path that worked both ways, and a close was aborted. That has no test of its own.
+
+## Two more windows were in the way
+
+In an overload the throttle left a closing peer one chunk in each round trip. So did its share of a slow application, and a probe then waited for its 24th send, as if memory were full.
+
+**Fix.** A peer that begins to set the I bit is now spared by both. Under the throttle it gets up to 16 KiB, and all closes together get a quarter of what is served. A peer that has always set the bit gets nothing.
+
+**Tests.** `RealUsrsctp.CloseOutlastsTheNarrowWindowsOfAnOverload` and `CloseOutlastsAPeersShareOfASlowApplication`.
+
+**Left.** `KnownBugCloseOutlastsABurstOrAChokedLink` still fails, with commits of 240 ms. The peer's own congestion window then takes more round trips than its 0.6 s allow, and no SACK may leave before its commit. `holding` 3101 was not run again.

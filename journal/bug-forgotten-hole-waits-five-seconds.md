@@ -20,3 +20,11 @@ In the rig, `threads` 192401 and 192403 with 34 such hangs waited 0.5 s at worst
 **Limit.** A peer with longer timers that forgets a hole still waits 5 s. So does any peer whose timeout misses the spell, as when our SACK is lost.
 
 Attacked: in the rig, peers with quick failover and RFC 9260's timers waited as long with the brief spell as without: 2.1 s after one power cut, and 10 to 11 s after faults in quick succession.
+
+## Peers with longer timers
+
+**Fix.** After the brief spell, usrsctp's SACKs go on leaving out the newest chunk. Its timer then runs on from 1.25 s, and one chunk cannot fill its window. That ends if the timeout brings only a duplicate. `ForgottenHole.*` are the tests.
+
+**What failed.** To provoke a fast retransmission, we reneged and acknowledged again three times in one packet. The library resent nothing; it seems to count no miss for a chunk that it had seen acknowledged before.
+
+**Left.** A needless timeout moves chunks to another address of ours, so nothing is left out while the mate's is dead. A timeout of over 1.7 s also still passes the 3 s.

@@ -30,3 +30,31 @@ For Linux, the primary logged how far a refused peer's chunks reach, and a succe
 
 Attacked: a scripted endpoint showed that rule of Linux 6.1's. The gateway also forgot the other chunks whenever its window opened for a moment, which is mended (`StarvedWindow.*`). Linux peers outlasted drills with full memory, a switchover and a takeover, with a heartbeat every 1 s or 30 s. So only the scripted endpoint shows their abort.
 So did usrsctp on two networks with 2% loss, where c223497 lost 41 associations. With a round trip of 0.4 s the backlog took 5.5 s to clear, against 4.1 s with c223497, in one run each.
+
+## usrsctp now waits for any time
+
+"Any bound on memory is a bound on time" was wrong. A chunk that stays in flight costs the peer no send, as long as its timer is restarted.
+
+**Fix.** See `ParkedProbe`. Once the reserve is spent, or an association is near its own ceiling, we take one probe and withhold its acknowledgement. Three times in each of the peer's timeouts, one packet gap-acknowledges it and reneges.
+Only a peer whose heartbeat has usrsctp's layout gets that, which the fact `SteeringChanged` now records.
+
+**Tests.** `StoppedApplication.*` run the real library: 100 associations for 90 s behind 1 MiB, with no growth in the last 30 s; 60 amid large messages at 2% loss; three changes of primary; one association for half an hour.
+
+| what we tried first | |
+| --- | --- |
+| To park only within the reserve | Finished loans spent it in 120 ms, and 57 of 60 associations ended. Each now has 8 KiB beyond it. |
+| To park as soon as memory is tight | `little-memory` lost one association in one run. We did not trace it. A peer whose last chunk is parked cannot close, which would fit, so parking is now the last resort. |
+
+**Cost.** 25 packets a second for each waiting association with a carrier's timers. Each change of primary takes two or three more chunks of each, so many changes in one stop use up the 8 KiB.
+
+**Left.** A usrsctp peer whose heartbeats we have never seen, and Linux with several chunks outstanding, can still abort. So can a peer that closes meanwhile.
+On three shared cores `little-memory` 192402 lost no association, but took 2.9 and 4.1 s to drain after its longest stop. Before the fix it took 2.3 and 3.5 s.
+
+## A successor waited for the peer's backed-off timer
+
+**Found by** the outside test of the core: after a switchover behind shut windows, usrsctp stood still for 11 s and more once the application read again.
+
+**Cause.** It resends a refused chunk only at its timeout. The primary keeps that chunk and takes it when there is room, but its successor did not have it.
+
+**Fix.** The probe of a usrsctp peer that may have a long timeout is parked too, without the restarts. A successor acknowledges it, and gets the next at once. The script that showed it now measures under 0.1 s.
+`StoppedApplication.SuccessorNeedNotWait*` is the test. It costs one chunk beyond the window, and a probe in two timeouts where it was one in four.

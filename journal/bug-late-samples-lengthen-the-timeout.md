@@ -25,3 +25,5 @@ The first failure was not reproduced exactly. Its worst message was the last bef
 Attacked: at first the samples waited for the latest COOKIE ACK to *any* peer, and perished behind it. After lost INITs and a slow sync, a power cut then stalled `tuned` peers for up to 3.1 s. They now wait for their own (`*DoNotWaitForAnother*`), and the same three runs stalled for 0.6 to 0.9 s.
 
 Attacked: with syncs of 25 ms, 14,355 associations met 19 kills, power cuts and pauses. None that had opened was lost, and the worst stall was 1.1 s. With syncs of 130 ms, takeovers cost [closing ones](bug-closes-that-meet-a-dead-path.md) about as often as before the correction.
+
+**Another attempt that failed.** To give the peers quick samples, we answered heartbeats past the gate once it had been shut for 20 ms, not 250. `hitless-sim --stall slow-syncs` failed 24 of 120 seeds, against 28, and its worst stall rose from 3.8 to 4.5 s.

@@ -26,3 +26,20 @@ usrsctp takes its scope only from the address that it dials, or from the INIT's.
 **What is left.** Behind a NAT without `public` the handshake still names the private addresses, so a crash can stall usrsctp for 7 s. So it can if a dial to both networks has had to fall back on the global one. Associations that 2.0.0 has opened keep their addresses.
 
 **Tests.** `Scopes.*`, `RoundTripSamples.GoByTheAddressesThatThePeerSees`.
+
+## Linux peers, and one more attempt
+
+Each run had 60 associations, adoption and one crash. None lost a message.
+
+| site | peer | longest wait |
+| --- | --- | --- |
+| private IPv4 and IPv6, dialled over IPv6 | Linux | 1.02 s |
+| a global and a private network, peer on the first | Linux | 1.05 s |
+| global, private and IPv6, peer on all three | Linux | 1.02 s |
+| one-to-one NAT without `public` | Linux | 1.08 s |
+| the same | usrsctp | 8.7 s |
+| the same, and the INIT ACK names no address | usrsctp | 5.9 s |
+
+So to name nothing does not meet the 3 s either. We did not trace the rest of that wait. It would also take the second path from routed peers, so it is not in.
+
+`hitless-sim --stall nat` shows the stall. Its control is the first history above, and fails if the gateway steers to a private address without proof.

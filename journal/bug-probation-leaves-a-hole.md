@@ -22,3 +22,5 @@ It takes both machines down, and a peer with a long RTO.Max.
 We know of no chunk that shortens the running timer: a SACK restarts it only if the cumulative TSN moves, which takes that very chunk, and the answer to a heartbeat changes only the next timeout.
 
 **Test,** expected to fail by chance, and not run by `make test`: `test_promises_are_kept[lone-disk-81408]`.
+
+**The attempt that failed.** usrsctp resends a window probe when the window opens, so we shut the window while the gap blocks were hidden. In one run each of `backed-off-timer`, the longest wait was 33.9 s with that and 22.5 s without.

@@ -27,3 +27,6 @@ The pair had lost some with three of four. The remedy is adoption, which `hitles
 
 Attacked: a silence that only one node saw made the two disagree for 3 s, if some peer never probes. They now share the flaw (`StandbysReturn.NodesAgree*`); beside an earlier version they can still differ for that long.
 It holds up neither a switchover nor a takeover (`StandbysReturn.HoldsUp*`). `cuts-twins` 9103 passed; an earlier run of it, which shared its cores with another, had lost 361 associations.
+
+**The attempt that failed.** We built the SHUTDOWN ACK unasked, for peers that have not written to the successor and have none of our DATA outstanding.
+With seeds 2 to 5, `unconfirmed-survivor` lost 2, 1, 0 and 0 associations, against 1, 2, 0 and 0 without it. With traffic there is nearly always such DATA, and a closing peer acknowledges the last of it only to the dead address.

@@ -1,0 +1,20 @@
+# A NAT's rejection of the second path ended associations
+
+**Found by** the outside test of the core. Behind Linux's NAT, over IP, one switchover ended 10 of 12 associations that had been reopened on the same ports. So could 15 s of quiet.
+
+**Cause.** Connection tracking learns the tags from the handshake. On another path it may keep an earlier association's, or its closed state, and then passes heartbeats alone. We took their answers for proof.
+So one ICMP error ended the association. Without ICMP, each answered heartbeat drew the DATA back to that path.
+
+**Fix.** Over IP, a rejection of another path is checked on that of the handshake, unless that has failed or has been unusable for a second.
+A path that was rejected, or has lost DATA or SACKs twice in a row, stays a second choice until its next regular heartbeat.
+
+**Measured.** The scripts lost no association in eight runs. The longest waits were 0.1 to 1.0 s after a change of roles, and 2.1 s after the quiet.
+
+**Cost.** A peer that has really gone is found out a round trip later. After two losses in a row, traffic may go through the standby for one `heartbeat_interval_ms`.
+
+**Tests.** `NatWithStaleTags.*`.
+
+## A late copy
+
+The simulator's `walls`, seed 2703038288, lost an association with no fault. With shadowing both machines heard a NAT's ABORT, and the standby's copy came 37 ms later, when the path had begun to work.
+A rejection that may be a copy now ends nothing (`Nat.LateCopyOfARejectionEndsNothing`).

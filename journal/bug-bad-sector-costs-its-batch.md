@@ -50,3 +50,9 @@ A file that grows, or comes from the backlog's reserve, reads as zeros. There th
 **Cost.** One more synchronous write of 4 KiB for each sync of a lone WAL, while its stock is empty. One read of each recycled file, and one rewrite of each that 2.0.0 has left in the stock.
 If the older parity and the stream's last block both go bad, the WAL now counts as damaged though the block can be restored: the lost parity might have been the later one.
 A disk that gives a block's former content back has lied about its sync, and still looks like a torn write.
+
+## A file that has lost its end
+
+The outside test of that fix cut the last file short, or zeroed it to its end. Both parities were then gone, and 23 of 30 messages were lost untold: such a file looked like one of 2.0.0, or one whose first write was torn.
+So after a file's first sync the keeper makes an empty file beside it, `NAME.synced`. A marked file without a parity is damaged, even if nothing at all is left of it (`WalTest.FileThatHasLostItsEnd*`).
+The batches could have told the version instead, but not for a file that has lost them all. No commit waits for the mark, so it is missing for about one sync of the folder. It costs that sync for every 4 MiB of a lone WAL.

@@ -542,6 +542,15 @@ TEST_F(WalTest, WideDamageToTheLastSyncOfAQuietLogDoesNotPassForATornWrite) {
   EXPECT_TRUE(Live().at(1).starts_with("unreadable "));
 }
 
+TEST_F(WalTest, FileThatHasLostItsEndDoesNotPassForATornWrite) {
+  Live([&](Wal& wal) { AppendAndWait(wal, 1, Noise(20'000, 1)); });
+  const std::filesystem::path path = FileOf(1);
+  for (const size_t size : {8 * kKiB, WalFile::kSize, size_t{0}, WalFile::kSize}) {
+    std::filesystem::resize_file(path, size);
+    EXPECT_TRUE(Live()[1].starts_with("unreadable ")) << size;
+  }
+}
+
 TEST_F(WalTest, RemovalThatHasFailedIsTriedAgain) {
   Live([](Wal& wal) { wal.Append(1, AsAppend("a"), 1); });
   const std::filesystem::path obstacle = folder_.Write(kDamagedWalFolder, "");
@@ -592,8 +601,9 @@ class RecycledFile : public WalTest {
     after_ = Load(path_);
   }
 
-  // The power cut has kept the parity back too.
+  // The power cut has kept the parity back too, and so has come before the mark.
   Contents RecoverFrom(const std::string& file) {
+    std::filesystem::remove(SyncedMarkPath(path_));
     std::ofstream(path_, std::ios::in) << file.substr(0, kParity) << before_.substr(kParity);
     return Live();
   }

@@ -6,10 +6,12 @@
 
 namespace hitless::host {
 
-Bytes ParityBlocks::Encode(uint32_t salt, PlaceInWal place, bool is_primed, const Parity& parity) {
+Bytes ParityBlocks::Encode(uint32_t salt, const Label& label, const Parity& parity) {
   Bytes block;
   block.reserve(kDiskBlockSize);
-  Encoder{block}(parity, place.segment, place.offset, is_primed);
+  Encoder{block}(parity, label.place.segment, label.place.offset);
+  Encoder{block}(Crc32c(block, salt));
+  Encoder{block}(label.is_primed);
   Encoder{block}(Crc32c(block, salt));
   block.resize(kDiskBlockSize);
   return block;
@@ -19,15 +21,17 @@ ParityBlocks::ParityBlocks(uint32_t salt, ByteView blocks) {
   for (; blocks.size() >= kDiskBlockSize; blocks = blocks.subspan(kDiskBlockSize)) {
     Decoder decoder(blocks.first(kDiskBlockSize));
     Parity parity(0);
-    PlaceInWal place;
-    bool is_primed = false;
-    decoder(parity, place.segment, place.offset, is_primed);
-    const uint32_t due = Crc32c(blocks.first(kDiskBlockSize - decoder.rest().size()), salt);
-    uint32_t checksum = 0;
-    decoder(checksum);
-    if (!decoder.ok() || checksum != due) continue;
-    place_ = place;
-    is_primed_ = is_primed;
+    Label label;
+    const auto is_sound_so_far = [&] {
+      const uint32_t due = Crc32c(blocks.first(kDiskBlockSize - decoder.rest().size()), salt);
+      uint32_t checksum = 0;
+      decoder(checksum);
+      return decoder.ok() && checksum == due;
+    };
+    decoder(parity, label.place.segment, label.place.offset);
+    if (!is_sound_so_far()) continue;
+    decoder(label.is_primed);
+    label_ = is_sound_so_far() ? label : Label{label.place};
     parities_.push_back(std::move(parity));
   }
   std::ranges::sort(parities_, std::greater(), &Parity::size);
@@ -35,7 +39,7 @@ ParityBlocks::ParityBlocks(uint32_t salt, ByteView blocks) {
 
 // The older parity is met, or the only one.
 bool ParityBlocks::HasLostLastSync(const Outcome& outcome, Sectors sectors_from) const {
-  if (!is_primed_) return false;
+  if (!label_->is_primed) return false;
   const std::span<const Sector> rest = sectors_from(parities_.back().size());
   const auto untouched = std::ranges::find(rest, Sector::kUntouched);
   // The parity that is lost may have been the latest.

@@ -33,19 +33,25 @@ class ParityBlocks {
   // Takes the offset of a byte in the stream, and describes the sectors from that one's on.
   using Sectors = absl::FunctionRef<std::span<const Sector>(size_t offset)>;
 
+  // What each says of its file.
+  struct Label {
+    PlaceInWal place;
+    // What came later follows the rest under a checksum of its own.
+    bool is_primed = false;
+  };
   struct Outcome {
     bool has_all = false;   // that the latest parity knows of
     bool has_lost = false;  // something that may have been synced, and not to a torn write
     std::optional<size_t> mended_block;
   };
 
-  // One block, for the file of that salt and place.
-  static Bytes Encode(uint32_t salt, PlaceInWal place, bool is_primed, const Parity& parity);
+  // One block, for the file of that salt.
+  static Bytes Encode(uint32_t salt, const Label& label, const Parity& parity);
   // Takes those of `blocks` that are sound.
   ParityBlocks(uint32_t salt, ByteView blocks);
 
   // They tell it even if a bad block has taken every stamp of a short file.
-  std::optional<PlaceInWal> place() const { return place_; }
+  const std::optional<Label>& label() const { return label_; }
   // Then no sync can have written more than they know of.
   bool are_both_sound() const { return parities_.size() == 2; }
   size_t latest_size() const { return parities_.front().size(); }
@@ -55,8 +61,7 @@ class ParityBlocks {
  private:
   bool HasLostLastSync(const Outcome& outcome, Sectors sectors_from) const;
 
-  bool is_primed_ = false;
-  std::optional<PlaceInWal> place_;
+  std::optional<Label> label_;
   std::vector<Parity> parities_;  // the latest first
 };
 

@@ -38,6 +38,7 @@ absl::Status RemoveSegment(const std::filesystem::path& folder, uint64_t segment
     if (status.ok() && !files.is_preserved) status = is_reusable ? stock.Recycle(path) : RemoveFile(path);
     if (status.ok() && offset == 0 && takes_steps) status = stock.Settle();
     if (!status.ok()) return status;
+    RemoveFile(SyncedMarkPath(path)).IgnoreError();
   }
   if (stock.Settle().ok() && takes_steps) RemoveFile(mark).IgnoreError();
   return absl::OkStatus();

@@ -1,5 +1,6 @@
 #include "host/wal/wal.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "host/system/durable_file.h"
@@ -183,9 +184,10 @@ void Wal::Perform(Vouching vouching) {
 void Wal::Sync() {
   if (unsynced_tickets_.empty()) return;
   if (const absl::Status synced = file_->Sync(unsynced_copy_); !synced.ok()) return Fail(synced);
-  unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   last_sync_ = LastSync::kNew;
-  for (FileBegun& begun : std::exchange(unsynced_files_, {})) keeper_.Push(std::move(begun));
+  for (FileBegun& begun : std::exchange(unsynced_files_, {}))
+    keeper_.Push(FileBegun{begun.segment, std::move(begun.path), unsynced_copy_});
+  unsynced_copy_ = WalFile::Copy::kOneOfTwo;
   reports_.synced(std::exchange(unsynced_tickets_, {}));
   if (std::exchange(unsynced_bytes_, 0) < kSmallSync) GrowStock();
 }
@@ -207,6 +209,13 @@ void Wal::AsKeeper(const Removal& removal) {
   if (removed.ok()) return;
   WarnOfRemoval(removed);
   unfinished_.push_back(removal);
+}
+
+// No commit waits for the mark. Beside a second disk, the file system may take its own time over it.
+void Wal::AsKeeper(const FileBegun& begun) {
+  written_[begun.segment].push_back(begun.path);
+  const FileDescriptor mark(open(SyncedMarkPath(begun.path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (mark.valid() && begun.copy == WalFile::Copy::kOnly) SyncFolder(folder_).IgnoreError();
 }
 
 void Wal::AsKeeper(SyncingRemovals syncing) {

@@ -85,6 +85,7 @@ class Wal {
   struct FileBegun {
     uint64_t segment;
     std::filesystem::path path;
+    WalFile::Copy copy = WalFile::Copy::kOnly;
   };
   struct Restocking {
     bool stopping;
@@ -107,7 +108,7 @@ class Wal {
   void Fail(const absl::Status& why);
 
   void AsKeeper(const Removal& removal);
-  void AsKeeper(const FileBegun& begun) { written_[begun.segment].push_back(begun.path); }
+  void AsKeeper(const FileBegun& begun);
   void LookForLostFiles();
   void AsKeeper(const Recovered& recovered) { recovered_ = recovered.segments; }
   void AsKeeper(SyncingRemovals syncing);

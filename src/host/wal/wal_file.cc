@@ -145,6 +145,18 @@ absl::Status ReadSynced(const std::filesystem::path& path, const TakePiece& take
   return status;
 }
 
+absl::Status JudgeLackOfParity(const std::filesystem::path& path) {
+  if (access(SyncedMarkPath(path).c_str(), F_OK) != 0) return absl::OkStatus();
+  return absl::DataLossError(path.string() + " has lost its end");
+}
+
+std::optional<ParityBlocks::Label> ReadLabel(const std::filesystem::path& path, int file, Retries& retries) {
+  Bytes last(ParityBlocks::kSize);
+  for (size_t at = 0; at < last.size(); at += kBlockSize)
+    retries.Of([&] { return pread(file, &last[at], kBlockSize, static_cast<off_t>(kParityOffset + at)); });
+  return ParityBlocks(SaltOf(path), last).label();
+}
+
 // It ends with the last sector that bears the stamp.
 Bytes StreamIn(ByteView file, ByteView stamp) {
   Bytes stream;
@@ -189,6 +201,8 @@ bool IsWalFile(const std::filesystem::path& path) {
 }
 
 std::filesystem::path RevokedPath(std::filesystem::path path) { return path.replace_extension(".revoked"); }
+
+std::filesystem::path SyncedMarkPath(std::filesystem::path path) { return path.replace_extension(".synced"); }
 
 absl::Status ReadFromDisk(const std::filesystem::path& path, const TakePiece& take) {
   size_t unread_blocks = 0;
@@ -241,10 +255,8 @@ absl::StatusOr<std::optional<PlaceInWal>> IdentifyWalFile(const std::filesystem:
     Decoder{found}(place.segment, place.offset);
     if (found == Stamp(SaltOf(path), place)) return place;
   }
-  Bytes last(ParityBlocks::kSize);
-  for (size_t at = 0; at < last.size(); at += kBlockSize)
-    retries.Of([&] { return pread(file->get(), &last[at], kBlockSize, static_cast<off_t>(kParityOffset + at)); });
-  if (const std::optional<PlaceInWal> place = ParityBlocks(SaltOf(path), last).place()) return place;
+  if (const auto label = ReadLabel(path, file->get(), retries)) return label->place;
+  unread.Update(JudgeLackOfParity(path));
   if (!unread.ok()) return unread;
   return std::nullopt;
 }
@@ -262,6 +274,7 @@ absl::Status ReadWalFile(const std::filesystem::path& path, PlaceInWal place, st
   const ParityBlocks::Outcome outcome =
       parity.Mend(stream, [&](size_t offset) { return std::span(sectors).subspan(offset / kBytesPerSector); });
   has_end = parity.are_both_sound() && stream.size() >= parity.latest_size();
+  if (!parity.label() && !size) status.Update(JudgeLackOfParity(path));
   if (outcome.has_lost)
     status.Update(absl::DataLossError(path.string() + " has lost more than its parity can restore"));
   // With one parity unread, a second bad block could hide the last sync.
@@ -348,7 +361,7 @@ absl::Status WalFile::WriteAt(size_t offset, ByteView bytes) {
 }
 
 Bytes WalFile::Encode(const Parity& parity) const {
-  return ParityBlocks::Encode(SaltOf(path_), place_, ground_ == Ground::kPrimed, parity);
+  return ParityBlocks::Encode(SaltOf(path_), {place_, ground_ == Ground::kPrimed}, parity);
 }
 
 size_t WalFile::TakeParitySlot() { return kParityOffset + syncs_++ % 2 * kBlockSize; }

@@ -28,6 +28,9 @@ std::filesystem::path NewWalFilePath(const std::filesystem::path& folder);
 bool IsWalFile(const std::filesystem::path& path);
 // What the first file of a segment is called once that has been revoked.
 std::filesystem::path RevokedPath(std::filesystem::path path);
+// An empty file of this name says that the file's first sync has ended. Without it, one that has lost its parity would
+// pass for one whose first write was torn, or for one of version 2.0.0.
+std::filesystem::path SyncedMarkPath(std::filesystem::path path);
 
 // Syncs the file, and then hands over what the disk itself holds of it. A call that fails is tried again. The error is
 // FailedPrecondition if this process cannot open it, through no fault of the disk. It is DataLoss if some of it was not

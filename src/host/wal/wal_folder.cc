@@ -25,6 +25,9 @@ absl::Status AddToSegment(SegmentFiles& files, uint64_t offset, const std::files
 absl::Status AddFile(WalFolder& found, const std::filesystem::path& path) {
   if (const std::optional<SegmentNumbers> adopted = ParseAdoptedSegmentPath(path))
     return AddToSegment(found.segments[adopted->segment], 0, path, adopted->written_as);
+  if (const auto marked = std::filesystem::path(path).replace_extension(".wal"); path == SyncedMarkPath(marked)) {
+    if (IsWalFile(marked) && access(marked.c_str(), F_OK) != 0 && errno == ENOENT) found.unused.push_back(path);
+  }
   if (!IsWalFile(path)) return absl::OkStatus();
   const absl::StatusOr<std::optional<PlaceInWal>> place = IdentifyWalFile(path);
   if (absl::IsFailedPrecondition(place.status())) return place.status();

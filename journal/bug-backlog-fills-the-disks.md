@@ -27,3 +27,11 @@ One large file that shrinks on demand would have been simpler, but whatever fill
 The outside test of this fix found that the reserve left tables out, and that a spool wanted the same room free once more, so that a half-empty disk refused it. Both are mended.
 
 **What is left.** Allocated room means nothing to a file system that copies on write. The reserve does not cover unconfirmed answers that outgrow their backlog.
+
+**Checkpoints** lay outside the budget, and 20,000 associations can have 160 MB of them. They now count like tables, for the limits and for the reserve (`SmallDisk.TakesFewerMessagesBesideManyCheckpoints`). No commit is refused for them.
+
+**The two original scripts** end with "waited in vain for SACKs", before they test anything. Their peers take no notice of a closed window.
+
+- That of this bug wants 87 MB SACKed onto a file system of 88 MB, or else the WAL to fail. The first cannot be synced, and the second is the bug. So no right product gets past it.
+- That of [the erased WAL](bug-full-standby-erases-its-wal.md) wants 31 MB SACKed from one peer, on 200 MB. A quarter of the room is for messages, and one peer has half of that, which is about 22 MB.
+  Another design could take it, by letting one peer have three quarters of what all may hold. We did not give up that wall for a script. The project's copy has a disk of 400 MB.

@@ -15,3 +15,9 @@ We then took that back, since no plan has a sync of over 15 ms. Both overlooked 
 **Narrowed.** That still ended the checks of second copies and of removals for the rest of the run. The excuse now covers only a letter that was confirmed once the WAL had been given up, and written before it was back. A removal is excused only in a turn without the WAL.
 
 **Test.** None is new: the seed takes another course since other fixes, and passes. `hitless-sim --class disks --seed 770010443 --trace` prints its disks in the first line.
+
+## A refusal on a full disk
+
+`disks` seed 2702224216 failed at fd0c6cd3 with "conversation 6 ended by refusal, which no primary meant". Its trace has a lone primary with a full disk, which logs "an INIT when the gateway was full".
+[The disk had lowered its limit](bug-backlog-fills-the-disks.md) below what it held, so it rightly took on no more. The checker knew only of a limit that the plan had lowered.
+Each such line of the log now excuses one refusal, if a trial has found a disk full within 2 s, and never under single faults.

@@ -295,6 +295,8 @@ def judge(name, scenario, folder):
             f["found"]["waited_in_vain"], f["examples"]["waited_in_vain"] = len(f["never"]), str(f["never"])
         in_wake = i and faults[i - 1]["double"] and not scenario.patient
         excused = {"stall"} if f.get("may_stall") else set()
+        if f.get("copy_has_hole"):  # The script itself has put back a WAL that is damaged.
+            excused.add("spool_damaged")
         if f["double"] or in_wake:
             overlapping = [f] if scenario.patient else faults[i - 1 : i + 2]
             excused |= AFTER_DESTRUCTION if any(each.get("destroys") for each in overlapping) else AFTER_DOUBLE

@@ -8,7 +8,10 @@ import resource
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 from time import sleep
+
+from .wal_copies import has_hole
 
 
 class Machines:
@@ -18,7 +21,7 @@ class Machines:
         if state == "empty":
             site.replace_state(node)
         if state == "old" and os.path.exists(old):
-            site.replace_state(node, old)
+            self.restore(node)
         self.lasts(length)
         site.start(node)
         self.keep_old_state(site.mate(node))
@@ -54,8 +57,10 @@ class Machines:
         self.site.remount(node)
         if node not in self.filled:
             self.disk(node, "emptied")  # again, if the power cut has undone that
-        if state != "keep":
-            self.site.replace_state(node, f"{self.site.dir}/old-{node}" if state == "old" else None)
+        if state == "old":
+            self.restore(node)
+        elif state != "keep":
+            self.site.replace_state(node)
         self.site.cut(ports, ports, "delete")
         for name in self.site.machine(node):
             self.site.start(name)
@@ -141,7 +146,10 @@ class Machines:
         subprocess.run(["cp", "-a", self.site.state(name), f"{self.site.dir}/old-{name}"], stderr=subprocess.DEVNULL)
 
     def restore(self, name):
-        self.site.replace_state(name, f"{self.site.dir}/old-{name}")
+        old = f"{self.site.dir}/old-{name}"
+        self.site.replace_state(name, old)
+        if has_hole(Path(old)):
+            self.entry["copy_has_hole"] = True
 
     def disk(self, node, how):
         """frozen and thawed; full and emptied; or broken, which only a power cut mends."""

@@ -160,7 +160,12 @@ bool HasOnlyErrorLeft(int descriptor) {
   const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
   if (listed == 0 || TheCommons().sockets[listed - 1].error == 0 || TheCommons().paused) return false;
   const std::optional<Handle> handle = Find(descriptor);
-  return handle && handle->slot().error != 0 && handle->slot().records <= 1;
+  if (!handle || handle->slot().error == 0) return false;
+  const int saved = errno;
+  Inbound next;
+  syscall(SYS_recvfrom, descriptor, &next, sizeof next, MSG_PEEK | MSG_DONTWAIT, nullptr, nullptr);
+  errno = saved;
+  return next.kind == Inbound::Kind::kWake;
 }
 
 bool HasSocket(bool inheritable) {

@@ -29,7 +29,7 @@ void Replay::PutRegistrationsFirst() {
   const std::span steps(first, std::find_if_not(first, left_.end(), sets));
   std::set<uint32_t> registered, activated;
   for (const Pending& each : steps) (each.registers ? registered : activated).insert(each.keys.begin(), each.keys.end());
-  if (std::ranges::includes(activated, registered)) std::ranges::stable_partition(steps, &Pending::registers);
+  if (std::ranges::includes(activated, registered)) std::stable_partition(steps.begin(), steps.end(), [](const Pending& each) { return each.registers; });
 }
 
 std::vector<uint32_t> Replay::ContextsDue() const {

@@ -1,6 +1,7 @@
 #include "sidecar/expiry.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -9,26 +10,35 @@ namespace {
 
 constexpr size_t kLeastBytesInDoubt = 128 * kMiB, kInDoubtForEachByte = 2;
 // Without a least share, one ignored message and one new page would pass for a queue.
-constexpr size_t kMostReadsForEachQueued = 16;
+constexpr int64_t kMostReadsForEachQueued = 16;
 // A queue first fills the memory that the program had freed.
 constexpr size_t kMostQueuedForEachNewByte = 2;
+constexpr size_t kLeastSizeInQueue = 64;
 
 }  // namespace
 
 void Expiry::OnCopied(uint32_t second, Copies copies) {
   if (copies.reads == 0) return;
-  if (seconds_.empty() || seconds_.back().number != second) seconds_.push_back({second, signs_});
+  if (seconds_.empty() || seconds_.back().number != second) seconds_.push_back({second, queued_});
+  smallest_ = std::min(smallest_, copies.smallest);
   for (Copies* const sum : {&seconds_.back().copies, &all_}) {
     sum->reads += copies.reads;
     sum->bytes += copies.bytes;
   }
 }
 
+// Growth accounts only for the reads that came before it, so a table that is made once passes for no long queue.
+void Expiry::CountQueued(Signs signs) {
+  unanswered_ = std::min(unanswered_ + signs.unanswered - signs_.unanswered, static_cast<int64_t>(all_.reads));
+  if (unanswered_ < 0) queued_ += std::exchange(unanswered_, 0);
+  if (signs.memory <= most_memory_) return;
+  const size_t growth = signs.memory - std::exchange(most_memory_, signs.memory);
+  const size_t size = std::max(std::exchange(smallest_, SIZE_MAX), kLeastSizeInQueue);
+  queued_ += std::min(std::exchange(unanswered_, 0), static_cast<int64_t>(growth * kMostQueuedForEachNewByte / size));
+}
+
 bool Expiry::HasQueueSince(const Second& oldest) const {
-  const auto queued = static_cast<size_t>(std::max<int64_t>(signs_.unanswered - oldest.at_start.unanswered, 0));
-  const size_t growth = signs_.memory - std::min(signs_.memory, oldest.at_start.memory);
-  return queued * kMostReadsForEachQueued >= all_.reads &&
-         growth * kMostQueuedForEachNewByte >= queued * (all_.bytes / all_.reads);
+  return !signs_.lacks_room && std::cmp_greater_equal((queued_ - oldest.queued_before) * kMostReadsForEachQueued, all_.reads);
 }
 
 bool Expiry::IsInDoubt(const Second& oldest) const {
@@ -37,6 +47,7 @@ bool Expiry::IsInDoubt(const Second& oldest) const {
 }
 
 uint32_t Expiry::Review(Duration awake, Signs signs) {
+  CountQueued(signs);
   signs_ = signs;
   for (; !seconds_.empty(); seconds_.pop_front()) {
     const Second& oldest = seconds_.front();

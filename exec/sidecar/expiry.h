@@ -11,8 +11,9 @@ namespace hitless::exec {
 //
 // A second's copies stay for `retain_for`, and beyond that while there is a sign that the program holds messages:
 //
-// - A *queue* shows in two things at once. Since that second the program has left a good share of its reads without a
-//   write, and its memory has grown by enough to hold those. Nothing expires then, however long it lasts.
+// - A read counts as *queued* if no write has matched it, and the program's memory has then grown by enough to hold it.
+//   Nothing expires while a good share of the reads since that second are queued. A heap that grows looks the same, and
+//   its program could never show otherwise without input. So this sign ends when the pair has no more room.
 // - A *doubt* is an answer that is owed, a helper, or the lack of a rest. A sound program may show that for ever, so it
 //   keeps only the latest copies, though more than fit into the program's memory.
 class Expiry {
@@ -20,10 +21,12 @@ class Expiry {
   struct Signs {
     int64_t unanswered = 0;  // all reads, less all writes
     size_t memory = 0;
+    bool lacks_room = false;
   };
   struct Copies {
     size_t reads = 0;
     size_t bytes = 0;  // of the messages alone
+    size_t smallest = SIZE_MAX;
   };
 
   explicit Expiry(Duration retain_for) : retain_for_(retain_for) {}
@@ -38,15 +41,21 @@ class Expiry {
  private:
   struct Second {
     uint32_t number = 0;
-    Signs at_start;
+    int64_t queued_before = 0;
     Copies copies;
   };
 
+  void CountQueued(Signs signs);
   bool HasQueueSince(const Second& oldest) const;
   bool IsInDoubt(const Second& oldest) const;
 
   Duration retain_for_;
   Signs signs_;
+  int64_t queued_ = 0;
+  size_t most_memory_ = 0;
+  // Of the reads since the memory was last at a new height:
+  int64_t unanswered_ = 0;
+  size_t smallest_ = SIZE_MAX;
   std::deque<Second> seconds_;
   Copies all_;
   uint32_t undoubted_before_ = 0;

@@ -34,6 +34,7 @@ void Retainer::OnRead(const Record& record) {
                        .payload = record.payload});
   ++in_block_.reads;
   in_block_.bytes += record.payload.size();
+  in_block_.smallest = std::min(in_block_.smallest, record.payload.size());
   if (change_.block.size() >= kBytesInBlock) Send();
 }
 
@@ -98,7 +99,7 @@ void Retainer::Review() {
   if (!context_.unfinished.may_hold_any()) expiry_.OnNoDoubt(change_.second);
   const Counters& counters = context_.counters;
   const auto unanswered = static_cast<int64_t>(counters.messages_read - counters.messages_written);
-  change_.released_before = expiry_.Review(awake_, {unanswered, context_.threads.Memory()});
+  change_.released_before = expiry_.Review(awake_, {unanswered, context_.threads.Memory(), lacks_room_});
 }
 
 }  // namespace hitless::exec

@@ -128,7 +128,7 @@ Outcome DropRetained(const Pair& pair, const std::string& application) {
     const absl::Status status = AskOfRetained(pair, application, "/mailbox/drop-retained", [&](const Json& page) {
       files["run_at_work"] = page.value("run_at_work", Json());
       has_moved_any = page.value("moved", uint64_t{0}) != 0;
-      may_have_ended = page.value("may_have_ended", false);
+      may_have_ended |= page.value("may_have_ended", false);  // Any page may have spared some.
     });
     if (!status.ok()) return status;
     if (may_have_ended) std::this_thread::sleep_for(500ms);  // The primary knows within seconds.

@@ -40,7 +40,7 @@ class RetainedReads {
   void Sweep(Instant now);  // Removes some of the blocks that are released, or too old.
   // The mailbox names its last owner for ever. That has ended if it stays away for longer than a takeover lasts.
   void NoteOwner(bool is_attached);
-  bool may_have_ended() const { return owner_ == Owner::kAway; }
+  bool may_have_ended() const { return owner_ == Owner::kAway && RunAtWork() != 0; }
   uint32_t RunAtWork() const;  // or zero
   uint32_t released_before() const { return RunAtWork() == owners_run_.number ? owners_run_.released_before : 0; }
 

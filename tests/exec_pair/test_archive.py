@@ -113,6 +113,54 @@ def test_the_only_copies_keep_a_machine_from_being_drained_and_their_loss_fails_
     assert aside.retained() == []
 
 
+def leave_files(lab, run, peer, port):
+    program = run(ANSWER_WITH_THE_NUMBER)
+    exchange(peer, peer.connect(port), range(100))
+    program.stop()
+    eventually(lambda: gauge("retained_reads_bytes") <= 3 << 18 and files(lab, "a") == files(lab, "b"))
+
+
+def test_the_files_are_fetched_and_dropped_in_a_lineage_that_has_had_no_program(lab, run, peer, port, aside):
+    leave_files(lab, run, peer, port)
+    for node in "ab":
+        lab.kill(node)
+    shutil.move(lab.folder / "a/state/retained-lab", lab.folder / "kept")
+    for node in "ab":
+        shutil.rmtree(lab.folder / node / "state", ignore_errors=True)
+    shutil.move(lab.folder / "kept", lab.folder / "a/state/retained-lab")
+    for node in "ab":
+        lab.start(node)
+    lab.await_protection()
+    assert files(lab, "a") == files(lab, "b") != set()
+    aside.command("drop", "--retained")
+
+
+@pytest.mark.xfail(shows="the sound copy has gone")
+def test_a_damaged_file_does_not_count_as_the_second_copy(lab, run, peer, port):
+    leave_files(lab, run, peer, port)
+    lab.kill("b")
+    damaged = lab.folder / "b/state/retained-lab" / min(files(lab, "b"))
+    damaged.write_bytes(b"x")
+    lab.start("b")
+    lab.await_protection()
+    replace_disk(lab, "a")
+    assert damaged.read_bytes() != b"x", "the sound copy has gone"
+
+
+@pytest.mark.xfail(shows="DID NOT RAISE")
+def test_an_export_fails_if_the_only_disk_left_had_missed_some_files(lab, run, peer, port, aside):
+    leave_files(lab, run, peer, port)
+    missed = max(files(lab, "a"))
+    for node in "ab":
+        (lab.folder / node / "state/retained-lab" / missed).unlink()
+        lab.kill(node)
+    for node in "ab":
+        lab.start(node)
+    lab.await_protection()
+    with pytest.raises(subprocess.CalledProcessError):
+        aside.command("export", "--retained")
+
+
 def test_files_that_come_and_go_cost_no_protection(lab, run, peer, port):
     run(ANSWER_WITH_THE_NUMBER, "--retain-for", 1)
     association = peer.connect(port)

@@ -12,7 +12,7 @@ from test_commits import ECHO
 @pytest.fixture(scope="module")
 def lab():
     with tempfile.TemporaryDirectory(prefix="hitless-") as folder, pytest.MonkeyPatch.context() as patch:
-        patch.setattr(labs, "_COMMON", labs._COMMON.replace('name = "app500"', 'name = "app500", stuck_after_ms = 2000'))
+        patch.setattr(labs, "_COMMON", labs._COMMON.replace('"app500" }', '"app500", stuck_after_ms = 2000 }', 1))
         own = labs.Lab(Path(folder))
         yield own
         for name in own.processes:

@@ -17,7 +17,7 @@ class ExpiryTest : public testing::Test {
   // In each second it leaves so many unanswered, and keeps so many in its memory. Fewer than none make up for earlier.
   void RunFor(Duration time, int64_t unanswered, int64_t kept, size_t rate = kRate) {
     for (; time > 0s; time -= 1s) {
-      expiry.OnCopied(second, {rate, rate * kSize});
+      expiry.OnCopied(second, {rate, rate * mean_size, kSize});
       signs.unanswered += unanswered;
       signs.memory += kept * kSize;
       released_before = expiry.Review(++second * 1s, signs);
@@ -27,6 +27,7 @@ class ExpiryTest : public testing::Test {
 
   Expiry expiry{60s};
   Expiry::Signs signs{.memory = 20 * kMiB};
+  size_t mean_size = kSize;
   uint32_t second = 0;
   uint32_t released_before = 0;
 };
@@ -62,6 +63,33 @@ TEST_F(ExpiryTest, AProgramThatIgnoresMessagesFillsNoDisk) {
 TEST_F(ExpiryTest, NorDoesOneThatLeaksALittleAndOwesAFewAnswers) {
   RunFor(1h, 1, 10);
   EXPECT_EQ(Reach(), 60s);
+}
+
+TEST_F(ExpiryTest, NorDoesOneThatIgnoresMessagesAndMakesATable) {
+  signs.memory += 100 * kMiB;
+  RunFor(2min, 3'000, 0);
+  EXPECT_EQ(Reach(), 60s);
+}
+
+TEST_F(ExpiryTest, AQueueOfTheSmallerMessagesCountsToo) {
+  mean_size = 15 * kSize;
+  RunFor(1h, 3'000, 3'000);
+  EXPECT_EQ(Reach(), 1h);
+}
+
+TEST_F(ExpiryTest, WithoutRoomOnlyWhatTheMemoryCouldHoldStopsTheProgram) {
+  signs.lacks_room = true;
+  RunFor(1h, kRate, kRate);
+  EXPECT_EQ(Reach(), 1h);
+  RunFor(10h, 3'000, 3'000);
+  EXPECT_LT(Reach(), 5h);
+}
+
+// Fails with: the oldest of the queue
+TEST_F(ExpiryTest, KnownBugAQueueOfAPartOfTheReadsOutlastsAFullDisk) {
+  signs.lacks_room = true;
+  RunFor(1h, 3'000, 3'000);
+  EXPECT_EQ(released_before, 0U) << "the oldest of the queue";
 }
 
 TEST_F(ExpiryTest, ANewRunHasReleasedNothing) {

@@ -65,10 +65,10 @@ def test_they_outlast_both_machines_and_a_returning_one_does_not_undo_a_drop(fol
         assert _run(fleet.office, "10.3.255.1", CLIENT).wait(60) == 0
         server.kill()
         eventually(lambda: _files(folder / "pair0/a") == _files(folder / "pair0/b") != set())
+        moved = _files(folder / "pair0/b")  # A later file may die with its machine, while its reads stay in the state.
 
         for count, node in enumerate("ab", 1):
             fleet.power_off(("pair0", node))
-            moved = _files(folder / "pair0" / node)
             eventually(lambda: sum(_files(folder / spare) >= moved for spare in fleet.spares) == count, 30)
             _await_protection(fleet)
         returned = fleet.gateways["pair0", "a"]

@@ -61,7 +61,12 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
     tidy_at_ = now + kIdleArchiveStep;
     writer_.Push([this] { Tidy(); });
   }
-  const bool follows = is_open_ && node.hears_mate() && (is_retaining_ || has_files_);
+  bool mate_has_files = false;  // of an earlier lineage
+  if (!is_retaining_ && !has_files_ && node.is_in_sync() && !node.is_calm() && now >= look_at_verdict_at_) {
+    look_at_verdict_at_ = now + kIdleArchiveStep;
+    mate_has_files = node.status().verdict.Fails(Other(config.node.pair.side), pair::Check::kUnsavedReads);
+  }
+  const bool follows = is_open_ && node.hears_mate() && (is_retaining_ || has_files_ || mate_has_files);
   const bool is_due = now >= follow_at_.load() || (node.is_in_sync() && asked_at_ <= doubted_at_);
   if (!follows || !is_due || follower_.unfinished() != 0) return;
   asked_at_ = now;

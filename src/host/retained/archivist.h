@@ -86,6 +86,7 @@ class Archivist {
   bool is_retaining_ = false;
   Instant step_at_ = kLongAgo;
   Instant tidy_at_ = kLongAgo;
+  Instant look_at_verdict_at_ = kLongAgo;
 
   mutable Mutex mutex_;  // for these three
   Sight sight_;

@@ -23,8 +23,10 @@ The admin port is in clear, so those calls are sealed with the pair's key. A mat
 At first any sign prolonged 128 MiB of copies and twice the program's memory, which we took for more than it could queue. That holds only for a queue of all its reads.
 A program that queued every tenth of 4,002 messages of 64 KiB lost the copies of its first 961 reads (`tests/exec_pair/soak_queue.py`).
 
-`Expiry` now knows a queue by two things that grow together: the reads that no write has matched, and the memory. Nothing expires then, and at the disk's bound the program is not fed.
-Its cost is that a program whose heap grows while it ignores a sixteenth of its reads keeps up to 32 times that growth for a while.
+`Expiry` now knows a queue by two things that grow together: the reads that no write has matched, and the memory. Nothing expires then while the disks have room. Beyond that the program is stopped only for what its memory could hold.
+
+Our first rule compared the memory with that at the oldest copy, and held at a full disk too. Its outside test had a sound program with a table of 40 MB, which ignored every tenth message. That was stopped for ever, since only more reads could end the sign.
+It also missed a queue of the smaller messages, and 891 of 6,000 lost their copies. So growth now accounts only for the reads before it, at the size of the smallest.
 
 We also built the plain rule, by which nothing expires while any answer is owed. An echo that had ignored one message was then stopped for good after 4,033 of 6,000, on disks of 512 MiB. With the bound it answered all.
 An STP with one unroutable message would so be stopped once its disk was full, at 9 MB/s. So a bare debt still keeps only the latest copies, and `KnownBugOneRequestThatIsHeld*` shows what that costs.

@@ -17,6 +17,11 @@ A damaged file is now fetched as it is, since there is no better copy and it wou
 **Also mended.** An export failed if a file was removed just while it was read, once in our own test: a released file now counts as gone.
 And an import of the retained copies hid that one of them was unanswered, since the later import of that name was skipped.
 
+**What its outside test found.** In a new lineage the machine without files never fetched any, so the flaw stayed, and `drop --retained` hung. Both are mended.
+A file that is damaged on one disk still counts as a copy, since only a reading of all files at each start could tell. That was not tried. It and the disk that was only away have expected failures.
+
+Our own test failed twice in 20 runs: a drop spared a run on its first page, and learnt on its last that the run had ended. It now goes by every page.
+
 **Cost.** With files on the disks, a new disk or a spare is unprotected for over 10 s for each GB, and any return or change of roles for a question on the admin port.
 
 **Tests.** `test_the_pair_is_protected_only_once_a_new_disk_has_the_files` and its two neighbours, `Archiving.*`, and `AnImportedCopyDoesNotHide*`.

@@ -1,6 +1,6 @@
 # A sound pair said "unprotected", and two verdicts came late
 
-Found by the simulator's class `verdicts`, and by the restored tests of 1.0.0. Status: mended, but for one seed.
+Found by the simulator's class `verdicts`, and by the restored tests of 1.0.0. Status: mended, but for two seeds.
 
 ## The first test of a peer that takes one address
 
@@ -39,3 +39,13 @@ It reported only every third of its first 13 silent rounds, and so gave way afte
 
 Both were traced at e64fe510. In 2702326024 the standby did not know that it was blamed, and probed at the routine rate, which [has been mended since](bug-trials-of-a-bad-port.md).
 In 2702268101 the repair came just as a trial ended, so the next began 3.5 s later. The only peer then had no association for 0.76 s of the rest, and the standby had 17 of its 19 answers when the time was up. No probe could have shown more, so that is left.
+
+## A missed peer that had forgotten its association
+
+**How it showed.** After the fixes above and a change of the simulator, `--class churn` said "protected" amid a fault in seeds 4563 and 4610. At 40c36abc those passed. We did not find out which change had moved them.
+
+**Cause.** The missed peer had forgotten its association, so it answered neither machine's heartbeats. When our end of it went too, the peer passed for dead, and its blame no longer counted.
+
+**Fix.** While a machine is blamed, a peer that is silent to both also gets stateless probes. `sim.keeps_its_doubt_of_a_port_after_a_pause` is the test.
+
+**What is left.** If the peer forgets its association before any blame, the fault goes unseen for as long as that half-open association lasts: seed 4924, one of 1,500. No call depends on it meanwhile.

@@ -360,8 +360,11 @@ void PeerProbes::Probe(const sctp::Store& store, Peer& peer) {
   }
 
   // A peer that lacks our COOKIE ACK ignores heartbeats. That is not the reason if it answers either machine's.
-  const bool is_stateless =
-      tcb == nullptr || peer.may_hold_answers || (sctp::HasCarriedNothing(*tcb) && peer.any.rows[0].IsSilentToBoth());
+  // Nor does one answer that has forgotten the association. It must not pass for dead while a machine is blamed.
+  const bool is_either_blamed =
+      !context_.verdict.ReachesAllPeers(Side::kA) || !context_.verdict.ReachesAllPeers(Side::kB);
+  const bool is_stateless = tcb == nullptr || peer.may_hold_answers ||
+                            ((is_either_blamed || sctp::HasCarriedNothing(*tcb)) && peer.any.rows[0].IsSilentToBoth());
   const auto send_round = [&](const sctp::Tcb* on, const Way& way, pair::ProbeTally& tally) {
     if (!Send(store, on, peer, way, /*full_size=*/true)) return false;
     const bool any_size_will_do =

@@ -64,7 +64,7 @@ bool Sender::Flush(Bundler& bundler) {
     destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
   }
   const bool is_under_horizon = outstanding_.NextToSend() < tcb_.outbound.position().horizon;
-  if (!is_under_horizon || tcb_.state != State::kEstablished) cleared_in_ = {};
+  if (!is_under_horizon || closing_.wants_gaps()) cleared_in_ = {};
   const Obstacle obstacle = SendBurst(bundler, path);
   if (closing_.gap_due()) SendGap(bundler, path);
   closing_.OnBurstEnded();
@@ -136,7 +136,7 @@ void Sender::MoveHorizon(Tsn horizon) {
 // Each window would otherwise wait for a commit as well as for the peer's SACK.
 void Sender::ClearBacklog() {
   const OutboundPosition& position = tcb_.outbound.position();
-  const bool is_in_doubt = position_unknown_ || timed_out_ || !MayUseNewTsn() || tcb_.state != State::kEstablished;
+  const bool is_in_doubt = position_unknown_ || timed_out_ || !MayUseNewTsn() || closing_.wants_gaps();
   const Tsn next = outstanding_.NextToSend();
   if (is_in_doubt || position.next < next + kBacklog) return;
   const GateMark turn = context_.sink.MarkTurn();

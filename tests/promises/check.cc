@@ -184,7 +184,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
   // A tenure whose process and lineage ended together has no successor to show how far it got.
   const Tenure* next = nullptr;
   bool orphaned = false;
-  for (Tenure* t : order | std::views::reverse) {
+  for (Tenure* t : std::vector(order.rbegin(), order.rend())) {
     t->last = !next || (mode == "worker" && !t->deposed && t->generation() == order.back()->generation());
     if (t->last || t->lost) {
       t->kept = -1;

@@ -98,3 +98,8 @@ def test_surges_keep_the_three_seconds(seed):
 @pytest.mark.parametrize("seed", [mended(1930001551)])
 def test_former_store_begins_no_lineage_beside_a_later_one(seed):
     simulate("resets", seed)
+
+
+@pytest.mark.parametrize("seed", [known("wrong-node-wins", 2703302763, shows=" stalled for ")])
+def test_deaf_standby_takes_no_role_just_after_the_only_handshake(seed):
+    simulate("cuts", seed)

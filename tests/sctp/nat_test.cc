@@ -164,6 +164,21 @@ TEST_F(NatWithStaleTags, DataLeavesAPathThatAnswersOnlyHeartbeats) {
   EXPECT_EQ(lost, 2);
 }
 
+// If an earlier association closed on that path, the NAT forgets it after 10 s of quiet, and only the peer can reopen
+// it. Fails with: the NAT forgets the path
+TEST_F(NatWithStaleTags, KnownBugQuietSecondPathIsKeptOpen) {
+  gateway.Advance(8s);
+  EXPECT_FALSE(peer.Take(kHeartbeat).empty()) << "the NAT forgets the path";
+}
+
+// Fails with: the close waits for our timeout
+TEST_F(NatWithStaleTags, KnownBugDataFollowsARepeatedShutdownToThePathOfTheHandshake) {
+  Send(1);
+  ASSERT_EQ(Next(kData).route.local, kSideB);
+  for (int repeats = 0; repeats < 2; ++repeats, gateway.Advance(40ms)) peer.Send(peer.Shutdown(0));
+  EXPECT_FALSE(peer.Take(kData).empty()) << "the close waits for our timeout";
+}
+
 TEST_F(Nat, PacketWhosePortWasTranslatedDrawsNoAbort) {
   Connect();
   ++peer.port;

@@ -335,7 +335,12 @@ TEST_F(StoppedApplication, SuccessorNeedNotWaitForATimerThatHasBackedOff) {
     gateway.StopReading();
     SendFor(stop);
     for (int there_and_back = 0; there_and_back < 2; ++there_and_back) gateway.HandOver({.has_predecessor = true});
-    Run(1s);
+    // With two paths, the peer would not resend its probe when the window opens. So the successor needs one by then.
+    bool has_probed = false;
+    loses_inbound = [&](const Bytes& packet) { return has_probed |= Has(packet, kData), false; };
+    Run(100ms);
+    loses_inbound = nullptr;
+    EXPECT_TRUE(has_probed) << stop / 1s;
     ExpectAllToArrive(1s);
   }
 }

@@ -18,3 +18,10 @@ A path that was rejected, or has lost DATA or SACKs twice in a row, stays a seco
 
 The simulator's `walls`, seed 2703038288, lost an association with no fault. With shadowing both machines heard a NAT's ABORT, and the standby's copy came 37 ms later, when the path had begun to work.
 A rejection that may be a copy now ends nothing (`Nat.LateCopyOfARejectionEndsNothing`).
+
+## What is left
+
+A second outside test found these, which the code before the fix has too. Neither has had an attempt. `NatWithStaleTags.KnownBug*` script their likely causes.
+
+- Without adoption, the crash of the dialled machine stalled a reopened association that had been quiet for 14 s, for up to 66 s. The NAT had probably forgotten the second path, which we probe only every 30 s.
+- After a switchover, a carrier peer aborted 0.5 to 2.5% of its closes, against 8% before the fix. In one capture our DATA had gone back to the bad path, and four SHUTDOWNs on the sound one did not move it.

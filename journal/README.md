@@ -351,6 +351,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hitches-put-off-failsafe-mode](bug-hitches-put-off-failsafe-mode.md): Hitches in the heartbeats put failsafe mode off.
 - [hoarders-keep-the-loans](bug-hoarders-keep-the-loans.md): A peer with a few addresses could keep the other peers' messages out.
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
+- [hung-packet-thread-is-borne-twice](bug-hung-packet-thread-is-borne-twice.md): A hung packet thread was waited for twice.
 - [idle-association-called-stalled](bug-idle-association-called-stalled.md): An association with an empty queue was called stalled.
 - [idle-spare-hides-its-spool](bug-idle-spare-hides-its-spool.md): A spare's spool raised no alert, and reaches no application.
 - [idle-worker-called-stuck](bug-idle-worker-called-stuck.md): An idle worker was deposed as stuck beside another's long backlog.

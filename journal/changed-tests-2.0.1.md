@@ -72,4 +72,43 @@ This is a second reading of `git diff --diff-filter=MD fd0c6cd3 8a78886b -- test
 | `client/test_ownerships.py`, `operations/test_routed.py` | The peer is paused so that the queue stays full. The slow router keeps its changes in order. | As strict. |
 | Seven mutants, `drill/exec_bench`, `fuzz/small_pair`, `sctp/support`, `node/compatibility_test.cc`, `exec_pair/test_shapes*.py`, the build's files | They follow lines and interfaces. | As strict. No mutant was planted. |
 
+## What became of the weaker rows
+
+| Test | What became of it |
+| --- | --- |
+| `may_outrun_optional_wal` | [Narrowed](bug-checker-overlooks-narrow-disks.md) to what was confirmed while the WAL was given up. |
+| `DeadlyMessageIsSetAside` | The old timing is back, and **expected to fail.** The longer lives had hidden that an innocent message is set aside. |
+| `test_kept_messages.py` | The old demand is back, and **expected to fail.** |
+| `WorkerThatIsSeatedAfterADeletion*`, `ThatNeverLasts*` | The old history and the hour of calm are back, and pass. |
+| `test_links.py` | The loss of unbound links has an expected failure and a known issue. |
+| A send that outlasts the sidecar | A timer's send that is undone has an expected failure and a known issue. |
+| `SparesWhatABackupMayHold*`, `walls_test.cc` | Both bugs were mended, the first up to a share of the disk. The address has 850 ms, which is still more than the first 700. |
+| `ThatHasBrokenSinceItsLastRun*` | It is expected to fail again, since that fix was taken back. |
+| `rejoins_in_a_storm_on_a_thin_link` | It was **weaker** with eight seeds, since nothing demands that one has both the crash and the thin link. `rejoins_while_a_storm_fills_the_link` plays that history, and fails in 3 seeds of 3 without the fix. |
+| P23 | The stronger promise is back, and [is true](bug-hung-packet-thread-is-borne-twice.md). |
+| P38 | It stays. If an instance dies before it commits a notice, no gateway can tell whether it had read it. The notice then comes twice, or may never come, which P2 forbids. The rig now finds one that comes again after a release or an orderly end. |
+| P94 | It stays. A gateway that exited would lose the last copy, and the changelog has the step. |
+| `monitoring/conftest.py`, `exec_pair/aside.py`, `LetsNoStalePrimary*` | **Still weaker,** as above. |
+
+## From 5876588a to b510436b
+
+This is a second reading of `git diff --diff-filter=MD 5876588a b510436b -- tests drill`. It was read, not run. Files that only gained cases are left out.
+
+| Test | What changed | Verdict, and why |
+| --- | --- | --- |
+| `promises/check.cc` (d0815b53) | A relayed send may come back to its sender after `Lost`, beside another worker's uncommitted notice. | **Looser, rightly.** The library of 2.0.0 documents it, and the excuse has six conditions and planted cases. P38 is weaker as written. |
+| `promises/run.py`, `copy_has_hole` | `spool_damaged` is excused if the script's own copy of a WAL has a hole. | **A new excuse, with cause.** It looks at the files and not at the product's word, and excuses no loss. It also takes a torn parity beside a mark for a hole. |
+| `sim/check/association_book.cc` | After several faults, each INIT that is refused within 2 s of a failed trial of a disk excuses one refusal. | **A new excuse, with cause.** The trial is the simulator's own, but the count is from the product's log. |
+| `drill/judge/capture` (71235f82) | The gateways' search on port 7410, and an ICMP that quotes it, are passed over. | Looser only for traffic that is new. |
+| `WorkersSpool.HasTheCheckpoint*` | It waits 13 s, not 3. | **Weaker** about time: a hung worker now holds the spool up, so that a slow one's messages are not repeated. The assertions are the same. |
+| `*LeavesItsUnreadMessagesToTheSpool` | It became `OwnerOfASpooledCopy.*`, whose gateway says that it has stepped aside. | Stricter about the outcome. The old history, in which the library never hears that, is not run. |
+| `*ThatWasAttachedAllAlong` | The instance is hung up on, and gets the flags when it returns. | As strict: nothing may come without a flag. |
+| `test_backups.py`, `test_peers.py` | A block that only one machine has must fail, and be in force. | As strict about what is confirmed, for behaviour that changed. |
+| `ForgottenHole.*` | It must pass while both addresses are served. | As strict: the old history is still expected to fail. |
+| `DeafHolder.*` | 1,400 ms became 850. | Stricter. |
+| `UnsavedSpoolAndDisk`, `Forgetting.*`, `RecycledFile` | They set a small disk, or remove the new mark, to reach their case. | As strict. |
+| `*_of_a_program_with_a_mapping`, `test_archive.py`, `test_retained_on_spares.py` | A wait is bounded, and the lists of files leave out an empty one and those that came later. | No assertion about messages changed. |
+| The other expected failures that now pass, and the mutants | They lost their mark, or follow their lines. | As strict. No mutant was planted. |
+| `sim/check`, `sim/peer` and `sim/site`, for `--stall` | `packets_pile_up` and `times_only_from_sack` switch checks off. | Only `crowd` and `both-down` set them, so no class is affected. This row is by their author. |
+
 [The restored tests](restored-tests.md) have their verdicts there.

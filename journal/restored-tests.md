@@ -72,3 +72,10 @@ The expected failures are in `test_known_bugs_of_setting_aside.py`.
 | `exec_pair/aside.py` | An export is tried again after "is not the primary". | A node says that only once it has stopped serving, and the command then fails and prints no list. So it hid no wrong answer. It is now tried again only if a gateway's log shows a change of roles meanwhile. | True. It is stricter than before, but a change of roles that nobody asked for still passes. Read, not run. |
 
 Every group that the outside review found eased has a row.
+
+## Since that reading
+
+- `sim.keeps_calls_and_standby_through_a_large_commit` sends a real commit of about 650 KB over 8 Mbit/s, with the default patience. Its peers give up after 550 ms of silence.
+- The rig now demands that `chattr` has made a file refuse writes. No `-refusing` scenario has been run since.
+- The choked link, a partly protected pair, a crash of both beside 1.0.0 and a send that is undone have expected failures and known issues.
+- **Still weaker, with no expected failure:** the calls of a lone machine that boots, the 8 s of `moved-arbiter-alone`, the switchover of `middleboxes*.toml`, `test_pieces.py`, the two skips of `exec_pair/commits`, and the repeated requests of `test_each_answer_is_read_once*`. `unasked` keeps its 20 seeds, since each takes 0.9 s.

@@ -60,14 +60,72 @@ hitless-sim --class verdicts --seed 2702268101   # unprotected 5 s after the rep
 hitless-sim --class verdicts --seed 2702384120   # a sound pair is unprotected while it tests a one-address peer
 ```
 
+## A sweep of all classes
+
+`tools/sweep_seeds.py` ran 377,338 seeds from 2703000000, half with `--shards`, and gave each class about 910 s of a processor. With those above that is 486,038, and not the million that we wanted.
+Of them, 181,804 ran at 5876588a, 75,504 at e9e48c94 and 120,030 at 40c36abc. The last two builds had changes that were not yet committed, such as the narrower excuse for an optional WAL.
+
+| class | seeds | failed | class | seeds | failed |
+| --- | --- | --- | --- | --- | --- |
+| `bare` | 17,324 | 0 | `relays` | 8,260 | 0 |
+| `chokes` | 3,158 | 558 | `resets` | 5,886 | 0 |
+| `churn` | 9,958 | 0 | `rollback` | 21,496 | 0 |
+| `crews` | 9,272 | 0 | `single` | 20,166 | 0 |
+| `cuts` | 26,008 | 1 | `slow-cores` | 3,246 | 376 |
+| `disks` | 6,574 | 0 | `spares` | 10,996 | 2 |
+| `failsafe` | 5,912 | 0 | `splits` | 27,654 | 0 |
+| `guards` | 3,286 | 0 | `spools` | 10,294 | 0 |
+| `hitch` | 18,626 | 0 | `stops` | 11,010 | 6 |
+| `medley` | 5,222 | 1 | `storms` | 1,654 | 0 |
+| `multiple` | 15,188 | 0 | `surges` | 9,164 | 3 |
+| `noisy` | 15,594 | 0 | `swarm` | 5,740 | 0 |
+| `outage` | 4,654 | 1 | `timers` | 7,828 | 0 |
+| `ports` | 10,986 | 0 | `unasked` | 1,040 | 1 |
+| `put-back` | 21,612 | 0 | `verdicts` | 7,826 | 3 |
+| `races` | 8,946 | 0 | `walls` | 20,574 | 1 |
+| `rejoin` | 6,930 | 0 | `workers` | 15,254 | 0 |
+
+Every failure of `chokes` and `slow-cores` is that class's known bug. These are the other 19. Only the seed of `cuts` still fails at b510436b, but a seed can also pass because the dice have shifted.
+
+| class and seed (* with `--shards`) | what it showed | what became of it |
+| --- | --- | --- |
+| `walls` 2703038288 | A late rejection by a NAT ended an association, with no fault. | mended in 619612a9 |
+| `verdicts` 2703221187* | A mute primary gave way, but kept a one-address peer's address. The peer gave up. | mended in eb739ec5 |
+| `stops` 2703310516*, 2703272294* | An assertion of the audit failed, and a last machine never served. | mended in 2b8cd2e3 |
+| `unasked` 2703091034*, `verdicts` 2703147698* | A sound pair was unprotected over a one-address peer. | b472281d is meant for them |
+| `surges` 2703013234, 2703032800, 2703047810* | Sends stalled for 3.0 to 3.6 s. | The first is mended. The stall is still a known issue. |
+| `cuts` 2703302763 | A deaf standby took over, and kept the role. | a known issue |
+| `spares` 2703141037, 2703301514*; `medley` 2703169601*; `stops` 2703248045*, 2703306335, 2703314425 | With a spare, a spool was not released. In the first it had a gap, and waited ten minutes for a former holder. | a known issue; the other five are not traced |
+| `outage` 2703246345* | A lone primary accepted nothing more. | a lead, below |
+| `verdicts` 2703251078 | The pair reported loss 5 s after the repair. | not traced |
+| `stops` 2703032640* | "A primary serves a copy that lacks what was revealed." With that check skipped, every message came. | a lead, below |
+
+## The scripts of the finds at c1eee994
+
+Every script but those of `hitless exec` was run twice, with the variants that its report names: 71 runs each time, three or four at once on three cores. Status 0 means that the product is right, 1 that the bug shows, and 2 that the setup has failed.
+
+| scripts | 5876588a | 78a3b099 | why |
+| --- | --- | --- | --- |
+| core-1 to 4, `limit-l5`, `reopen`; disks-2 to 6 and 8; guards-1 to 6; libraries-1 to 8 and 10; operator-1 to 12; record-1 to 5; sctp-1 to 3; the five seeds | 0 | 0 | |
+| core-5 | 0 | 1 | One fault of seven stalled for 3.1 s, on a host that ran all other tests too. Two more runs had at most 1.1 s. That is not traced. |
+| record-6 | 1 | 0 | Both twins kept the same messages. One run without that proves little. |
+| record-7, record-8 | 1 | 1 | They are known issues: no adoption with RFC 9260's timers, and a choked link. |
+| record-9 | 1 | 1 | The only copy is destroyed. The application is told of the loss. |
+| disks-1, disks-7 | 2 | 2 | They wait in vain for SACKs, presumably since the windows now close before the disk is full. `tests/disks/` has the project's forms of them, which were not run here. |
+| libraries-9 | 2 | 2 | It wants an `Answered` in one batch with an `Up`, which the fix forbids. Without that step, and with the same verdict, it exits with 0. |
+
+The setup of core-4 had once timed out in 3 runs of 9. It did so in none of 8 here, so that is not traced.
+
 ## Leads
+
+- A primary's note covers all that is committed, but a standby is admitted once it has all that output has revealed. By reading, that explains `stops` 2703032640, and might make a sound log look put back. To admit by `Log::released` passed 120,030 seeds no worse, but five tries at a test that fails without it all passed, so it was left out.
 
 - One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
 - In `put-back`, 5 of 10 faults gave `spool_damaged`. The rig copies a WAL while it is being written, so the copy may really have a hole. That is a guess.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
 - `Wal::removal_failed_` is never cleared, and checkpoints seem to lie outside the disk's budget.
 - `fleet reload` fails while an idle spare runs 2.0.0.
-- `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left.
+- `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left: with only one free, it reports a false "invalid vptr" in a program of four lines too.
 - At the rated load, with 300 MB held and a power cut, sends once waited 8.5 s.
 - The WAL that a return to an earlier version leaves behind may repeat messages, or revive a block.
 - At 5876588a, `hitless-sim --class outage --shards --seed 2703246345` fails. At e9e48c94 it leaves a lone primary that accepts nothing: its disk had failed in an outage, its mate is lost, and the arbiter is back older. By reading, output waits for a mark that no restored record can take.

@@ -113,6 +113,13 @@ known_stall(sim.known_bug_network_down network-down 12)
 known_stall(sim.known_bug_memory_alone memory-alone 3)
 add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall mute-holder --seeds 200)
 
+# Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
+add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --seed 2703302763 --known-bug " stalled for ")
+add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --seed 2703160224
+         --known-bug "a spool has not been released")
+add_test(NAME sim.known_bug_half_open_association COMMAND hitless-sim --class churn --seed 4924
+         --known-bug "says that it is protected, 2 s into the fault")
+
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -62,6 +62,14 @@ TEST_F(PartialSpoolBesideASpare, StillWaits) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
 }
 
+// No roll is kept of the machines that have had a side: journal/bug-partial-spool-comes-first.md
+// Fails with: it waits for a machine that is back
+TEST_F(PartialSpoolBesideASpare, KnownBugIsOfferedOnceTheFormerHolderIsBackWithNothing) {
+  RestartWith({});
+  Run(3s);
+  EXPECT_THAT(application->Receive(), SizeIs(1)) << "it waits for a machine that is back";
+}
+
 TEST_F(PartialSpoolBesideASpare, SaysDamagedAtOnceIfNoMachineCanHaveTheRest) {
   b().custody.has_fixed_holders = true;
   Run(1s);

@@ -431,6 +431,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [role-hook-misses-a-kill](bug-role-hook-misses-a-kill.md): The role hook was not told when the gateway was killed.
 - [rig-excuses-too-much](bug-rig-excuses-too-much.md): The outside check excused too much, and checked too little.
 - [roll-takes-a-spare-for-the-machine](bug-roll-takes-a-spare-for-the-machine.md): `fleet roll` took a spare for the restarted machine.
+- [running-wal-is-copied-with-a-hole](bug-running-wal-is-copied-with-a-hole.md): The rig put back a damaged WAL, and failed the gateway for saying so.
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [salvage-leaves-things-out](bug-salvage-leaves-things-out.md): Four gaps in the salvage of a damaged WAL.
 - [scarcity-aborts-the-gateway](bug-scarcity-aborts-the-gateway.md): A system call that failed for want of room ended the gateway.

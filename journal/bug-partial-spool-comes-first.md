@@ -19,3 +19,6 @@ A spool also sorted an association's sends by their numbers, whose top bit marks
 
 A later outside check of the record lost some packets just before the standby failed. Its spool gave the messages behind the holes, and the primary's later spool the ones before them.
 A copy that is not exact, and has such messages, is now held back in the same way (`Spools.WithAMessageBehindAHole*`). The first attempt exempted a copy with no successor, and changed nothing: that is said of an epoch, so it holds for a dropped standby's copy too.
+
+**What is left.** With spares, such a spool also waits for any machine that has ever lost a side. Nothing lists those, and an idle spare without a spool never calls. So it waits its ten minutes though every machine is up
+(`spares` seed 2703141037 at 5876588a, and `*IsBackWithNothing`). A fix needs their names in the record, and a call from each. It has not been tried.

@@ -52,6 +52,10 @@ Proof needs a witness of each release. The arbiter could be one, but all traffic
 This is the same pair of histories after a power cut of both machines, and there the log is resumed, because the two disks check each other. Never to resume after a boot [was built](resumption.md), and drops every call of a site that loses power.
 A witness at the arbiter would put its round trip before every SACK, and make its outage, a single fault, stop the traffic. A witness that may be skipped during an outage keeps only the first cost. It was not measured.
 
+**An attempt that covers backups of files.** A copy of a file has another birth time and inode. We put both into the parity, and let no copy win a comparison.
+With real processes and `cp -a` of both `state_dir`s, the old log was resumed before, and was spooled with the change. After an honest power cut it was still resumed, with both messages. That is one run of each.
+It does nothing for a snapshot of the disk, or one that lies. It is on the branch `wip/disks-copied-wal`, and still needs a run of the rig and of `tests/disks/sweep.py`, which copies its WALs.
+
 ## Two peers say that a resumed log is old
 
 1. The log is old. Only those two peers had traffic in the moment that it forgot.

@@ -13,4 +13,4 @@ To wait without end would let one hung process keep every spooled message from t
 
 **Tests.** `WorkersSpool.WaitsForAWorker*` and `*AWorkerThatHangs*`. `HasTheCheckpointOfWhatItLeavesOut*` had pinned the 1 s, and now waits 13.
 
-The outside test of this fix paused the busy worker for 1 s, so that the reader went on, and 2,112 second copies had no flag. One of several workers now gets all its messages ahead of `Lost` flagged.
+The outside test of this fix paused the busy worker for 1 s, so that the reader went on, and 2,112 second copies had no flag. One of several workers now gets all its messages ahead of `Lost` flagged. After such a pause they still come twice, so that test's script still fails.

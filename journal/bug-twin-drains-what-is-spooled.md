@@ -18,4 +18,4 @@ The word counts only on the connection over which that process had served the li
 
 **Tests.** `OwnerOfASpooledCopy.*`.
 
-The outside test of this fix restarted that gateway before the library had seen the next lineage, and 3,300 messages came again without a flag. They are now flagged when the word lapses.
+The outside test of this fix restarted that gateway before the library had seen the next lineage, and 3,300 messages came again without a flag. They are now flagged when the word lapses. They still come twice, since they may be the last copies, so that test's script still fails.

@@ -20,6 +20,13 @@ Each pass is a fresh look at the real programs, by a tester that has seen neithe
 | e7b3236f | the parity, and the check of removals | 3 | 2 | 1 | 2 | one, and part of one |
 | b18f6c8f | the second fixes of lineages, and of the commands | 1 | 6 | 3 | 0 | one, and parts of two |
 | 72146a9c | the second fixes of `hitless exec`, and of steering | 1 | 3 | 3 | 2 | see below |
+| 5876588a | the core at the rated load, Linux peers and NATs, with the record checked against every promise | 1 | 0 | 3 | 1 | parts of two |
+| 5876588a | the libraries and `hitless exec` | 2 | 1 | 2 | 1 | one, and parts of four |
+| 5876588a | the operator's tools, packages and certificates | 4 | 2 | 0 | 0 | part of one |
+| 431a87d1 | the third fixes of lineages and disks | 4 | 1 | 0 | 0 | part of one |
+| 5285b57c | the third fixes of the libraries and the commands | 4 | 0 | 3 | 1 | two, and parts of two |
+| 5f493286 | the third fixes of `hitless exec` | 2 | 3 | 2 | 1 | 3 |
+| d9e55dcd | the fixes of SCTP and NATs | 0 | 0 | 3 | 0 | 3 |
 
 ## What the fixes broke
 
@@ -28,6 +35,21 @@ The last column says what was open when that pass's finds had been worked on. Mo
 Three fixes were taken back in 1a124b92, because what they broke was worse: the rule for [a choked link](bug-choked-link-stalls-the-peers.md), [the trial of the steering hook](bug-steering-hook-is-trusted.md), and [an exit status for partial protection](bug-plain-protected.md).
 
 The commits from 8803fe85 on that mend those finds have been run only against the finds' own scripts. Nor have these had a pass: fe5f6523 (the instances' reports), ade31004, dc92ba13, and what de65e697 and the three before it do for NATs, flapping faults, handshakes and closes.
+
+Eight of the 24 finds of the four passes from 431a87d1 on were made by the fixes, and one of those [destroyed messages](bug-export-revives-messages.md). Most of the others showed a fix to be incomplete.
+
+## The procedures that held
+
+The pass over the operator's tools at 5876588a ran these by the manual, under light traffic:
+
+- renumbering of both sides, of one, with shadowing, and to a private subnet;
+- the renewal of the applications' and etcd's certificates;
+- the backup and restore of an etcd of one member, with two pairs;
+- `dpkg -i` and `-P` in an overlay, and the gateway's unit under systemd in namespaces;
+- the shipped rules in Prometheus, with a dead etcd, a dead or hung application, a cut link and hung disks;
+- 355 random steps of upgrades, returns and faults, and 81 variants of the files that operators write.
+
+Its finds there are [mended](bug-commands-answer-too-soon.md). It did not try an etcd of three members, the arbiter's unit, BGP or every alert.
 
 ## The project's own runs
 
@@ -49,7 +71,17 @@ tests/promises/run.py . OUT slow-handshakes --seed 2
 python3 drill/exec_bench/bench.py build/bin guide --seconds 70 rate:30000 restart:30000:200 kill:30000:200
 ```
 
-All passed but `put-back`, which is among the leads. osmo-stp carried 30,000 messages/s through its 400 ends, with none lost, repeated or set aside, and a longest wait of 1.3 s.
+All passed but `put-back`, whose [copy of a WAL had a hole](bug-running-wal-is-copied-with-a-hole.md). osmo-stp carried 30,000 messages/s through its 400 ends, with none lost, repeated or set aside, and a longest wait of 1.3 s.
+
+These passed at 94afda06, but for the last, which passed at 2827ff5f. The first is a roll from c1eee994 at the rated load.
+
+```sh
+tests/promises/run.py . OUT upgrade --old CHECKOUT_OF_c1eee994 --seed 270111 --set associations=2000 --set peers=60 --set rate=30000 --set size=250
+tests/promises/run.py . OUT rated put-back --seed 270111 --set seconds=40
+HITLESS_EARLIER=HITLESS_OF_d15bcc54:HITLESS_OF_c1eee994 pytest tests/operations/test_upgrades.py
+```
+
+At 2827ff5f, `tests/client/test_examples.py` also passed with the examples and libraries of d15bcc54 and of c1eee994 in place of ours, and `test_relay_example.py` with the latter's.
 
 At 71d40693 the simulator passed 200 fresh seeds of each of its 29 classes, with and without `--shards`: 11,600 in all, from 2701100000 in steps of 10,000.
 It then ran 50,525 seeds at fd0c6cd3 and 58,175 at e64fe510, half with `--shards`, in runs of 250 from 2702100000 in steps of 1,000. `storms`, `surges` and `swarm` had runs of 25. Four failed:
@@ -119,14 +151,18 @@ The setup of core-4 had once timed out in 3 runs of 9. It did so in none of 8 he
 ## Leads
 
 - A primary's note covers all that is committed, but a standby is admitted once it has all that output has revealed. By reading, that explains `stops` 2703032640, and might make a sound log look put back. To admit by `Log::released` passed 120,030 seeds no worse, but five tries at a test that fails without it all passed, so it was left out.
-
 - One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
-- In `put-back`, 5 of 10 faults gave `spool_damaged`. The rig copies a WAL while it is being written, so the copy may really have a hole. That is a guess.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
-- `Wal::removal_failed_` is never cleared, and checkpoints seem to lie outside the disk's budget.
 - `fleet reload` fails while an idle spare runs 2.0.0.
 - `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left: with only one free, it reports a false "invalid vptr" in a program of four lines too.
 - At the rated load, with 300 MB held and a power cut, sends once waited 8.5 s.
 - The WAL that a return to an earlier version leaves behind may repeat messages, or revive a block.
 - At 5876588a, `hitless-sim --class outage --shards --seed 2703246345` fails. At e9e48c94 it leaves a lone primary that accepts nothing: its disk had failed in an outage, its mate is lost, and the arbiter is back older. By reading, output waits for a mark that no restored record can take.
 - At about 2b8cd2e3, `hitless-sim --class spares --seed 2703160224` releases no spool in 90 s, though both machines have all of them. That is untraced.
+- `tests/promises/run.py . OUT little-memory --seed 192402` twice took 4.1 s to drain, on shared cores. At 5876588a it stalled for 8 and 27 s.
+- After etcd is restored from a snapshot older than a pair, `fleet status` omits that pair and exits with 0.
+- Two hung disks raise `HitlessUnfit` but not `HitlessWalFailed`, and a backlog that is being worked off is blamed on the link.
+- A restarted osmo-stp routed otherwise than its predecessor in two runs of random ASP sessions.
+- Loss on a one-address peer's own link was once blamed on the primary.
+- With a busy worker and a takeover, one run gave no worker its `Lost` within 60 s. Its logs were not kept.
+- By reading, an idle spare says "reloaded" though it then refuses its files.

@@ -47,3 +47,8 @@ The attempts for the first are in its entry. The second passes with `--fence-eve
 - **`exec-hurried` with seed 2** stalled for 5.1 s, and only towards one peer. Those 1,018 answers had waited up to 1.2 s for a restart when the next fault made that peer deaf, and came within 6 ms of its reading again. The rig excuses a deaf peer only for the fault in which a message began. No other message waited over 2.2 s.
 - **`exec-hot` with seed 4 and `exec-mapped` with seed 5** stalled for at most 1.3 and 1.6 s in a minute each, so the 4.2 s stay untraced. On four busy cores they failed all the same, since the program had not caught up within 10 s, once and five times.
 - **A forking server** whose children keep failing has all its reads kept for 72 hours, since nothing says which process had them. `drop --retained` takes those, and an alert comes at half of the room.
+
+## The runs at 9439096a
+
+The 154 cells of `test_shapes.py` and its Diameter twin also passed with the default times. osmo-stp carried 30,000 messages/s for 70 s, and bore 200 restarts and 200 kills with no ASP aborted and nothing lost, repeated or set aside.
+But on four shared cores it fell behind amid those ends, as it had at 4cf92823, and messages waited up to 40 s. [An earlier run](testing-passes.md) had 1.3 s. We did not trace the difference.

@@ -54,7 +54,7 @@ A witness at the arbiter would put its round trip before every SACK, and make it
 
 **An attempt that covers backups of files.** A copy of a file has another birth time and inode. We put both into the parity, and let no copy win a comparison.
 With real processes and `cp -a` of both `state_dir`s, the old log was resumed before, and was spooled with the change. After an honest power cut it was still resumed, with both messages. That is one run of each.
-It does nothing for a snapshot of the disk, or one that lies. It is on the branch `wip/disks-copied-wal`, and still needs a run of the rig and of `tests/disks/sweep.py`, which copies its WALs.
+It does nothing for a snapshot of the disk, or one that lies. It is not in the product, and still needs a run of the rig and of `tests/disks/sweep.py`, which copies its WALs.
 
 ## Two peers say that a resumed log is old
 

@@ -128,12 +128,19 @@ TEST(BadBlockInTheWal, ForgetsNoReleaseBehindIt) {
 }
 
 // journal/bug-message-split-by-old-wal.md
-TEST(ResumedWal, KeepsTheFragmentsOfEveryAssociation) {
+size_t AssociationsWithFragmentsKept(uint64_t ended) {
   sctp::ReassemblyQueue held;
   held.Hold({1}, {.payload = Payload(Bytes(60'000)), .beginning = true});
   sctp::Orphans orphans;
-  for (uint64_t id = 1; id <= 100; ++id) orphans.Add("echo", {.id = {id}}, held);
-  EXPECT_EQ(orphans.all().size(), 100U) << "the oldest fragments are dropped";
+  for (uint64_t id = 1; id <= ended; ++id) orphans.Add("echo", {.id = {id}}, held);
+  return orphans.all().size();
+}
+
+TEST(ResumedWal, KeepsTheFragmentsOfEveryAssociation) { EXPECT_EQ(AssociationsWithFragmentsKept(100), 100U); }
+
+// Fails with: the oldest fragments are dropped
+TEST(ResumedWal, KnownBugKeepsTheFragmentsOfAThousandAssociations) {
+  EXPECT_EQ(AssociationsWithFragmentsKept(1000), 1000U) << "the oldest fragments are dropped";
 }
 
 TEST(ResumedWal, HasItsFragmentsRestatedALittleAtATimeAndOnlyTheNewestToAnEarlierVersion) {

@@ -77,7 +77,7 @@ These passed at 94afda06, but for the last, which passed at 2827ff5f. The first 
 
 ```sh
 tests/promises/run.py . OUT upgrade --old CHECKOUT_OF_c1eee994 --seed 270111 --set associations=2000 --set peers=60 --set rate=30000 --set size=250
-tests/promises/run.py . OUT rated put-back --seed 270111 --set seconds=40
+tests/promises/run.py . OUT rated put-back workers chaos --seed 270111 --set seconds=40
 HITLESS_EARLIER=HITLESS_OF_d15bcc54:HITLESS_OF_c1eee994 pytest tests/operations/test_upgrades.py
 ```
 
@@ -151,7 +151,7 @@ The setup of core-4 had once timed out in 3 runs of 9. It did so in none of 8 he
 ## Leads
 
 - A primary's note covers all that is committed, but a standby is admitted once it has all that output has revealed. By reading, that explains `stops` 2703032640, and might make a sound log look put back. To admit by `Log::released` passed 120,030 seeds no worse, but five tries at a test that fails without it all passed, so it was left out.
-- One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage.
+- One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage. So did `spool` with seed 270111 at 94afda06, with 274, which fails it. They were the last that had been read before that `Spooled`, and came flagged. The guide allows that for unreleased messages, but the rig does not log a release that is under way, so we cannot tell. The reading seems to break off as the mate's spool is fetched.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
 - `fleet reload` fails while an idle spare runs 2.0.0.
 - `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left: with only one free, it reports a false "invalid vptr" in a program of four lines too.

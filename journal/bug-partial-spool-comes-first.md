@@ -22,3 +22,5 @@ A copy that is not exact, and has such messages, is now held back in the same wa
 
 **What is left.** With spares, such a spool also waits for any machine that has ever lost a side. Nothing lists those, and an idle spare without a spool never calls. So it waits its ten minutes though every machine is up
 (`spares` seed 2703141037 at 5876588a, and `*IsBackWithNothing`). A fix needs their names in the record, and a call from each. It has not been tried.
+
+The outside test of that fix showed its cost: a lone primary's own spool waits too, in vain, since a copy does not say whether it was the primary's. We keep the fix, because it trades disorder for a delay (`LastSpoolWithAHole.*`).

@@ -90,8 +90,9 @@ void Shelf::Serve(const Request& request, const frame::OpenSpool& open, Bytes& a
   const auto offer = report_.offers.find(request.application);
   if (offer == report_.offers.end() || offer->second != open.lineage)
     return AppendRecord(answer, frame::SpoolGone{open.reading});
-  Reading reading(collection_, disposal_.releases(), SpoolsOf(request.application, open.lineage), open.accepted);
-  if (report_.awaiting_mate.contains(request.application)) reading.ReportDamage();
+  const std::vector<const Spool*> spools = SpoolsOf(request.application, open.lineage);
+  Reading reading(collection_, disposal_.releases(), spools, open.accepted);
+  if (report_.awaiting_mate.contains(request.application) && Reading::LacksOldest(spools)) reading.ReportDamage();
   frame::SpoolOpened opened = reading.opened();
   opened.reading = open.reading;
   AppendRecord(answer, opened);

@@ -92,6 +92,30 @@ TEST_F(Spools, WithAMessageBehindAHoleWaitsForTheMachineThatMayHaveFilledIt) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "first", "second"));
 }
 
+// The copy is its lineage's last, and the stale mate stays away.
+class LastSpoolWithAHole : public Spools {
+ protected:
+  LastSpoolWithAHole() {
+    a().replica->ArriveBehindHole(id, "second");
+    const Bytes last = a().replica->log;
+    Lose();
+    b().lacks_mate = true;
+    b().Spool(now, kFirst, {1}, last, /*exact=*/false);
+    Run(2s);
+  }
+};
+
+TEST_F(LastSpoolWithAHole, IsNotCalledDamagedAfterTheWait) {
+  now += spool::Coordinator::kWaitForAbsentMate;
+  Run(2s);
+  EXPECT_THAT(application->Receive(), Contains("spooled 'state'"));
+}
+
+// Fails with: it waits in vain
+TEST_F(LastSpoolWithAHole, KnownBugDoesNotWaitForAStaleMate) {
+  EXPECT_THAT(application->Receive(), Contains("spooled 'state'")) << "it waits in vain";
+}
+
 TEST_F(Spools, OfSeveralClustersComeInTheOrderOfTheirEpochs) {
   const Bytes older = Strand({"one"});
   const Bytes newer = Strand({"two"});

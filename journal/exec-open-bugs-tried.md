@@ -51,4 +51,4 @@ The attempts for the first are in its entry. The second passes with `--fence-eve
 ## The runs at 9439096a
 
 The 154 cells of `test_shapes.py` and its Diameter twin also passed with the default times. osmo-stp carried 30,000 messages/s for 70 s, and bore 200 restarts and 200 kills with no ASP aborted and nothing lost, repeated or set aside.
-But on four shared cores it fell behind amid those ends, as it had at 4cf92823, and messages waited up to 40 s. [An earlier run](testing-passes.md) had 1.3 s. We did not trace the difference.
+But on four shared cores it fell behind amid those ends, as it had at 4cf92823, and messages waited up to 40 s. [An earlier run](testing-passes.md) had 1.3 s. On fourteen quiet cores the same run at 3cc522b9 waited at most 0.25 s. We did not compare the versions on four.

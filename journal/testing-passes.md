@@ -27,6 +27,7 @@ Each pass is a fresh look at the real programs, by a tester that has seen neithe
 | 5285b57c | the third fixes of the libraries and the commands | 4 | 0 | 3 | 1 | two, and parts of two |
 | 5f493286 | the third fixes of `hitless exec` | 2 | 3 | 2 | 1 | 3 |
 | d9e55dcd | the fixes of SCTP and NATs | 0 | 0 | 3 | 0 | 3 |
+| 94afda06 | the mends of those finds, thinly | 0 | 0 | 0 | 1 | 1, as a cost |
 
 ## What the fixes broke
 
@@ -36,7 +37,7 @@ Three fixes were taken back in 1a124b92, because what they broke was worse: the 
 
 The commits from 8803fe85 on that mend those finds have been run only against the finds' own scripts. Nor have these had a pass: fe5f6523 (the instances' reports), ade31004, dc92ba13, and what de65e697 and the three before it do for NATs, flapping faults, handshakes and closes.
 
-Eight of the 24 finds of the four passes from 431a87d1 on were made by the fixes, and one of those [destroyed messages](bug-export-revives-messages.md). Most of the others showed a fix to be incomplete.
+Eight of the 24 finds of the four passes from 431a87d1 on were made by the fixes, and one of those [destroyed messages](bug-export-revives-messages.md). Most of the others showed a fix to be incomplete. The find at 94afda06 was made by a fix too. No pass has run df625f13, ac0925a7, or the cases of 5df6d8bc and 2b8cd2e3.
 
 ## The procedures that held
 

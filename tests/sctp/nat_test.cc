@@ -165,7 +165,8 @@ TEST_F(NatWithStaleTags, DataLeavesAPathThatAnswersOnlyHeartbeats) {
 }
 
 // If an earlier association closed on that path, the NAT forgets it after 10 s of quiet, and only the peer can reopen
-// it. Fails with: the NAT forgets the path
+// it.
+// Fails with: the NAT forgets the path
 TEST_F(NatWithStaleTags, KnownBugQuietSecondPathIsKeptOpen) {
   gateway.Advance(8s);
   EXPECT_FALSE(peer.Take(kHeartbeat).empty()) << "the NAT forgets the path";

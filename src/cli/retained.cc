@@ -54,6 +54,8 @@ class RetainedExport {
 
   void PrintNewFiles() {
     std::map<Archive::File, std::vector<const Node*>> holders;
+    std::vector<Archive::File> expected;
+    std::map<Archive::Run, uint32_t> released_before;
     std::string silent;
     std::erase_if(machines_, [&](const Node* node) {
       const absl::StatusOr<host::ArchiveAnswer> answer = host::AskArchive(node->client, key_, {});
@@ -64,6 +66,9 @@ class RetainedExport {
       for (const Archive::File& file : answer->inventory.files) {
         if (file.run.application == application_ && !printed_.contains(file)) holders[file].push_back(node);
       }
+      std::ranges::copy(answer->sole_files, std::back_inserter(expected));
+      for (const auto& [run, before] : answer->inventory.releases)
+        released_before[run] = std::max(released_before[run], before);
       return false;
     });
     if (!silent.empty() && (moved_ != 0 || !holders.empty())) {
@@ -74,6 +79,11 @@ class RetainedExport {
     for (const auto& [file, nodes] : holders) PrintFile(file, nodes);
     if (moved_ != 0 && !printed_.contains(Archive::File::FirstOf(application_)))
       Fail("both machines have lost their files since the last drop");
+    for (const Archive::File& file : expected) {
+      if (file.run.application == application_ && !printed_.contains(file) &&
+          file.last_second >= released_before[file.run])
+        Fail("a disk has been lost since the last drop, before the other had fetched all of its files");
+    }
   }
 
   void PrintFile(const Archive::File& file, std::span<const Node* const> holders) {

@@ -49,7 +49,7 @@ void RetainedReads::Change(InstanceId instance, const Retention& change) {
   const uint32_t owner = OwnersTag();
   if (change.run == 0 || AsideQueue::TagOf(instance) != owner || !service_.store.Find(mailbox_)) return;
   if (const Stored known = stored(); known.owner != owner || known.run != change.run)
-    Remove({}, Stored{known.moved, owner, change.run});
+    Remove({}, Stored{known.moved, owner, change.run, known.sole_files});
   if (change.run != owners_run_.number) owners_run_ = {change.run};
   owners_run_.released_before = change.released_before;
 }
@@ -106,6 +106,13 @@ std::optional<uint64_t> RetainedReads::RemoveSaved(Instant now, bool has_mate) {
   const auto single = oldest.disks == Disks::kBoth ? std::nullopt : std::optional(oldest.id);
   leaving_.pop_front();
   return single;
+}
+
+void RetainedReads::NoteSoleFiles(Bytes files) {
+  Stored noted = stored();
+  if (noted.sole_files == files) return;
+  noted.sole_files = std::move(files);
+  Remove({}, noted);
 }
 
 RetainedReads::Stored RetainedReads::stored() const {

@@ -54,6 +54,9 @@ class RetainedReads {
   // Returns the `id` of a parcel that has left the state though only one disk has it.
   std::optional<uint64_t> RemoveSaved(Instant now, bool has_mate);
   uint64_t moved() const { return stored().moved; }  // the parcels that have left this lineage's state
+  // The host's note of the files that only one disk may have. It outlasts that disk.
+  Bytes sole_files() const { return stored().sole_files; }
+  void NoteSoleFiles(Bytes files);
 
   DeliveryNumber last() const { return service_.store.PositionOf(mailbox_).last; }
   // Each of these takes a page of the blocks up to `through`, and moves `after` past it.
@@ -67,8 +70,11 @@ class RetainedReads {
     uint64_t moved = 0;
     uint32_t owner = 0;  // the tag of the last that has named its run
     uint32_t run = 0;
+    Bytes sole_files;
 
-    static void Fields(auto& self, auto&& visit) { visit(self.moved, Appended(self.owner), Appended(self.run)); }
+    static void Fields(auto& self, auto&& visit) {
+      visit(self.moved, Appended(self.owner), Appended(self.run), Appended(self.sole_files));
+    }
   };
   struct Run {
     uint32_t number = 0;

@@ -135,30 +135,65 @@ def test_the_files_are_fetched_and_dropped_in_a_lineage_that_has_had_no_program(
     aside.command("drop", "--retained")
 
 
-@pytest.mark.xfail(shows="the sound copy has gone")
-def test_a_damaged_file_does_not_count_as_the_second_copy(lab, run, peer, port):
+def flip_a_bit(contents):
+    return contents[:-1] + bytes([contents[-1] ^ 1])
+
+
+@pytest.mark.parametrize("damage", [lambda contents: b"x", flip_a_bit], ids=["cut", "flipped"])
+def test_a_damaged_file_does_not_count_as_the_second_copy(lab, run, peer, port, aside, damage):
     leave_files(lab, run, peer, port)
     lab.kill("b")
     damaged = lab.folder / "b/state/retained-lab" / min(files(lab, "b"))
-    damaged.write_bytes(b"x")
+    sound = damaged.read_bytes()
+    damaged.write_bytes(damage(sound))
     lab.start("b")
     lab.await_protection()
     replace_disk(lab, "a")
-    assert damaged.read_bytes() != b"x", "the sound copy has gone"
-
-
-@pytest.mark.xfail(shows="DID NOT RAISE")
-def test_an_export_fails_if_the_only_disk_left_had_missed_some_files(lab, run, peer, port, aside):
-    leave_files(lab, run, peer, port)
-    missed = max(files(lab, "a"))
-    for node in "ab":
-        (lab.folder / node / "state/retained-lab" / missed).unlink()
-        lab.kill(node)
-    for node in "ab":
-        lab.start(node)
+    assert damaged.read_bytes() == sound, "the sound copy has gone"
     lab.await_protection()
-    with pytest.raises(subprocess.CalledProcessError):
-        aside.command("export", "--retained")
+    assert aside.retained() == messages(range(100))
+
+
+def test_files_that_are_damaged_or_removed_under_a_running_gateway_are_mended(lab, run, peer, port):
+    leave_files(lab, run, peer, port)
+    names = sorted(files(lab, "a"))[2:]
+    damaged, removed = (lab.folder / node / "state/retained-lab" / name for node, name in zip("ab", names))
+    sound = damaged.read_bytes()
+    damaged.write_bytes(flip_a_bit(sound))
+    removed.unlink()
+    eventually(lambda: damaged.read_bytes() == sound and removed.exists())
+
+
+def test_a_last_copy_of_which_nothing_is_left_fails_the_export_and_costs_no_protection(lab, run, peer, port, aside):
+    leave_files(lab, run, peer, port)
+    lab.kill("b")
+    (lab.folder / "a/state/retained-lab" / min(files(lab, "a"))).write_bytes(b"")
+    replace_disk(lab, "b")
+    lab.await_protection()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", "--retained", stderr=subprocess.PIPE)
+    assert "no machine can read all" in failure.value.stderr
+
+
+def test_an_export_fails_if_the_only_disk_left_had_missed_some_files(lab, run, peer, port, aside):
+    program, association = run(ANSWER_WITH_THE_NUMBER), peer.connect(port)
+    exchange(peer, association, range(100))
+    folders = {node: lab.folder / node / "state/retained-lab" for node in "ab"}
+    eventually(lambda: files(lab, "b") and sorted(os.listdir(folders["a"])) == sorted(os.listdir(folders["b"])))
+    subprocess.run(["mount", "--bind", "-o", "ro", folders["b"], folders["b"]], check=True)
+    exchange(peer, association, range(100, 150))
+    program.stop()
+    eventually(lambda: "unsaved-reads" in lab.status("a")["flaws"])
+    assert aside.retained() == messages(range(150))
+
+    replace_disk(lab, "a")
+    subprocess.run(["umount", "--lazy", folders["b"]], check=True)
+    lab.await_protection()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        aside.command("export", "--retained", stderr=subprocess.PIPE)
+    assert "before the other had fetched" in failure.value.stderr
+    aside.command("drop", "--retained")
+    assert aside.retained() == []
 
 
 def test_files_that_come_and_go_cost_no_protection(lab, run, peer, port):

@@ -76,6 +76,30 @@ TEST_F(Archiving, DamageCostsItsBlockAndIsNoticed) {
   EXPECT_FALSE(blocks.is_whole);
 }
 
+TEST_F(Archiving, AFileThatWasFoundIsUncheckedUntilItIsReadAndDamagedUntilItIsReplaced) {
+  const Archive::File damaged = Add(1, 0);
+  folder.files.begin()->second.pop_back();
+  Add(1, 1);
+  Archive next(folder);
+  next.Open(now);
+  EXPECT_TRUE(next.CheckNext());
+  const Archive::Inventory meanwhile = next.List(0);
+  EXPECT_TRUE(meanwhile.has_unchecked);
+  EXPECT_FALSE(next.CheckNext());
+  EXPECT_EQ(next.List(meanwhile.edition).damaged, std::vector{damaged});
+  ASSERT_TRUE(next.Add(now, damaged, contents).ok());
+  EXPECT_FALSE(next.HasDamaged(damaged));
+}
+
+TEST_F(Archiving, AFileThatIsOnlyExpectedExpiresToo) {
+  const Archive::File lost{5, {"my-app", 7}, 9, 9};
+  archive.Expect(now, {lost});
+  archive.Expire(now + 71h);
+  EXPECT_TRUE(archive.Lacks(lost));
+  archive.Expire(now + 72h);
+  EXPECT_FALSE(archive.Lacks(lost));
+}
+
 TEST_F(Archiving, AReleasedFileGoesAndIsNotFetchedAgain) {
   const Archive::File ended = Add(1, 0), old = Add(3, 1), young = Add(3, 2);
   ASSERT_TRUE(archive.Apply(now, std::vector<Archive::Release>{{old.run, 2}}).ok());

@@ -51,6 +51,13 @@ Archive::Blocks Archive::Unpack(const File& file, ByteView contents) {
   return blocks;
 }
 
+std::vector<Archive::File> Archive::DecodeFiles(ByteView encoded) {
+  std::vector<File> files;
+  Decoder decoder(encoded);
+  for (File file; decoder(file), decoder.ok();) files.push_back(file);
+  return files;
+}
+
 bool Archive::Open(Instant now) {
   const std::optional<std::vector<std::string>> names = folder_.List();
   if (!names) return false;
@@ -60,6 +67,7 @@ bool Archive::Open(Instant now) {
     const std::lock_guard lock(mutex_);
     if (!file || !files_.insert(*file).second) continue;
     bytes_ += file->size;
+    unchecked_.insert(*file);
     runs_[file->run].heard_of = now;
   }
   const std::lock_guard lock(mutex_);
@@ -89,15 +97,41 @@ absl::Status Archive::Add(Instant now, const File& file, ByteView contents) {
     folder_.Remove(draft);
     return absl::UnavailableError(*error);
   }
+  const bool is_damaged = !Unpack(file, contents).is_whole;
   const std::lock_guard lock(mutex_);
   if (files_.insert(file).second) bytes_ += file.size;
+  NoteChecked(file, is_damaged);
   runs_[file.run].heard_of = now;
   ++edition_;
   return absl::OkStatus();
 }
 
 std::optional<Bytes> Archive::Read(const File& file) {
-  return Has(file) ? folder_.Read(ArchiveNameOf(file), 0, file.size) : std::nullopt;
+  std::optional<Bytes> contents = Has(file) ? folder_.Read(ArchiveNameOf(file), 0, file.size) : std::nullopt;
+  const bool is_whole = contents && Unpack(file, *contents).is_whole;
+  const std::lock_guard lock(mutex_);
+  NoteChecked(file, /*is_damaged=*/!is_whole && files_.contains(file) && !IsReleased(file));
+  return contents;
+}
+
+bool Archive::CheckNext() {
+  std::unique_lock lock(mutex_);
+  if (files_.empty()) return false;
+  if (unchecked_.empty()) {
+    const auto next = files_.upper_bound(last_in_turn_);
+    last_in_turn_ = next == files_.end() ? *files_.begin() : *next;
+  }
+  const File file = unchecked_.empty() ? last_in_turn_ : *unchecked_.rbegin();
+  lock.unlock();
+  Read(file);
+  lock.lock();
+  return !unchecked_.empty();
+}
+
+void Archive::NoteChecked(const File& file, bool is_damaged) {
+  const bool was_last = unchecked_.erase(file) != 0 && unchecked_.empty();
+  const bool has_changed = is_damaged ? damaged_.insert(file).second : damaged_.erase(file) != 0;
+  if (edition_ != 0 && (was_last || has_changed)) ++edition_;
 }
 
 absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
@@ -117,6 +151,7 @@ absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
     lock.lock();
     if (error) status.Update(absl::UnavailableError(*error));
     if (!error && files_.erase(file) != 0) bytes_ -= file.size;
+    NoteChecked(file, /*is_damaged=*/false);
     ++edition_;
   }
   return status;
@@ -125,9 +160,11 @@ absl::Status Archive::Apply(Instant now, std::span<const Release> releases) {
 absl::Status Archive::ReleaseFiles(Instant now, const auto& is_meant) {
   std::vector<Release> releases;
   std::unique_lock lock(mutex_);
-  for (const File& file : files_) {
+  const auto release = [&](const File& file) {
     if (is_meant(file.run)) releases.push_back({file.run, std::max(file.last_second, file.last_second + 1)});
-  }
+  };
+  std::ranges::for_each(files_, release);
+  std::ranges::for_each(expected_, release);
   lock.unlock();
   return Apply(now, releases);
 }
@@ -153,11 +190,19 @@ void Archive::NoteAtWork(Instant now, std::span<const Run> runs) {
   }
 }
 
+void Archive::Expect(Instant now, std::vector<File> files) {
+  const std::lock_guard lock(mutex_);
+  expected_ = std::move(files);
+  for (const File& file : expected_) runs_.try_emplace(file.run, Standing{now});
+}
+
 Archive::Inventory Archive::List(uint64_t known_edition) const {
   const std::lock_guard lock(mutex_);
   Inventory inventory{edition_};
   if (edition_ == known_edition) return inventory;
   inventory.files = {files_.begin(), files_.end()};
+  inventory.damaged = {damaged_.begin(), damaged_.end()};
+  inventory.has_unchecked = !unchecked_.empty();
   for (const auto& [run, standing] : runs_) inventory.releases.push_back({run, standing.released_before});
   return inventory;
 }
@@ -172,6 +217,11 @@ bool Archive::Has(const File& file) const {
   return files_.contains(file) && !IsReleased(file);
 }
 
+bool Archive::HasDamaged(const File& file) const {
+  const std::lock_guard lock(mutex_);
+  return damaged_.contains(file) && !IsReleased(file);
+}
+
 bool Archive::Lacks(const File& file) const {
   const std::lock_guard lock(mutex_);
   return !files_.contains(file) && !IsReleased(file);
@@ -183,6 +233,11 @@ std::vector<Archive::File> Archive::ListBeyond(std::span<const File> sorted) con
   std::ranges::set_difference(files_, sorted, std::back_inserter(others));
   std::erase_if(others, [&](const File& file) { return IsReleased(file); });
   return others;
+}
+
+size_t Archive::CountDamaged() const {
+  const std::lock_guard lock(mutex_);
+  return damaged_.size();
 }
 
 bool Archive::empty() const {

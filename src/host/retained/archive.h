@@ -20,6 +20,9 @@ namespace hitless::host {
 //
 // An application's *first file* is empty, and is never released. Files are fetched from the newest to the oldest, so a
 // new disk that has it has had all the others too.
+//
+// A name proves no contents. A file that was found in the folder is *unchecked* until it has been read, and each
+// reading decides anew whether it is *damaged*. A damaged file stays, since the rest of it may be the last copy.
 class Archive {
  public:
   struct Run {
@@ -52,8 +55,8 @@ class Archive {
     std::vector<Run> at_work;
     std::vector<File> files;
     std::vector<Release> releases;
-
-    static void Fields(auto& self, auto&& visit) { visit(self.edition, self.at_work, self.files, self.releases); }
+    std::vector<File> damaged;  // These are among the files.
+    bool has_unchecked = false;
   };
   struct Blocks {
     std::vector<ByteView> intact;
@@ -63,6 +66,7 @@ class Archive {
   // A file is its blocks, each behind its CRC and its length.
   static Bytes Pack(std::span<const Bytes> blocks);
   static Blocks Unpack(const File& file, ByteView contents);
+  static std::vector<File> DecodeFiles(ByteView encoded);  // that were encoded one after the other
 
   explicit Archive(spool::Folder& folder) : folder_(folder) {}
 
@@ -72,6 +76,8 @@ class Archive {
   bool IsFilling();  // They have half of that half.
   absl::Status Add(Instant now, const File& file, ByteView contents);
   std::optional<Bytes> Read(const File& file);
+  // Reads an unchecked file, or else each of the others in its turn. Returns whether any is still unchecked.
+  bool CheckNext();
 
   absl::Status Apply(Instant now, std::span<const Release> releases);
   absl::Status Drop(Instant now, const Run& spared);  // the other runs of that application
@@ -79,11 +85,15 @@ class Archive {
 
   // These do not wait for the disk.
   void NoteAtWork(Instant now, std::span<const Run> runs);
+  // The pair should have these files. They are released like this disk's own, even if it lacks them.
+  void Expect(Instant now, std::vector<File> files);
   Inventory List(uint64_t known_edition) const;  // only the edition, if that is the known one
-  // These three leave out the files that are released.
+  // These four leave out the files that are released.
   bool Has(const File& file) const;
+  bool HasDamaged(const File& file) const;
   bool Lacks(const File& file) const;
   std::vector<File> ListBeyond(std::span<const File> sorted) const;
+  size_t CountDamaged() const;
   bool empty() const;
   uint64_t last_serial() const;
 
@@ -94,12 +104,17 @@ class Archive {
   };
 
   bool IsReleased(const File& file) const;
+  void NoteChecked(const File& file, bool is_damaged);
   absl::Status ReleaseFiles(Instant now, const auto& is_meant);
 
   spool::Folder& folder_;
   mutable Mutex mutex_;  // for the rest
   uint64_t edition_ = 0;
   std::set<File> files_;
+  std::set<File> unchecked_;
+  std::set<File> damaged_;
+  File last_in_turn_;
+  std::vector<File> expected_;
   size_t bytes_ = 0;
   std::map<Run, Standing> runs_;
 };

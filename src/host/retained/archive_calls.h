@@ -20,9 +20,16 @@ struct ArchiveQuestion {
 struct ArchiveAnswer {
   Archive::Inventory inventory;
   bool has_file = false;
-  Bytes contents;  // empty if it cannot be read
+  Bytes contents;
+  bool is_readable = true;
+  std::vector<Archive::File> sole_files;  // as the primary's state names them (see Archivist)
 
-  static void Fields(auto& self, auto&& visit) { visit(self.inventory, self.has_file, self.contents); }
+  static void Fields(auto& self, auto&& visit) {
+    auto& listed = self.inventory;
+    visit(listed.edition, listed.at_work, listed.files, listed.releases, self.has_file, self.contents,
+          Appended(self.is_readable), Appended(listed.damaged), Appended(listed.has_unchecked),
+          Appended(self.sole_files));
+  }
 };
 
 absl::StatusOr<ArchiveAnswer> AskArchive(const AdminClient& machine, const Key& key, const ArchiveQuestion& question);

@@ -16,11 +16,33 @@ constexpr Duration kIdleArchiveStep = 1s;
 constexpr Duration kArchiveIsBusyFor = 10s;  // after a change
 constexpr Duration kWarnOfArchiveEvery = 1min;
 constexpr size_t kMostUnshared = 256;  // Older parcels leave the state when it needs their room.
+constexpr size_t kSoleFilesInSample = 16, kMostSoleFilesOfOthers = 32;  // for each application
 
 std::vector<Archive::Run> RunsOf(std::span<const Archive::Release> releases) {
   std::vector<Archive::Run> runs;
   std::ranges::transform(releases, std::back_inserter(runs), &Archive::Release::run);
   return runs;
+}
+
+// Only a primary has an answer.
+std::optional<std::vector<Archive::File>> SoleFilesIn(node::Node& node) {
+  std::vector<Archive::File> all;
+  for (const std::string& application : RetainedReads::ApplicationsIn(node.copies().front()->mailboxes)) {
+    const RetainedReads* const reads = node.server().RetainedOf(application);
+    if (reads == nullptr) return std::nullopt;
+    std::ranges::copy(Archive::DecodeFiles(reads->sole_files()), std::back_inserter(all));
+  }
+  return all;
+}
+
+void StoreSoleFiles(node::Node& node, std::span<const Archive::File> all) {
+  for (const std::string& application : RetainedReads::ApplicationsIn(node.copies().front()->mailboxes)) {
+    Bytes encoded;
+    for (const Archive::File& file : all) {
+      if (file.run.application == application) Encoder{encoded}(file);
+    }
+    node.server().RetainedOf(application)->NoteSoleFiles(std::move(encoded));
+  }
 }
 
 }  // namespace
@@ -50,6 +72,11 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
   std::unique_lock lock(mutex_);
   const std::vector<Saved> saved = std::exchange(saved_, {});
   std::optional<Surplus> surplus = StepPrimary(now, node, saved, is_open_ && now >= write_at_.load(), sight);
+  if (const auto revision = std::exchange(revision_, {}); revision && revision->before == SoleFilesIn(node))
+    StoreSoleFiles(node, revision->after);
+  sight.sole_files = SoleFilesIn(node);
+  const bool expects_files = sight.sole_files && !sight.sole_files->empty();
+  if (expects_files && !sight_.sole_files) tidy_at_ = now;
   sight_ = std::move(sight);
   lock.unlock();
 
@@ -57,9 +84,13 @@ void Archivist::Step(Instant now, node::Node& node, const Config& config) {
     write_at_ = kNever;
     writer_.Push([this, next = *std::move(surplus)] { Write(next); });
   }
-  if (now >= tidy_at_ && writer_.unfinished() <= 1 && (!is_open_ || has_files_)) {
+  if (now >= tidy_at_ && writer_.unfinished() <= 1 && (!is_open_ || has_files_ || expects_files)) {
     tidy_at_ = now + kIdleArchiveStep;
     writer_.Push([this] { Tidy(); });
+  }
+  if (is_open_ && has_files_ && now >= check_at_.load()) {
+    check_at_ = kNever;
+    checker_.Push([this] { Check(); });
   }
   bool mate_has_files = false;  // of an earlier lineage
   if (!is_retaining_ && !has_files_ && node.is_in_sync() && !node.is_calm() && now >= look_at_verdict_at_) {
@@ -95,6 +126,7 @@ std::optional<Archivist::Surplus> Archivist::StepPrimary(Instant now, node::Node
     if (const std::optional<uint64_t> single = reads->RemoveSaved(now, /*has_mate=*/node.hears_mate())) {
       std::erase_if(unshared_, [&](const auto& entry) { return entry.second == *single; });
       doubted_at_ = Now();
+      if (reads->sole_files().empty()) tidy_at_ = now;
     }
     if (!can_write || surplus || !reads->HasSurplus()) continue;
     const uint64_t id = RandomNumber();
@@ -139,7 +171,8 @@ void Archivist::NoteShared(const auto& needs_no_more_copies) {
   const std::lock_guard lock(mutex_);
   std::erase_if(unshared_, [&](const auto& entry) {
     if (!needs_no_more_copies(entry.first)) return false;
-    if (!entry.first.is_first()) saved_.push_back({entry.first.run.application, entry.second, RetainedReads::Disks::kBoth});
+    if (!entry.first.is_first())
+      saved_.push_back({entry.first.run.application, entry.second, RetainedReads::Disks::kBoth});
     return true;
   });
 }
@@ -150,10 +183,12 @@ void Archivist::Tidy() {
     is_open_ = true;
   }
   if (!is_open_) return Warn(absl::UnavailableError("their folder cannot be listed"));
-  const std::vector<Archive::Release> at_work = sight().at_work;
-  archive_.NoteAtWork(Now(), RunsOf(at_work));
-  Warn(archive_.Apply(Now(), at_work));
+  const Sight seen = sight();
+  archive_.Expect(Now(), seen.sole_files.value_or(std::vector<Archive::File>()));
+  archive_.NoteAtWork(Now(), RunsOf(seen.at_work));
+  Warn(archive_.Apply(Now(), seen.at_work));
   archive_.Expire(Now());
+  if (seen.sole_files) ReviseSoleFiles(*seen.sole_files);
   has_files_ = !archive_.empty();
   is_filling_ = archive_.IsFilling();
   if (is_filling_ && Now() >= warned_of_filling_at_ + 1h) {
@@ -164,41 +199,98 @@ void Archivist::Tidy() {
   NoteShared([&](const Archive::File& file) { return !archive_.Has(file); });
 }
 
+// A file that another disk has named stays in the sample until this one has it too, or it is released.
+void Archivist::ReviseSoleFiles(const std::vector<Archive::File>& before) {
+  std::set<Archive::File> sample;
+  std::map<std::string, size_t> of_others;
+  for (const Archive::File& file : before) {
+    if (archive_.Lacks(file) && of_others[file.run.application]++ < kMostSoleFilesOfOthers) sample.insert(file);
+  }
+  std::map<std::string, std::vector<Archive::File>> own;
+  for (const Archive::File& file : ListSoleFiles()) {
+    if (!file.is_first()) own[file.run.application].push_back(file);
+  }
+  for (const auto& [application, files] : own) {
+    for (size_t each = 0; each < kSoleFilesInSample; ++each)
+      sample.insert(files[each * (files.size() - 1) / (kSoleFilesInSample - 1)]);
+  }
+  const std::lock_guard lock(mutex_);
+  revision_ = {before, {sample.begin(), sample.end()}};
+}
+
+// The pair waits for the unchecked files, so those have the disk for half of the time.
+void Archivist::Check() {
+  const Instant began = Now();
+  bool has_unchecked = archive_.CheckNext();
+  while (has_unchecked && Now() < began + kArchiveStep) has_unchecked = archive_.CheckNext();
+  if (const size_t damaged = archive_.CountDamaged(); std::exchange(damaged_, damaged) == 0 && damaged != 0) {
+    log_.Write(Severity::kWarning, "retained_reads_damaged",
+               "A file of retained reads on this disk is damaged or cannot be read. It is fetched again if the mate "
+               "has a sound copy.");
+  }
+  check_at_ = Now() + (has_unchecked ? Now() - began : kIdleArchiveStep);
+}
+
 // The newest file first, since the primary may be waiting for that.
 void Archivist::FollowMate(const Config& config) {
   const Instant began = Now();
   follow_at_ = began + kIdleArchiveStep;
   const AdminClient mate = AdminClient::Remote(config, config.mate());
-  absl::StatusOr<ArchiveAnswer> answer = AskArchive(mate, config.key, {mates_.edition});
+  std::shared_ptr<const Archive::Inventory> theirs = mates();
+  absl::StatusOr<ArchiveAnswer> answer = AskArchive(mate, config.key, {theirs->edition});
   if (!answer.ok()) return;
   archive_.NoteAtWork(began, answer->inventory.at_work);
-  if (answer->inventory.edition != mates_.edition) {
-    mates_ = std::move(answer->inventory);
-    if (!mates_.files.empty()) changed_at_ = began;
+  if (answer->inventory.edition != theirs->edition) {
+    const auto former = std::exchange(theirs, std::make_shared<Archive::Inventory>(std::move(answer->inventory)));
+    if (!theirs->files.empty()) changed_at_ = began;
+    const std::lock_guard lock(mutex_);  // The loop takes it too, so the former list is freed after it.
+    mates_ = theirs;
   }
   if (began >= changed_at_.load() + kArchiveIsBusyFor) unreadable_.clear();
-  Warn(archive_.Apply(began, mates_.releases));
-  NoteShared([&](const Archive::File& file) { return std::ranges::binary_search(mates_.files, file); });
-  if (!HasOnlyCopy()) all_shared_at_ = began;
-  const auto lacking = std::find_if(mates_.files.rbegin(), mates_.files.rend(),
-                                    [&](const Archive::File& file) { return archive_.Lacks(file) && !unreadable_.contains(file); });
-  if (lacking != mates_.files.rend()) Fetch(mate, config.key, *lacking);
+  Warn(archive_.Apply(began, theirs->releases));
+  const auto is_damaged_there = [&](const Archive::File& file) {
+    return std::ranges::binary_search(theirs->damaged, file);
+  };
+  const auto is_sound_here = [&](const Archive::File& file) {
+    return archive_.Has(file) && !archive_.HasDamaged(file);
+  };
+  NoteShared([&](const Archive::File& file) {
+    return std::ranges::binary_search(theirs->files, file) && !is_damaged_there(file);
+  });
+  if (std::ranges::any_of(theirs->damaged, is_sound_here)) {
+    all_shared_at_ = kLongAgo;
+  } else if (!theirs->has_unchecked && ListSoleFiles().empty()) {
+    all_shared_at_ = began;
+  }
+  const auto wanted = std::find_if(theirs->files.rbegin(), theirs->files.rend(), [&](const Archive::File& file) {
+    return (archive_.Lacks(file) || (archive_.HasDamaged(file) && !is_damaged_there(file))) &&
+           !unreadable_.contains(file);
+  });
+  if (wanted != theirs->files.rend()) Fetch(mate, config.key, *wanted);
   // The management network stays free for half of the time.
   if (began < changed_at_.load() + kArchiveIsBusyFor) follow_at_ = Now() + (Now() - began);
 }
 
-bool Archivist::HasOnlyCopy() const {
-  const std::vector<Archive::File> own = archive_.ListBeyond(mates_.files);
+std::shared_ptr<const Archive::Inventory> Archivist::mates() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(own, [&](const Archive::File& file) { return !unshared_.contains(file); });
+  return mates_;
+}
+
+std::vector<Archive::File> Archivist::ListSoleFiles() const {
+  std::vector<Archive::File> own = archive_.ListBeyond(mates()->files);
+  std::unique_lock lock(mutex_);
+  const std::map<Archive::File, uint64_t> in_state = unshared_;
+  lock.unlock();
+  std::erase_if(own, [&](const Archive::File& file) { return in_state.contains(file); });
+  return own;
 }
 
 void Archivist::Fetch(const AdminClient& mate, const Key& key, const Archive::File& file) {
   if (const absl::Status room = archive_.CheckRoom(file, sight().wal_room); !room.ok()) return Warn(room);
   const absl::StatusOr<ArchiveAnswer> answer = AskArchive(mate, key, {.file = file});
   if (!answer.ok() || !answer->has_file) return;
-  // A damaged file is taken as it is, since there is no better copy. One that cannot be read must not hold up others.
-  if (answer->contents.empty() && file.size != 0) {
+  // A damaged file is better than none, but replaces none. One that is of no use must not hold up others.
+  if (!answer->is_readable || (!archive_.Lacks(file) && !Archive::Unpack(file, answer->contents).is_whole)) {
     unreadable_.insert(file);
     return;
   }
@@ -213,11 +305,14 @@ AdminReply Archivist::Answer(const AdminRequest& request) {
   return AnswerForArchive(request, seen.accepted_keys, [&](const ArchiveQuestion& question) {
     ArchiveAnswer answer;
     if (question.file) {
-      answer.contents = archive_.Read(*question.file).value_or(Bytes());
+      std::optional<Bytes> contents = archive_.Read(*question.file);
+      answer.is_readable = contents.has_value();
+      answer.contents = std::move(contents).value_or(Bytes());
       answer.has_file = archive_.Has(*question.file);
     } else {
       answer.inventory = archive_.List(question.known_edition);
       answer.inventory.at_work = RunsOf(seen.at_work);
+      if (seen.sole_files) answer.sole_files = *seen.sole_files;
     }
     return answer;
   });

@@ -311,6 +311,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
 - [exec-faults-and-poll-errors](bug-exec-faults-and-poll-errors.md): A bad buffer killed the program, and `poll` showed no error.
 - [exec-open-bugs-tried](exec-open-bugs-tried.md): What was tried for each open bug of `hitless exec`.
+- [retained-files-taken-on-trust](bug-retained-files-taken-on-trust.md): A damaged file of retained reads counted as a copy, and an export hid a gap.
 - [retained-reads-on-new-disks](bug-retained-reads-on-new-disks.md): Retained reads were lost when both machines got new disks in turn.
 - [exec-signal-handlers](bug-exec-signal-handlers.md): A signal's handler could hang a program under `hitless exec`.
 - [exec-sigpipe-before-the-error](bug-exec-sigpipe-before-the-error.md): Under `hitless exec`, the first send after an ABORT could raise SIGPIPE.

@@ -18,7 +18,7 @@ A damaged file is now fetched as it is, since there is no better copy and it wou
 And an import of the retained copies hid that one of them was unanswered, since the later import of that name was skipped.
 
 **What its outside test found.** In a new lineage the machine without files never fetched any, so the flaw stayed, and `drop --retained` hung. Both are mended.
-A file that is damaged on one disk still counts as a copy, since only a reading of all files at each start could tell. That was not tried. It and the disk that was only away have expected failures.
+A damaged file, and the disk that was only away, were [mended later](bug-retained-files-taken-on-trust.md).
 
 Our own test failed twice in 20 runs: a drop spared a run on its first page, and learnt on its last that the run had ended. It now goes by every page.
 

@@ -63,7 +63,7 @@ TEST_F(WorkersSpool, HasTheCheckpointOfWhatItLeavesOutAndTheMessagesThatNobodyHa
   ASSERT_TRUE(second.application->core.CommitProgress({&progress, 1}, {}, std::nullopt));
   Run();
   second.application = nullptr;  // It lives, and hangs before its Lost.
-  const std::vector<client::Event> events = LoseAllBut(stale, /*exact=*/false, 13s);
+  const std::vector<client::Event> events = LoseAllBut(stale, /*exact=*/false, 11s);
   ASSERT_THAT(events, SizeIs(2));
   EXPECT_EQ(Text(events[0].As<client::Up>()->checkpoint), "after it");
   EXPECT_THAT(Line(events[1]), StartsWith("open"));
@@ -104,7 +104,7 @@ TEST_F(WorkersSpool, HasTheMessagesOfAWorkerThatHangsAndThatGetsThemFlagged) {
   a().replica->Arrive(seconds, "unread");
   Run();
   Application& hung = *std::exchange(second.application, nullptr);
-  EXPECT_EQ(Line(LoseAllBut(a().replica->log, /*exact=*/true, 13s).back()), "unread (seen?)");
+  EXPECT_EQ(Line(LoseAllBut(a().replica->log, /*exact=*/true, 11s).back()), "unread (seen?)");
   EXPECT_THAT(hung.Receive(), Contains("unread (seen?)"));
 }
 

@@ -123,7 +123,7 @@ void PrepareCrowd(Plan& plan, Variant variant) {
 }
 
 void CutPowerInACrowd(Site& site, Variant variant) {
-  site.circumstances.packets_pile_up = true;
+  site.circumstances.packets_pile_up = variant == Variant::kBug;
   CutPrimarysPower(site, variant);
 }
 

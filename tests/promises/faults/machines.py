@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import glob
 import os
 import resource
 import shutil
@@ -12,6 +11,26 @@ from pathlib import Path
 from time import sleep
 
 from .wal_copies import has_hole
+
+
+def files_of(folder: Path) -> dict[tuple[Path, int], bool]:
+    """Whether each file may be written, by its name and inode."""
+    files = {}
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file():
+                is_writable = os.access(path, os.W_OK)
+                files[path, path.stat().st_ino] = is_writable
+    return files
+
+
+def set_immutable(folder: Path, immutable: bool) -> None:
+    """The exit status of chattr says nothing, since a file may go meanwhile. So each file that has stayed is tried."""
+    before = files_of(folder)
+    flag = "+i" if immutable else "-i"
+    subprocess.run(["find", f"{folder}/", "-type", "f", "-exec", "chattr", "-f", flag, "{}", "+"])
+    missed = [file for file, is_writable in files_of(folder).items() if file in before and is_writable == immutable]
+    assert not missed, f"chattr has not worked on {missed}"
 
 
 class Machines:
@@ -155,12 +174,7 @@ class Machines:
         """frozen and thawed; full and emptied; or broken, which only a power cut mends."""
         site, filler = self.site, f"{self.site.dir}/disk-{node}/filler"
         if how in ("full", "emptied") and site.s.full_disk_refuses:
-            flag = "+i" if how == "full" else "-i"
-            subprocess.run(["find", site.state(node) + "/", "-type", "f", "-exec", "chattr", "-f", flag, "{}", "+"])
-            # Its exit status says nothing, since a file may go meanwhile.
-            files = glob.glob(site.state(node) + "/*")
-            refuses = any(not os.access(file, os.W_OK) and os.path.exists(file) for file in files)
-            assert refuses or how == "emptied" or not files, "chattr has not worked"
+            set_immutable(Path(site.state(node)), how == "full")
         if how == "full":
             self.filled.add(node)
             with open(filler, "ab") as f:

@@ -367,8 +367,10 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   if (event == "unfit" && message.find("too slow for the load") != std::string_view::npos)
     run_.Count("load: a slow link was shown");
   if (event == "wal_given_up") SetOutrunsWal(machine_.around.circumstances.may_outrun_optional_wal);
-  if (Circumstances& circumstances = machine_.around.circumstances; run_.now() < circumstances.disk_found_full_at + 2s)
-    circumstances.refusals_for_full_disk += message.find("the gateway was full") != std::string_view::npos ? 1 : 0;
+  if (run_.now() < disk_found_full_at_ + 2s && message.find("the gateway was full") != std::string_view::npos) {
+    ++machine_.around.circumstances.refusals_for_full_disk;
+    machine_.around.circumstances.refused_for_full_disk_at = run_.now();
+  }
   if (event == "role_changed") lineage_.reset();
   if (event == "role_changed" && role() == node::Role::kPrimary)
     machine_.around.copies.OnPromoted(*this, node_->copies().front()->lineage, node_->stamp());
@@ -489,7 +491,7 @@ void Gateway::TryDisk(size_t) {
     Post(Source::kDisk, [this, failure] {
       size_t taken = 0;
       for (const auto& [segment, file] : machine_.disk.files()) taken += file.bytes.size();
-      if (failure) machine_.around.circumstances.disk_found_full_at = run_.now();
+      disk_found_full_at_ = failure ? run_.now() : kLongAgo;
       node_->OnDiskMeasured(failure ? 0 : SIZE_MAX, failure ? taken : SIZE_MAX);
       node_->OnDiskTried(failure);
     });

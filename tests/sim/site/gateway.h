@@ -127,7 +127,8 @@ class Gateway final : public Program, private node::Environment {
   Instant requests_read_at_ = kLongAgo;
   uint64_t charged_ = 0;
   Instant answered_promptly_at_ = run_.now();
-  std::set<ConnectionId> closed_;  // by the node, which must hear no more of them
+  Instant disk_found_full_at_ = kLongAgo;  // by the latest trial
+  std::set<ConnectionId> closed_;          // by the node, which must hear no more of them
   std::unique_ptr<node::Node> node_;
 };
 

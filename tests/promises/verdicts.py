@@ -93,7 +93,7 @@ def main():
         (path for out in sys.argv[1:] for path in Path(out).glob("*/run.json")), key=lambda path: path.stat().st_mtime
     )
     runs = [read_run(path.parent) for path in described]
-    promises = re.findall(r"^\| (P\d+) \|.*\| (.*) \|$", PROMISES.read_text(), re.MULTILINE)
+    promises = re.findall(r"^\| ([PC]\d+) \|.*\| (.*) \|$", PROMISES.read_text(), re.MULTILINE)
     rows = [(number, *verdict([Check(each) for each in column.split(";")], runs)) for number, column in promises]
     print_table("Verdicts", ("promise", "verdict", "evidence"), rows)
     print()

@@ -8,22 +8,42 @@ constexpr size_t kMostForwards = 65536;
 constexpr size_t kMostAlike = 16;  // Some peers give all their requests one end-to-end identifier.
 
 bool Answers(ByteView answer, uint64_t request) { return EndToEndOf(answer) == request >> 32; }
+uint64_t FirstAlike(ByteView message) { return uint64_t{EndToEndOf(message)} << 32; }
 
 }  // namespace
 
-void Forwards::OnRequestRead(ByteView request) {
+void Forwards::OnRequestRead(Link link, ByteView request) {
   if (unforwarded_.size() == kMostForwards) unforwarded_.clear();
-  unforwarded_.insert(EndToEndOf(request));
+  unforwarded_[IdentityOfRequest(request)] = {link, HopByHopOf(request)};
 }
 
-void Forwards::OnAnswerWritten(ByteView answer) { unforwarded_.erase(EndToEndOf(answer)); }
+// An end-to-end identifier is unique only for one Origin-Host. But a proxy may have changed that.
+Forwards::Unforwarded::const_iterator Forwards::FindUnforwarded(ByteView request) const {
+  if (const auto same = unforwarded_.find(IdentityOfRequest(request)); same != unforwarded_.end()) return same;
+  const auto alike = unforwarded_.lower_bound(FirstAlike(request));
+  return alike != unforwarded_.end() && Answers(request, alike->first) ? alike : unforwarded_.end();
+}
+
+bool Forwards::HasRead(ByteView request) const { return unforwarded_.contains(IdentityOfRequest(request)); }
+
+void Forwards::OnAnswerWritten(Link link, ByteView answer) {
+  auto each = unforwarded_.lower_bound(FirstAlike(answer));
+  for (size_t seen = 0; seen < kMostAlike && each != unforwarded_.end() && Answers(answer, each->first);
+       ++each, ++seen) {
+    if (each->second != Hop{link, HopByHopOf(answer)}) continue;
+    unforwarded_.erase(each);
+    return;
+  }
+}
 
 bool Forwards::OnRequestWritten(Link link, ByteView request) {
   if (const auto repeated = repeated_.find(EndToEndOf(request)); repeated != repeated_.end()) {
     repeated->second.emplace_back(link, HopByHopOf(request));
     if (repeated->second.size() > kMostAlike) repeated_.erase(repeated);
   }
-  if (unforwarded_.erase(EndToEndOf(request)) == 0) return true;
+  const auto read = FindUnforwarded(request);
+  if (read == unforwarded_.end()) return true;
+  unforwarded_.erase(read);
   if (made_.size() >= kMostForwards) OnEffect();
   Forwarded& forwarded = made_[{link, HopByHopOf(request)}] = {IdentityOfRequest(request), HopByHopOf(request)};
   const auto earlier = inherited_.extract(forwarded.request);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -20,9 +20,9 @@ class Forwards {
  public:
   using Link = client::Association;
 
-  void OnRequestRead(ByteView request);
-  bool HasRead(ByteView request) const { return unforwarded_.contains(EndToEndOf(request)); }
-  void OnAnswerWritten(ByteView answer);
+  void OnRequestRead(Link link, ByteView request);
+  bool HasRead(ByteView request) const;
+  void OnAnswerWritten(Link link, ByteView answer);
   // Returns false if the peer has had it from a predecessor.
   bool OnRequestWritten(Link link, ByteView request);
   bool OnAnswerRead(Link link, ByteView answer);  // Returns whether it is that of a forward.
@@ -46,9 +46,12 @@ class Forwards {
   std::map<Link, std::vector<Forwarded>> ForSuccessor() const;
 
  private:
-  using Hop = std::pair<Link, uint32_t>;  // with a hop-by-hop identifier
+  using Hop = std::pair<Link, uint32_t>;               // with a hop-by-hop identifier
+  using Unforwarded = absl::btree_map<uint64_t, Hop>;  // by request, which begins with its end-to-end identifier
 
-  absl::flat_hash_set<uint32_t> unforwarded_;     // the end-to-end identifiers of open requests
+  Unforwarded::const_iterator FindUnforwarded(ByteView request) const;
+
+  Unforwarded unforwarded_;                       // open requests
   absl::flat_hash_map<Hop, Forwarded> made_;      // by the program's identifier
   absl::flat_hash_map<uint64_t, Hop> inherited_;  // by request
   absl::flat_hash_map<Hop, uint64_t> awaited_;    // the same, the other way round

@@ -297,7 +297,7 @@ void Inflow::OnMessageRead(Record& record) {
   const bool answers_forward =
       errand == Errand::kAnswer && context_.forwards.OnAnswerRead(association.up.association, record.payload);
   if (!MayConsume(association, record.sequence)) return;
-  if (is_request) context_.forwards.OnRequestRead(record.payload);
+  if (is_request) context_.forwards.OnRequestRead(association.up.association, record.payload);
   const Balance::Ordinal ordinal =
       is_unanswerable || IsOpaqueTraffic(protocol, record.payload)
           ? context_.unfinished.OnRead(association, record.header.serial, ContentOf(protocol, record.payload))

@@ -175,7 +175,7 @@ void Outflow::Queue(Association& association, Write write) {
   const Protocol protocol = association.ProtocolOf(context_.settings.replay, write.payload, identifier);
   const Errand errand = ErrandOf(protocol, write.payload);
   if (errand == Errand::kRequest && !context_.answers.OnRequestWritten(association, write.payload)) return;
-  if (errand == Errand::kAnswer) context_.forwards.OnAnswerWritten(write.payload);
+  if (errand == Errand::kAnswer) context_.forwards.OnAnswerWritten(association.up.association, write.payload);
   if (!write.early) {  // Otherwise it has been counted for the attempt to connect.
     ++context_.counters.messages_written;
     context_.commits.OnWritten(errand);

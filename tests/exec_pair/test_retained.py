@@ -5,6 +5,7 @@ import time
 
 from lab import eventually
 from test_commits import ECHO, answers_of_a_successor
+from test_reads import diameter
 
 
 def test_a_request_whose_read_a_late_answer_follows_can_be_recovered(run, peer, port, aside):
@@ -62,6 +63,22 @@ def test_no_copy_expires_while_an_answer_is_owed(run, peer, port, aside):
     peer.await_messages(1)
     time.sleep(2.5)
     assert aside.retained() == [b"held", b"answered"]
+
+
+def test_an_open_diameter_request_outlasts_its_retained_copy(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]
+held = ours.recv(100)
+while message := ours.recv(100): ours.send(message[:4] + bytes(1) + message[5:])
+"""
+    program, association = run(text, "--replay", "diameter", "--retain-for", 0.1), peer.connect(port)
+    for number in range(10_000):
+        peer.send(association, diameter(0x80, number))
+    peer.await_messages(9_999)
+    eventually(lambda: aside.retained() == [])
+    program.kill()
+    run(text, "--replay", "diameter").await_turn()
+    assert aside.await_payloads(1) == [diameter(0x80, 0)]
 
 
 def test_a_drop_spares_the_copies_of_the_program_at_work(run, peer, port, aside):

@@ -307,6 +307,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-request-ends-with-its-association](bug-exec-request-ends-with-its-association.md): An open Diameter request was dropped when its association ended.
 - [exec-request-recorded-twice](bug-exec-request-recorded-twice.md): A stopped program and its successor both acted on a Diameter request.
 - [exec-restart-cuts-a-replay](bug-exec-restart-cuts-a-replay.md): Under `hitless exec`, a peer's restart cut a successor's replay short.
+- [exec-restart-repeats-forwards](bug-exec-restart-repeats-forwards.md): A planned restart of a relay had requests served twice.
 - [exec-restart-waits-in-vain](bug-exec-restart-waits-in-vain.md): A planned restart waited a second for answers that had failed.
 - [exec-retained-reads-are-evicted](bug-exec-retained-reads-are-evicted.md): Retained reads were evicted at the bound.
 - [exec-faults-and-poll-errors](bug-exec-faults-and-poll-errors.md): A bad buffer killed the program, and `poll` showed no error.

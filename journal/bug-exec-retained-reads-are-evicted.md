@@ -30,6 +30,9 @@ It also missed a queue of the smaller messages, and 891 of 6,000 lost their copi
 
 We also built the plain rule, by which nothing expires while any answer is owed. An echo that had ignored one message was then stopped for good after 4,033 of 6,000, on disks of 512 MiB. With the bound it answered all.
 An STP with one unroutable message would so be stopped once its disk was full, at 9 MB/s. So a bare debt still keeps only the latest copies, and `KnownBugOneRequestThatIsHeld*` shows what that costs.
+Where answers name their requests, that is no loss: an open Diameter request is parked on the pair, and set aside at a death though its retained copy has gone (`test_an_open_diameter_request_outlasts*`).
+
+Growth counts only beyond the most memory that the program has had. A later queue that stays below that is therefore only a doubt, and its oldest copies can expire in the same way.
 
 ## A drop after a change of roles
 

@@ -24,7 +24,14 @@ Each change was built behind a switch of its own at 39f4c019, and run once on fo
 | K33: sequence numbers begin again. | Write an association's checkpoint at each read, as their place. | We measured only the cost: 17.6 and 18.7 µs a message in the sidecar, not 16.4 and 16.9. | 65,535 streams do not fit a checkpoint's 8 KiB. The gateway should pass each message's number instead. |
 | K40: a hung program is not replaced. | Give its application `stuck_after_ms`. | The twin took over (`test_hung_program.py`). | As a default it would replace a program that waits for its backend, which sleeps in the same way. |
 
-K39 needs a gateway that delivers by association, on the sidecar's demand. `EPOLLERR` was not tried: an event names no descriptor, so the library would have to follow every `epoll_ctl`.
+K39 needs a gateway that delivers by association, on the sidecar's demand.
+
+Two more were built later, and run once:
+
+| bug | change | result |
+| --- | --- | --- |
+| `epoll` sets no `EPOLLERR`. | An event names no descriptor, so follow every `epoll_ctl`, and find it by a hash of the event's data. | `*_epoll_reports_a_refused_*` passed. A socket in two epolls showed its error in only one, and one whose descriptor had been copied and closed showed none. A whole fix needs a copy of the kernel's tables, without locks. |
+| K33: sequence numbers begin again. | Count the consumed messages of the first 256 streams in the checkpoint. | After a crash with one message held, the successor was told 1 where the peer had sent 2. After a planned restart it was still told 0, which we did not trace. The gateway stores no message's number, so to pass that changes the WAL and the protocol. |
 
 ## What has no fix
 
@@ -42,7 +49,8 @@ The attempts for the first are in its entry. The second passes with `--fence-eve
 
 ## Leads
 
-- **K4, a repeated line.** 1,800 more crashes of `test_ledger.py`'s `stdout-crash`, two runs side by side on two cores, repeated nothing. We read the fence and the marks for a way, and found none.
+- **K4, a repeated line.** 1,800 more crashes of `test_ledger.py`'s `stdout-crash`, two runs side by side on two cores, repeated nothing. We read the fence and the marks for a way twice, and found none.
+  A line of standard error would be held twice if the kernel restarted a write that the sidecar has answered. On Linux 7.3, 30,000 lines under a signal every 0.2 ms showed none.
 - **Kamailio.** All 12 of its processes went with `hitless exec` in 5 of 5 kills, with `-DD`. The lead was older than [the fix](bug-exec-killed-sidecar-leaves-things.md). Without `-DD` it did not start in our rig, which we did not trace.
 - **`exec-hurried` with seed 2** stalled for 5.1 s, and only towards one peer. Those 1,018 answers had waited up to 1.2 s for a restart when the next fault made that peer deaf, and came within 6 ms of its reading again. The rig excuses a deaf peer only for the fault in which a message began. No other message waited over 2.2 s.
 - **`exec-hot` with seed 4 and `exec-mapped` with seed 5** stalled for at most 1.3 and 1.6 s in a minute each, so the 4.2 s stay untraced. On four busy cores they failed all the same, since the program had not caught up within 10 s, once and five times.

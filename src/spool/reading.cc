@@ -130,7 +130,9 @@ void Reading::BeginMerge(std::span<const Spool* const> spools, RequestNumber acc
   for (const Spool* spool : spools) {
     // All that an older copy has beyond an exact one was committed, or was never acknowledged.
     const bool is_skipped = opened_.summary.exact && spool != spools.front();
-    (is_skipped ? skipped_ : sources_).push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
+    std::vector<Source>& list = is_skipped ? skipped_ : sources_;
+    list.push_back({spool->id(), spool->serial, StartOf(*spool, spools)});
+    list.back().is_leftover = spool->index.is_leftover();
     if (is_skipped) continue;
     opened_.damaged |= LacksWhatNoneHas(*spool, spools, collection_.empty_copies());
     if (spool->is_on_other_disk) sources_.back().blocks_on_other_disk = spool->index.blocks.size();
@@ -168,7 +170,8 @@ bool Reading::Fill(Source& source) {
   if (source.block && source.item < source.block->size()) return true;
   source.block.reset();
   Spool* const spool = collection_.Find(source.id);
-  if (spool == nullptr || spool->serial != source.serial) return false;
+  if (spool == nullptr) return source.is_leftover;
+  if (spool->serial != source.serial) return false;
   while (!source.block) {
     // The other machine will mend new damage. To pass over it now would give those messages after later ones.
     if (spool->index.blocks.size() < source.blocks_on_other_disk) return false;
@@ -258,6 +261,7 @@ bool Reading::Conclude(frame::SpoolBlocks& out) const {
   for (const std::vector<Source>* sources : {&sources_, &skipped_}) {
     for (const Source& source : *sources) {
       const Spool* const spool = collection_.Find(source.id);
+      if (spool == nullptr && source.is_leftover) continue;
       if (spool == nullptr || spool->serial != source.serial) return false;
       if (spool->index.is_leftover()) continue;
       out.spools.push_back(opened_.is_fork ? DigestOf(Mark::kForkRead, source.id) : spool->index.Edition());

@@ -51,6 +51,8 @@ class Reading {
     std::optional<uint64_t> table_rank;
     // It may put back an entry that was released from the first table and changed by the next. So it comes in full.
     bool repeats_table = false;
+    // A leftover is removed once its messages are released, as they may be amid this reading. It then just ends.
+    bool is_leftover = false;
 
     Key key() const;
   };

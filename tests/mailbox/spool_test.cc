@@ -293,6 +293,27 @@ TEST_F(SplitSpools, LeftoverOutlastsARestartAndIsReadOnlyBesideAnotherSpool) {
   EXPECT_THAT(b().folder.files, IsEmpty());
 }
 
+TEST_F(SplitSpools, ReadingOutlastsALeftoverThatItsOwnReleaseRemoves) {
+  constexpr size_t kLater = 60;  // More than the library fetches ahead.
+  std::vector<Part> parts{{3, "b", false, true}};
+  for (uint64_t ahead = 4; ahead < 4 + kLater; ++ahead) parts.push_back({ahead, std::string(60'000, 'x'), true, true});
+  const std::array copies{CopyWith({{2, "a", true}}), CopyWith(parts)};
+  Lose();
+  b().custody.has_fixed_holders = true;
+  SpoolOnPrimary(copies[0], /*exact=*/false);
+  application->Receive();
+  Read();
+  Release();
+  SpoolOnPrimary(copies[1], /*exact=*/false);
+  application->Receive();
+  ASSERT_THAT(Read(2), ElementsAre("up 1", "ab"));
+  Release();
+  EXPECT_EQ(Read().size(), kLater);
+  ASSERT_EQ(status, Status::kEndOfSpool);
+  Release();
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
 TEST_F(SplitSpools, LeftoverKeepsFragmentsOfAnySize) {
   std::vector<Part> firsts;
   std::vector<Part> seconds;

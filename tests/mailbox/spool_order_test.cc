@@ -92,6 +92,16 @@ TEST_F(Spools, WithAMessageBehindAHoleWaitsForTheMachineThatMayHaveFilledIt) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "first", "second"));
 }
 
+// Fails with: it is offered ahead of the messages before its hole
+TEST_F(Spools, KnownBugFetchedWithAHoleWaitsForAFormerHolder) {
+  a().replica->ArriveBehindHole(id, "second");
+  const Bytes stale = a().replica->log;
+  Lose();
+  b().custody = {.are_all_present = true};
+  ComeBack(stale, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), IsEmpty()) << "it is offered ahead of the messages before its hole";
+}
+
 // The copy is its lineage's last, and the stale mate stays away.
 class LastSpoolWithAHole : public Spools {
  protected:

@@ -406,6 +406,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [promoted-node-keeps-its-provisional-spool](bug-promoted-node-keeps-its-provisional-spool.md): A node that was promoted soon after it had caught up kept its provisional spool for good.
 - [protected-with-an-unsaved-spool](bug-protected-with-an-unsaved-spool.md): The pair said "protected" while a spool was only in memory.
 - [put-back-hides-a-checkpoint](bug-put-back-hides-a-checkpoint.md): A put-back WAL hides the later checkpoint of a standby's spool.
+- [reading-breaks-off](bug-reading-breaks-off.md): A spool's reading broke off with no fault, and its reader got messages twice.
 - [python-checkpoint-of-text](bug-python-checkpoint-of-text.md): Python committed freed memory for a checkpoint of text.
 - [python-client-lifetime](bug-python-client-lifetime.md): Closing, dropping or forking a client went wrong.
 - [python-counts-items](bug-python-counts-items.md): Python stored a table value cut off, and overwrote another entry.

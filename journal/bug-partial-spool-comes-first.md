@@ -24,3 +24,9 @@ A copy that is not exact, and has such messages, is now held back in the same wa
 (`spares` seed 2703141037 at 5876588a, and `*IsBackWithNothing`). A fix needs their names in the record, and a call from each. It has not been tried.
 
 The outside test of that fix showed its cost: a lone primary's own spool waits too, in vain, since a copy does not say whether it was the primary's. We keep the fix, because it trades disorder for a delay (`LastSpoolWithAHole.*`).
+To exempt the last primary's copy would not be enough, by reading: a mate that follows it may have received the missing packet before the primary's disk had it. That has not been built.
+
+## A fetched spool forgets its holes
+
+Found by reading. Status: open. `CutHead` copies a head field by field, and leaves out `has_holes`. So only the machine that made a spool holds it back (`Spools.KnownBugFetchedWithAHoleWaitsForAFormerHolder`).
+To copy the field is one word. But with spares, more spools would then wait their ten minutes in vain, so it belongs with a fix of that wait. It has not been tried.

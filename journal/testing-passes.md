@@ -144,7 +144,7 @@ Every script but those of `hitless exec` was run twice, with the variants that i
 | record-6 | 1 | 0 | Both twins kept the same messages. One run without that proves little. |
 | record-7, record-8 | 1 | 1 | They are known issues: no adoption with RFC 9260's timers, and a choked link. |
 | record-9 | 1 | 1 | The only copy is destroyed. The application is told of the loss. |
-| disks-1, disks-7 | 2 | 2 | They wait in vain for SACKs, presumably since the windows now close before the disk is full. `tests/disks/` has the project's forms of them, which were not run here. |
+| disks-1, disks-7 | 2 | 2 | They wait in vain for SACKs, since the windows now close before the disk is full. Later runs showed a window of 0 in both. Made to accept that, and with nothing else changed, both exit with 0: no message of 8,147, and none of 1,000, is missing. So do their forms in `tests/disks/`. |
 | libraries-9 | 2 | 2 | It wants an `Answered` in one batch with an `Up`, which the fix forbids. Without that step, and with the same verdict, it exits with 0. |
 
 The setup of core-4 had once timed out in 3 runs of 9. It did so in none of 8 here, so that is not traced.
@@ -152,7 +152,9 @@ The setup of core-4 had once timed out in 3 runs of 9. It did so in none of 8 he
 ## Leads
 
 - A primary's note covers all that is committed, but a standby is admitted once it has all that output has revealed. By reading, that explains `stops` 2703032640, and might make a sound log look put back. To admit by `Log::released` passed 120,030 seeds no worse, but five tries at a test that fails without it all passed, so it was left out.
-- One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage. So did `spool` with seed 270111 at 94afda06, with 274, which fails it. They were the last that had been read before that `Spooled`, and came flagged. The guide allows that for unreleased messages, but the rig does not log a release that is under way, so we cannot tell. The reading seems to break off as the mate's spool is fetched.
+- One run with a cut-off primary gave 870 messages of a spool twice to their own reader, at the third `Spooled` of one lineage. That looks like [the reading that broke off](bug-reading-breaks-off.md), but is not traced.
+- At f43a2b83, on three cores of a busy host, `spool` with seed 270111 failed because the pair twice said that neither disk could take a WAL. That is not traced.
+- `tests/disks/sweep.py` strikes whatever files its site has, but makes no block and sets no message aside.
 - At reduced load on a busy host, `exec-mapped` once stalled for 4.2 s, and `twins` once had an ABORT from a peer.
 - `fleet reload` fails while an idle spare runs 2.0.0.
 - `Scarcity.ReloadThatCannot*` aborts under UBSan, probably because UBSan has no descriptor left: with only one free, it reports a false "invalid vptr" in a program of four lines too.

@@ -22,3 +22,8 @@ Each pair of programs makes the same calls, so a rule that mends one breaks the 
 | It writes a long answer in an unknown protocol. | It writes traffic of its own without end. | A restart shuts the association down. |
 
 An earlier attempt set aside every read since one was put by. That names the held request in each case, but a server that has ignored one message then has 16,384 done ones set aside at each restart. We did not take it.
+
+## Open: behind large answers
+
+The outside test of the clients had an echo of messages of 700 kB, and three of four deaths each set one aside. `Outflow::MakeRoom` commits without a rest once an association has 256 KiB of uncommitted writes, and that puts the last reads in doubt.
+No fix was tried. A larger bound only moves this, since one commit has a largest size. The test is `test_a_death_sets_nothing_aside_behind_large_answers`.

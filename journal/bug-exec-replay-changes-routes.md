@@ -22,3 +22,12 @@ The outside test of the clients had an ASP register and activate two keys in tur
 osmo-stp activates a context only when its ASP turns active, and the predecessor had kept that one from the first session. A replay now has the registrations first, if all of them were activated (`test_contexts_that_a_second_session*`).
 
 Its fuzzer also had a restart abort an ASP that was active in a context which only another had registered. osmo-stp had rejected all of that ASP's messages before the restart too, so the abort stays.
+
+## Open: a context that one of its two ASPs has left
+
+The same fuzzer had two ASPs share a context. One was active for that and another, and then sent ASP Inactive for the shared one alone. The second ASP had its traffic. After a planned restart osmo-stp routed that to nobody, and sent both a Notify.
+
+Such an ASP Active and ASP Inactive are both replayed, and nothing orders them against the other link's steps. In override mode the first then displaces the other ASP, and the second leaves none active.
+
+We built a replay that takes the withdrawn context out of the ASP Active, and has no ASP Inactive. All traffic of the three contexts then went to the wrong ASP, since osmo-stp makes an ASP active in all its contexts or in none.
+A fix must replay the changes of state of all links in their first order, which the checkpoints do not have. The test is `test_a_context_that_another_asp_has_left*`.

@@ -29,3 +29,7 @@ The last two only move the bound. They spend the time in which the program must 
 A fix for two servers must give one association's message to the program as another's.
 
 **Test.** `KnownBugASuccessorThatChoosesAnotherServer*`.
+
+## A lead
+
+With a slow server that sends requests too, three restarts had 16 requests set aside, whose answers freeDiameterd then discarded. The restart probably made them older than the 2 s after which a request is parked. That was not traced.

@@ -162,3 +162,17 @@ finally: time.sleep(100)
     peer.send(association, b"second")
     peer.await_last(b"second")
     assert time.monotonic() - began < 3, "the waits add up"
+
+
+@pytest.mark.xfail(shows="its request is set aside")
+def test_a_death_sets_nothing_aside_behind_large_answers(run, peer, port, aside):
+    text = """
+ours = listening().accept()[0]; ours.recv(100)
+for _ in range(3): ours.send(bytes(200_000))
+os.abort()
+"""
+    program, association = run(text), peer.connect(port)
+    peer.send(association, b"request")
+    program.wait()
+    answers_of_a_successor(run, peer, association)
+    assert aside.payloads() == [], "its request is set aside"

@@ -1,13 +1,14 @@
 """A successor of Debian's osmo-stp has the routes that its ASPs had registered."""
 
 import struct
+import time
 
 import hitless
 import pytest
 from lab import eventually
 
-UP, DOWN, ACTIVE, REGISTER, DATA = 0x0301, 0x0302, 0x0401, 0x0901, 0x0101
-ANSWERS = {UP: 0x0304, DOWN: 0x0305, ACTIVE: 0x0403, REGISTER: 0x0902}
+UP, DOWN, ACTIVE, INACTIVE, REGISTER, DATA = 0x0301, 0x0302, 0x0401, 0x0402, 0x0901, 0x0101
+ANSWERS = {UP: 0x0304, DOWN: 0x0305, ACTIVE: 0x0403, INACTIVE: 0x0404, REGISTER: 0x0902}
 CONFIGURATION = """
 cs7 instance 0
  xua rkm routing-key-allocation dynamic-permitted
@@ -112,3 +113,22 @@ def test_contexts_that_a_second_session_has_activated_one_by_one_outlast_a_resta
     program.stop()
     start()
     source.reach(target)
+
+
+@pytest.mark.xfail(shows="the route has gone")
+def test_a_context_that_another_asp_has_left_keeps_its_route(start, peer, port):
+    program, source = start(), Asp(peer, port).register(9).activate()
+    leaver, stayer = Asp(peer, port), Asp(peer, port)
+    for asp, point_code in (leaver, 1), (leaver, 2), (stayer, 1):
+        asp.ask(REGISTER, part(0x0207, 0x020A0008, 1, 0x00060008, 100 + point_code, 0x020B0008, point_code))
+    stayer.point_code = 1
+    leaver.ask(ACTIVE, part(6, 101, 102))
+    leaver.ask(INACTIVE, part(6, 101))
+    stayer.ask(ACTIVE, part(6, 101))
+    source.reach(stayer)
+    program.stop()
+    start()
+    source.send(DATA, source.context + part(0x0210, 9, 1, 5 << 24, 0))
+    source.reach(source)
+    time.sleep(0.5)
+    assert len(stayer.got(DATA)) == 2, "the route has gone"

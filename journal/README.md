@@ -502,3 +502,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.
 - [wide-excuses](bug-wide-excuses.md): The simulator excused more than it needed to.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof voided another's proof of an old WAL.
+- [A standby that is cut off as it is admitted takes over with too little](bug-admitted-standby-lacks-facts.md)
+- [A sound pair is unprotected while its only peer keeps reconnecting](bug-sound-pair-unprotected.md)
+- [A rejection that waited in a cut link ends an association](bug-late-rejection.md)
+- [A deaf standby that takes over can end an association](bug-deaf-standby-ends-a-call.md)
+- [A peer times out after a power cut in a storm](bug-power-cut-in-a-storm.md)
+- [A lone primary withholds its messages without end](bug-lone-primary-withholds.md)
+- [A spare waits without end for a side that is in use](bug-spare-waits-for-a-side.md)

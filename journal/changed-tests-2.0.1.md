@@ -111,4 +111,18 @@ This is a second reading of `git diff --diff-filter=MD 5876588a b510436b -- test
 | The other expected failures that now pass, and the mutants | They lost their mark, or follow their lines. | As strict. No mutant was planted. |
 | `sim/check`, `sim/peer` and `sim/site`, for `--stall` | `packets_pile_up` and `times_only_from_sack` switch checks off. | Only `crowd` and `both-down` set them, so no class is affected. This row is by their author. |
 
+## Excuses that were read again, and narrowed in 67d7e11c
+
+| Test | Verdict, and what became of it |
+| --- | --- |
+| The simulator's refusal on a full disk | Wider than its reason: any machine's disk counted, and an unused excuse never expired. It now takes that gateway's latest trial, and lasts a second. |
+| `crowd` | Its control had the check of waiting packets off too. It now has it on. |
+| `both-down` | Sound. It times a letter from its SACK, since the wait before that is the outage's. It does not time sends. |
+| A relayed send's second notice | Sound, and as narrow as the records allow. P38 has its old words again, with the change marked. |
+| `copy_has_hole` | Sound: it excuses one finding in one fault, and no loss. |
+| The rig's `chattr` | One refusing file was enough, and nothing was checked afterwards. Each file that has stayed is now tried, both times. |
+| `WorkersSpool.*` | The library waits 10 s for a hung worker. The tests now allow 11 s, not 13. |
+| `Tally::OnTaken` | **Still wider than its reason.** It takes any gap for consumed, though only an entry ahead of a `Lost` can follow one. |
+| `*_had_missed_some_files` (25891394) | It now strikes the fault that its known issue named, and demands more. **Weaker** in one way: a file that is removed from both disks by hand still goes untold, and has no test. |
+
 [The restored tests](restored-tests.md) have their verdicts there.

@@ -133,6 +133,31 @@ Every failure of `chokes` and `slow-cores` is that class's known bug. These are 
 | `verdicts` 2703251078 | The pair reported loss 5 s after the repair. | not traced |
 | `stops` 2703032640* | "A primary serves a copy that lacks what was revealed." With that check skipped, every message came. | a lead, below |
 
+## The rest of the million
+
+Another 589,186 seeds ran at f43a2b83, from 2704000000, without `chokes` and `slow-cores`. Then 138,008 of all classes ran at e6fca6ea, from 2707000000, with the narrower excuses of 67d7e11c. Half had `--shards`. That makes 1,213,232 in all.
+A first two minutes on a binary of unknown age are not counted. Its two failures were of the third and fourth kinds below.
+
+| failures | what they showed |
+| --- | --- |
+| 208 | the known stall of `chokes` |
+| 145 | the known bug of `slow-cores` |
+| 44 | With a spare, a spool is not released. That is a known issue by its message, but they were not traced one by one. In `spares` 2704070176 the primary asks about spools every second, unlike four others. |
+| 13 | `churn` says "protected" 2 s into a fault. By its message, that is the known half-open association. |
+| 2 | stalls of 3.0 and 3.1 s under overload (`surges` 2704233504, `slow-cores` 2707098725), taken for the known ones and not traced |
+| 1 | new: [a standby that is cut off as it is admitted takes over with too little](bug-admitted-standby-lacks-facts.md) |
+| 1 | new: [a sound pair is unprotected while its only peer keeps reconnecting](bug-sound-pair-unprotected.md) |
+| 1 | new: [a rejection that waited in a cut link ends an association](bug-late-rejection.md) |
+| 1 | new: [a deaf standby that takes over can end an association](bug-deaf-standby-ends-a-call.md) |
+| 1 | new: [a peer times out after a power cut in a storm](bug-power-cut-in-a-storm.md) |
+| 1 | new: [a lone primary withholds its messages without end](bug-lone-primary-withholds.md) |
+| 2 | new: [a spare waits without end for a side that is in use](bug-spare-waits-for-a-side.md) |
+
+## The sanitizers
+
+At f43a2b83, AddressSanitizer and UndefinedBehaviorSanitizer found nothing in the suites `node`, `mailbox`, `sctp`, `pair`, `aside`, `base`, `replication`, `wire`, `replay`, `exec_sidecar` and `sim_world`, or in 16 seeds of each of the simulator's 34 classes.
+Two seeds of `unasked` were killed, presumably at the limit of processor time. The tests with real daemons were not run so, and no mutant was planted.
+
 ## The scripts of the finds at c1eee994
 
 Every script but those of `hitless exec` was run twice, with the variants that its report names: 71 runs each time, three or four at once on three cores. Status 0 means that the product is right, 1 that the bug shows, and 2 that the setup has failed.

@@ -117,6 +117,20 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --seed 2703302763 --known-bug " stalled for ")
 add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --seed 2703160224
          --known-bug "a spool has not been released")
+add_test(NAME sim.known_bug_admitted_standby_lacks_facts COMMAND hitless-sim --class rejoin --shards --seed 2707092214
+         --known-bug "a primary serves a copy that lacks what was revealed")
+add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --seed 2707081292
+         --known-bug "a sound pair says that")
+add_test(NAME sim.known_bug_late_rejection COMMAND hitless-sim --class walls --shards --seed 2704017398
+         --known-bug "ended by ABORT, which nobody asked for")
+add_test(NAME sim.known_bug_deaf_standby_ends_a_call COMMAND hitless-sim --class cuts --seed 2704354927
+         --known-bug "ended by timeout, which nobody asked for")
+add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --seed 2707097556
+         --known-bug "ended by timeout, which nobody asked for")
+add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --seed 2704242039
+         --known-bug "the last machine does not serve")
+add_test(NAME sim.known_bug_spare_waits_for_a_side COMMAND hitless-sim --class spares --seed 2704227911
+         --known-bug "the pair has not regained its redundancy")
 add_test(NAME sim.known_bug_half_open_association COMMAND hitless-sim --class churn --seed 4924
          --known-bug "says that it is protected, 2 s into the fault")
 

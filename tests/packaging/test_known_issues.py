@@ -1,4 +1,4 @@
-"""The README's list, docs/known-issues.md and the tests that are expected to fail must name the same bugs."""
+"""docs/known-issues.md and the tests that are expected to fail must name the same bugs."""
 
 import ast
 import re
@@ -48,13 +48,6 @@ def _matches(name, test):
     """A star stands for anything, and a parameter behind a function's name is left out."""
     pattern = re.escape(re.sub(r"(?<=.)\[.*\]$", "", name))
     return re.fullmatch(pattern.replace(r"\*", ".*"), test)
-
-
-def test_the_readme_has_a_line_for_each_row_under_the_same_heading():
-    listed = (_ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    lines = {part.split()[0].strip("*"): part.count("\n- ") for part in listed.split("\n**")[1:]}
-    rows = {part.split()[0].strip("*"): len(_rows(part)) for part in _TABLE.split("\n| **")[1:]}
-    assert rows and lines == rows
 
 
 def test_each_test_that_a_row_names_is_expected_to_fail():

@@ -168,7 +168,7 @@ class Examination {
     }
   }
 
-  // Version 1.0.0 admitted the socket's whole group. This can be run before the restart that ends that.
+  // The socket's group lets a user connect, but only an application's `user` is admitted.
   void CheckLocalUsers() {
     const auto credentials = host::Credentials::Of(config_);
     if (!credentials.ok()) return Note("application", Verdict::kFailed, std::string(credentials.status().message()));
@@ -178,7 +178,7 @@ class Examination {
       if (user == socket.st_uid || (*credentials)->IdentityOf(user)) continue;
       const passwd* const known = getpwuid(user);
       Note("application", Verdict::kWarning,
-           fmt::format("{} is in the gateway's group, but is no application's `user`, so this version refuses it on "
+           fmt::format("{} is in the gateway's group, but is no application's `user`, so it is refused on "
                        "the Unix socket",
                        known ? known->pw_name : std::to_string(user)));
     }

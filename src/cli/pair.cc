@@ -67,10 +67,8 @@ void Node::Refresh(bool fresh) {
   }
 }
 
-// d15bcc54 does not tell, so its pair must be protected.
 std::string Node::WhyNotStop(const std::string& node) const {
-  const Json reasons = status->value("why_not_stop", Json());
-  return Text(reasons.is_object() ? reasons.at(node == name ? "primary" : "standby") : status->at("why_unprotected"));
+  return Text(status->at("why_not_stop").at(node == name ? "primary" : "standby"));
 }
 
 std::string Node::Caveats(const Json& failover_methods) const {

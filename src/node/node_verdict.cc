@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "node/earlier_mate.h"
 #include "node/node.h"
 #include "node/primary.h"
 #include "node/standby.h"
@@ -19,14 +18,8 @@ pair::Findings Node::Measure() const {
   self_test_.Measure(findings);
   findings.Set(Check::kDisk, self_test_.disk().finding());
   if (primary()) findings.Note(Check::kLinkRate, !primary()->link_is_too_slow());
-  // A mate of version 1 can take no copy, and counts its own spools as saved on one disk.
-  const bool one_disk_will_do = context_.mate.alive() && !context_.MateIsCurrent();
-  findings.Note(Check::kUnsavedSpool, one_disk_will_do ? !spooler_.has_only_copy() : !spooler_.has_single_copy());
-  // A mate of version 2.0.0 does not know this check, and fetches no retained reads. An upgrade must get past that.
-  const pair::NodeStatus& mate = context_.mate.node_status();
-  const pair::Findings& mates = mate.verdict ? mate.verdict->of(Other(config.side)) : mate.findings;
-  const bool mate_takes_reads = mates[Check::kUnsavedReads].result() != pair::Result::kNotNeeded;
-  findings.Note(Check::kUnsavedReads, !(has_unsaved_reads_ && mate_takes_reads));
+  findings.Note(Check::kUnsavedSpool, !spooler_.has_single_copy());
+  findings.Note(Check::kUnsavedReads, !has_unsaved_reads_);
   findings.Note(Check::kArbiter, !context_.arbiter.lost(), context_.arbiter.silence(),
                 context_.arbiter.longest_unseen_loss());
   return findings;
@@ -34,24 +27,23 @@ pair::Findings Node::Measure() const {
 
 // The last word of a mate that is silent, or not in the record, shows nothing of the present.
 pair::Verdict Node::Judge(std::optional<std::string> why_out_of_sync) const {
-  const Side self = context_.config.pair.side, judge = primary() ? self : Other(self);
-  const pair::NodeStatus& mate = context_.mate.node_status();
+  const Side self = context_.config.pair.side;
   std::array<pair::Findings, 2> findings;
   findings[Index(self)] = findings_;
   if (self_test_.IsPaired() && context_.mate.alive()) {
-    findings[Index(Other(self))] = context_.MateIsCurrent() ? mate.findings : FindingsOfEarlierMate(mate);
+    findings[Index(Other(self))] = context_.mate.node_status().findings;
     self_test_.Compare(findings);
   }
-  return {judge, std::move(why_out_of_sync), std::move(findings)};
+  return {self, std::move(why_out_of_sync), std::move(findings)};
 }
 
-// A standby repeats its primary's verdict, and judges only in place of one that is too old to send any.
+// A standby repeats its primary's verdict.
 void Node::UpdateVerdict() {
   findings_ = Measure();
   std::optional<std::string> why_out_of_sync = context_.membership.WhyOutOfSync(standby() && standby()->linked());
   const pair::NodeStatus& mate = context_.mate.node_status();
   const bool follows = role() == Role::kStandby && self_test_.IsPaired() && context_.mate.alive();
-  if (primary() || (follows && !context_.MateIsCurrent())) {
+  if (primary()) {
     context_.verdict = Judge(std::move(why_out_of_sync));
   } else if (follows && mate.verdict) {
     context_.verdict = *mate.verdict;
@@ -110,7 +102,6 @@ void Node::TellOfHealth(pair::NodeStatus& status) {
     status.findings = findings_;
   }
   status.gives_way = self_test_.GivesWay();
-  if (!context_.MateIsCurrent()) TellEarlierMate(context_.verdict, context_.peers, status);
 }
 
 // By the primary alone, so that the two nodes' counts add up to the pair's.

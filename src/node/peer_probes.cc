@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/promise.h"
-#include "node/earlier_mate.h"
 #include "sctp/multihoming/routes.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
@@ -113,9 +112,7 @@ void PeerProbes::OnMatesSamples() {
   const pair::NodeStatus& mate = context_.mate.node_status();
   const size_t news = std::min<size_t>(mate.samples.count - std::exchange(mates_count_, mate.samples.count),
                                        mate.samples.latest.size());
-  const bool was_answered = std::exchange(mates_answers_, mate.fitness.answers) != mate.fitness.answers;
   if (state_ == State::kUnpaired || mate.role < pair::Role::kStandby) return;
-  if (!context_.MateIsCurrent()) return NoteEarlierMate(mate, was_answered, table_);
   for (const pair::Sample& sample : std::span(mate.samples.latest).last(news)) table_.Note(Other(self()), sample);
   table_.loss.Note(Other(self()), mate.samples.loss);
 }
@@ -475,13 +472,7 @@ void PeerProbes::SettleWall(Peer& peer) {
 
 void PeerProbes::Report(const Peer& peer, const Way& way, bool stateless, Outcome outcome) {
   const bool is_walled = peer.wall == Wall::kPresent && context_.membership.role() == pair::Role::kPrimary;
-  pair::Sample sample{PeerTable::KeyOf(peer.name), PeerTable::KeyOf(way), stateless, outcome, is_walled};
-  Report(sample);
-  const auto mates = context_.MateIsCurrent() || stateless
-                         ? std::nullopt
-                         : OutcomeOfEarlierMate(context_.mate.node_status(), peer, way);
-  sample.outcome = mates.value_or(outcome);
-  if (mates) table_.NoteOfPeer(Other(self()), sample);
+  Report({PeerTable::KeyOf(peer.name), PeerTable::KeyOf(way), stateless, outcome, is_walled});
 }
 
 void PeerProbes::Report(const pair::Sample& sample) {

@@ -98,7 +98,7 @@ class PeerProbes {
   std::deque<pair::Sample> untold_;
   pair::Samples told_;
   AwakeTime told_at_ = kLongAgoAwake;
-  uint32_t mates_count_ = 0, mates_answers_ = 0;
+  uint32_t mates_count_ = 0;
 };
 
 }  // namespace hitless::node

@@ -64,12 +64,6 @@ void PeerTable::Note(Side side, const pair::Sample& sample) {
   if (outcome == Outcome::kAnswered) answered_at[Index(side)] = now;
   if (outcome == Outcome::kAnswered || sample.peer == 0) anybody.Note(side, outcome, now);
   for (const Side each : kSides) anybody.BlameAfter(kRoundsIfCutOff, each, now);
-  NoteOfPeer(side, sample);
-}
-
-void PeerTable::NoteOfPeer(Side side, const pair::Sample& sample) {
-  const AwakeTime now = watch_.awake();
-  const Outcome outcome = std::min(sample.outcome, Outcome::kSilent);
   const auto found = peers.find(sample.peer);
   if (found == peers.end()) return;
   Peer& peer = found->second;

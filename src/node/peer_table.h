@@ -119,8 +119,7 @@ class PeerTable {
   PeerTable(Side self, const pair::Watch& watch) : loss(watch), self_(self), watch_(watch) {}
 
   void Note(Side side, const pair::Sample& sample);
-  void NoteOfPeer(Side side, const pair::Sample& sample);  // without taking it for news that anybody answers
-  void OnPacket() { received_at = watch_.awake(); }        // a checked one, straight from a peer
+  void OnPacket() { received_at = watch_.awake(); }  // a checked one, straight from a peer
   void Step(bool knows_all_peers);
   // Nothing that was proven before counts. What was shown against a machine stands, or a port that is still broken
   // would pass for sound until it was blamed again.

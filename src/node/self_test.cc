@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "node/earlier_mate.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
 
@@ -89,7 +88,7 @@ void SelfTest::Step(const Replica& replica, bool reads_packets, bool reads_reque
                probes_.round_trip());
   if (!context_.peers.MayBeWalledOff(self())) unwalled_at_ = context_.watch.awake();
   if (probed().borrows) borrowed_at_ = context_.watch.awake();
-  const bool mate_can_probe = context_.MateIsCurrent() && mate.speaks && mate.holds_own_address;
+  const bool mate_can_probe = mate.speaks && mate.holds_own_address;
   port_.Step(store, prober_,
              state == PeerProbes::State::kProbing && mate_can_probe && !mate.holds_mate_address && !host_.diverts &&
                  !context_.steering.Holds(Other(self())));
@@ -168,7 +167,6 @@ pair::PeerReach SelfTest::ReachOf(Side side) const {
   const pair::NodeStatus& mate = context_.mate.node_status();
   // The mate may not have heard of its admission.
   if (!paired_as_ || (side != self() && mate.role < pair::Role::kStandby)) return {};
-  if (side != self() && !context_.MateIsCurrent()) return ReachOfEarlierMate(mate);
   // Silence is no proof against a machine whose address we have just borrowed, or that every peer may have a wall
   // against. A primary that was not handed its role has only a moment to show that, since the other is answered.
   const pair::Reason reason = context_.membership.term().reason;
@@ -202,7 +200,7 @@ pair::Steering::Probed SelfTest::probed() const {
   return {.hears_peers = is_sure || context_.watch.AwakeSince(table.answered_at[Index(self())]) < 30ms,
           .unanswered = is_sure ? 0s : probes_.unanswered_for(),
           .has_flaw = has_flaw,
-          .does_better = table.found().does_better || !context_.MateIsCurrent(),
+          .does_better = table.found().does_better,
           .borrows = table.found().suspects_wall && !has_flaw && tests_peers(),
           .mate_listens_elsewhere = MateListensElsewhere(),
           .mate = ReachOf(Other(self())),

@@ -14,9 +14,7 @@ constexpr Duration kTwoRounds = 100ms;
 
 }  // namespace
 
-bool WayInCheck::HasTrials() const {
-  return context_.steering.both_adopt() && !context_.config.pair.moves_by_hook && context_.MateIsCurrent();
-}
+bool WayInCheck::HasTrials() const { return context_.steering.both_adopt() && !context_.config.pair.moves_by_hook; }
 
 void WayInCheck::Step(bool may_try, Duration round_trip) {
   const AwakeTime now = context_.watch.awake();

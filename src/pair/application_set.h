@@ -20,7 +20,7 @@ using ApplicationSet = std::bitset<kFilterBits + kMostApplications>;
 // The applications that a node hears, as its heartbeats tell them.
 struct HeardApplications {
   uint64_t filter = 0;                      // a Bloom filter of all of them, in which one can hide another
-  uint64_t roster = 0;                      // a digest of the sender's Roster; zero from a version up to 2.0.0
+  uint64_t roster = 0;                      // a digest of the sender's Roster
   absl::InlinedVector<uint8_t, 16> listed;  // a bit for each name of that roster
 
   friend bool operator==(const HeardApplications&, const HeardApplications&) = default;

@@ -6,8 +6,7 @@ void CompareSettings(const Fitness& primary, const Fitness& standby, Findings& o
   const Digests &one = primary.digests, &other = standby.digests;
   of_standby.Note(Check::kListeners, one.listeners == other.listeners);
   of_standby.Note(Check::kKeys, one.keys == other.keys);
-  of_standby.Note(Check::kLimits,
-                  one.limits == other.limits && (!one.others || !other.others || one.others == other.others));
+  of_standby.Note(Check::kLimits, one.limits == other.limits && one.others == other.others);
   if (one.adopts || other.adopts) of_standby.Note(Check::kUdpPort, one.udp_port == other.udp_port);
   // Peers may send to an address for as long as one machine has it. One that neither has is no loss any more.
   const uint64_t primary_lacks = primary.unknown_addresses;

@@ -34,7 +34,7 @@ struct Digests {
   uint32_t limits = 0;             // and named peers and permits
   uint16_t udp_port = 0;           // of SCTP over UDP
   bool adopts = false;             // It would listen on its mate's address too, and on that port.
-  std::optional<uint32_t> others;  // the rest that a reload can change; versions up to 2.0.0 send none
+  std::optional<uint32_t> others;  // the rest that a reload can change
 
   friend bool operator==(const Digests&, const Digests&) = default;
 };

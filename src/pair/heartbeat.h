@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "pair/config.h"
-#include "pair/earlier_flags.h"
 #include "pair/fitness.h"
 #include "pair/processor.h"
 #include "pair/revealed.h"
@@ -46,6 +45,10 @@ struct SpoolsHeld {
   }
 };
 
+// Bytes of a heartbeat that mean nothing, and that a mate of version 2.0.1 expects. They are sent as zeros.
+template <size_t N>
+using Unused = std::array<uint8_t, N>;
+
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
 struct NodeStatus {
   Member member;
@@ -80,7 +83,6 @@ struct NodeStatus {
   bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
   bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
   uint64_t other_store = 0;     // see ArbiterMove
-  EarlierFlags earlier;
   SpoolsHeld spools;
   uint8_t protocol = 0;            // see kProtocol
   Findings findings;               // from a follower, of the checks that a machine makes alone
@@ -95,30 +97,20 @@ struct NodeStatus {
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
     auto& fitness = self.fitness;
-    auto& earlier = self.earlier;
+    const auto append = [&](auto&&... fields) { (visit(Appended(fields)), ...); };
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
-          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, earlier.reach,
-          fitness.inquiring, fitness.answers, earlier.spells, fitness.applications.filter, earlier.misses_application,
-          fitness.digests.listeners, fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids,
-          self.in_maintenance);
+          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, Unused<1>(), fitness.inquiring,
+          fitness.answers, Unused<4>(), fitness.applications.filter, Unused<1>(), fitness.digests.listeners,
+          fitness.digests.keys, self.keeps_up, self.extra_timeout, self.log_avoids, self.in_maintenance);
     // A version that lacks these is refused, but is understood well enough to say so.
-    const auto append = [&](auto&... fields) { visit(Appended(fields)...); };
-    append(earlier.misses_peers, earlier.half_works, earlier.testing, earlier.failing, earlier.on_trial,
-           earlier.answered, earlier.lost, self.failsafe_through, self.stopping, self.settings, self.doubts_standby,
-           fitness.lacks_disk, earlier.lacks_fence, earlier.lacks_address, earlier.lacks_proof, self.has_whole_wal,
-           fitness.digests.limits, self.other_store, earlier.lacks_bfd, earlier.loses_some, earlier.listed,
-           earlier.keeps_quiet, earlier.lacks_route, fitness.awaits_confirmations, fitness.diverts,
-           fitness.digests.udp_port, fitness.digests.adopts, fitness.unknown_addresses, earlier.has_unsaved_spool,
-           earlier.wal_keeps_failing);
-    // What d15bcc54 lacks.
-    visit(Appended(self.protocol), Appended(self.spools), Appended(self.findings), Appended(self.verdict),
-          Appended(self.vote), Appended(self.samples), Appended(self.processor), Appended(self.overdrawn));
-    append(self.asks_for_loan, self.grants_loan);
-    // What c1eee994 lacks.
-    append(self.latest_epoch);
-    append(fitness.applications.roster, fitness.applications.listed, self.exposed_associations);
-    append(fitness.digests.others);
+    append(Unused<44>(), self.failsafe_through, self.stopping, self.settings, self.doubts_standby, fitness.lacks_disk,
+           Unused<3>(), self.has_whole_wal, fitness.digests.limits, self.other_store, Unused<5>(),
+           fitness.awaits_confirmations, fitness.diverts, fitness.digests.udp_port, fitness.digests.adopts,
+           fitness.unknown_addresses, Unused<2>(), self.protocol, self.spools, self.findings, self.verdict, self.vote,
+           self.samples, self.processor, self.overdrawn, self.asks_for_loan, self.grants_loan, self.latest_epoch,
+           fitness.applications.roster, fitness.applications.listed, self.exposed_associations, fitness.digests.others);
+    // Version 2.0.1 ends here.
   }
 };
 

@@ -379,32 +379,6 @@ TEST_F(Probes, StandbyThatNoPeerHasEverAnsweredIsBlamedAndDoesNotKeepTheRole) {
   }
 }
 
-// It judges for itself, and has no name for some flaws. But it heeds a primary that is in doubt about it.
-TEST_F(Probes, StandbyOfTheEarlierVersionIsToldOfAnyFlaw) {
-  Form(3);
-  bool is_in_doubt = false;
-  site_->pair.on_heartbeat = [&](Bytes& bytes) {
-    ByteView rest = bytes;
-    pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
-    pair::NodeStatus& said = heartbeat.node_status;
-    if (said.member.side == Side::kA) is_in_doubt = said.doubts_standby;
-    said.protocol = 0;
-    said.findings = {};
-    said.verdict.reset();
-    said.samples = {};
-    bytes.clear();
-    AppendRecord(bytes, heartbeat);
-  };
-  site_->Run(4s);
-  ASSERT_TRUE(is_protected_()) << site_->verdict().WhyUnprotected();
-  ASSERT_FALSE(is_in_doubt);
-  CutOffFromFirstPeer(Side::kA);
-  site_->Run(2s);
-  EXPECT_TRUE(site_->verdict().Fails(Side::kA, Check::kSomePeers));
-  EXPECT_TRUE(is_in_doubt);
-  EXPECT_FALSE(site_->pair.node(Side::kB).status().is_protected);
-}
-
 // It cannot be told from a peer to which each primary in turn has lost its way.
 TEST_F(Probes, PeerThatIgnoresWhicheverIsPrimaryMovesTheRoleOnlyOnceEachWay) {
   Form(3, /*adoption=*/true);

@@ -84,22 +84,6 @@ class UnsavedSpool : public ::testing::Test, private EventLog {
   std::array<std::optional<spool::Shelf>, 2> shelves_;
 };
 
-// That version can take no copy, so to wait for one would stop the upgrade half-way.
-TEST_F(UnsavedSpool, CountsAsSavedOnOneDiskBesideAMateOfVersionOne) {
-  calls_get_through = false;
-  LeaveTheLastCopyWithB();
-  pair.on_heartbeat = [](Bytes& bytes) {
-    ByteView rest = bytes;
-    pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
-    heartbeat.node_status.protocol = 0;
-    bytes.clear();
-    AppendRecord(bytes, heartbeat);
-  };
-  RunFor(5s);
-  ExpectProtected(true);
-  EXPECT_TRUE(MayStop(Side::kA));
-}
-
 TEST_F(UnsavedSpool, IsAFlawAndForbidsStoppingItsMachineUntilBothDisksHaveIt) {
   calls_get_through = false;
   LeaveTheLastCopyWithB();

@@ -10,7 +10,9 @@ set(barrier_hold _ZN7hitless11replication7Barrier4HoldERKNS_4sctp8DatagramENSt6c
 target_compile_definitions(hitless-sim PRIVATE GATE_HOLD="${gate_hold}" BARRIER_HOLD="${barrier_hold}")
 target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap=${barrier_hold})
 
-add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage)
+add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
+         --reach "settings: shipped" --reach-in 600)
+add_test(NAME sim.keeps_the_promises_in_other_modes COMMAND hitless-sim --settings varied --seeds 1000)
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 1000
          --reach "event: wal_rolled_back" "event: wal_unproven" "fault: arbiter rolled back past a takeover"
          "rollback: won a comparison" --reach-in 4)
@@ -27,11 +29,11 @@ add_test(NAME sim.finds_a_latent_fault_unasked COMMAND hitless-sim --class unask
 add_test(NAME sim.lets_nothing_hide_a_fault_from_the_verdict COMMAND hitless-sim --class guards --seeds 60 --reach
          "application: bystander attached" "event: giving_way" "fault: arbiter refuses writes" "fault: reload of one machine")
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
-add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --seed 597 --seeds 40
+add_test(NAME sim.keeps_its_doubt_of_a_port_through_a_hold_down COMMAND hitless-sim --class churn --settings varied --seed 597 --seeds 40
          --reach "fault: port loses half" "fault: struck a node that was standby" "event: unfit")
-add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --seed 4554 --seeds 40
+add_test(NAME sim.keeps_its_doubt_of_a_port_after_a_pause COMMAND hitless-sim --class churn --settings varied --seed 4554 --seeds 40
          --reach "fault: port drops large packets" "event: giving_way")
-add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-sim --class churn --seed 4513 --seeds 40
+add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-sim --class churn --settings varied --seed 4513 --seeds 40
          --reach "fault: way to some peers cut" "event: giving_way")
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
@@ -49,13 +51,13 @@ add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spa
 add_test(NAME sim.delivers_spools_through_faults COMMAND hitless-sim --class spools --seeds 200 --reach
          "application: release" "spool: piece fetched" "spool: releases passed on" "spool: call from a spare")
 # A displaced node spools an ended lineage too, and then returns to the live one.
-add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319 --seeds 250
+add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --settings varied --seed 2210146319 --seeds 250
          --reach "event: spool_replaced")
 # A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.
-add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895 --seeds 150
+add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --settings varied --seed 3108502895 --seeds 150
          --reach "fault: pause" "event: lineage_ended" "application: late spool")
 # A former primary's probes meet an association id that its successor has given to another peer.
-add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --seed 770002152 --seeds 40
+add_test(NAME sim.tells_apart_two_peers_of_one_id COMMAND hitless-sim --class medley --settings varied --seed 770002152 --seeds 40
          --reach "event: giving_way" "event: wrong_tag")
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint" "application: send dropped by a deposition")
@@ -67,16 +69,18 @@ add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops 
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")
 add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --class outage --seeds 150 --reach
          "outage: WAL written again")
-add_test(NAME sim.keeps_every_sack_on_one_of_two_disks COMMAND hitless-sim --class disks --seeds 250 --reach
+add_test(NAME sim.keeps_every_sack_with_the_shipped_settings COMMAND hitless-sim --class disks --settings shipped
+         --seeds 150 --reach "disk: unsynced tail torn")
+add_test(NAME sim.keeps_every_sack_on_one_of_two_disks COMMAND hitless-sim --class disks --settings varied --seeds 250 --reach
          "comparison: the primary resumed" "comparison: the standby resumed" "disk: unsynced writes reordered"
          "disk: unsynced tail torn" "event: wal_awaited" "event: wal_given_up")
 add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class failsafe --seeds 150 --reach
          "event: failsafe_ended")
 add_test(NAME sim.bears_two_resets_of_the_arbiter COMMAND hitless-sim --class resets --seeds 200 --reach
          "fault: former arbiter back" "fault: arbiter reset again under one identity")
-add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --seed 800001121 --seeds 40
+add_test(NAME sim.begins_no_lineage_upon_a_former_record COMMAND hitless-sim --class resets --settings varied --seed 800001121 --seeds 40
          --reach "fault: pause as the record is restored" "event: lineage_ended")
-add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --seed 591 --seeds 40
+add_test(NAME sim.spools_nothing_as_exact_upon_a_former_record COMMAND hitless-sim --class resets --settings varied --seed 591 --seeds 40
          --reach "fault: pause as the record is restored" "application: inexact spool")
 add_test(NAME sim.keeps_the_standby_and_the_3_s_through_surges COMMAND hitless-sim --class surges --seeds 130 --reach
          "load: a slow link was shown")
@@ -85,9 +89,9 @@ add_test(NAME sim.keeps_every_association_through_storms COMMAND hitless-sim --c
 add_test(NAME sim.known_bug_storms_on_slow_cores COMMAND hitless-sim --class slow-cores --seeds 60
          --known-bug "packets go on waiting for longer than the peers' timers")
 add_test(NAME sim.known_bug_choked_link COMMAND hitless-sim --class chokes --seeds 50 --known-bug " stalled for ")
-add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --seed 2208 --seeds 40
+add_test(NAME sim.lets_no_packets_crowd_out_the_log COMMAND hitless-sim --class surges --settings varied --seed 2208 --seeds 40
          --reach "load: a slow link was shown")
-add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --seed 5100036 --seeds 8
+add_test(NAME sim.rejoins_in_a_storm_on_a_thin_link COMMAND hitless-sim --class storms --shards --settings varied --seed 5100036 --seeds 8
          --reach "load: packets waited" "fault: crash")
 add_test(NAME sim.rejoins_while_a_storm_fills_the_link COMMAND hitless-sim --stall rejoin-in-a-storm --seeds 3)
 add_test(NAME sim.keeps_calls_and_standby_through_a_large_commit COMMAND hitless-sim --stall large-commit --seeds 8)
@@ -114,24 +118,24 @@ known_stall(sim.known_bug_memory_alone memory-alone 3)
 add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall mute-holder --seeds 200)
 
 # Each of these has one known seed. If a change of the core makes that pass, see whether the trace still has its history.
-add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --seed 2703302763 --known-bug " stalled for ")
-add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --seed 2703160224
+add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --settings varied --seed 2703302763 --known-bug " stalled for ")
+add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --settings varied --seed 2703160224
          --known-bug "a spool has not been released")
-add_test(NAME sim.known_bug_admitted_standby_lacks_facts COMMAND hitless-sim --class rejoin --shards --seed 2707092214
+add_test(NAME sim.known_bug_admitted_standby_lacks_facts COMMAND hitless-sim --class rejoin --shards --settings varied --seed 2707092214
          --known-bug "a primary serves a copy that lacks what was revealed")
-add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --seed 2707081292
+add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --seed 2707081292
          --known-bug "a sound pair says that")
-add_test(NAME sim.known_bug_late_rejection COMMAND hitless-sim --class walls --shards --seed 2704017398
+add_test(NAME sim.known_bug_late_rejection COMMAND hitless-sim --class walls --shards --settings varied --seed 2704017398
          --known-bug "ended by ABORT, which nobody asked for")
-add_test(NAME sim.known_bug_deaf_standby_ends_a_call COMMAND hitless-sim --class cuts --seed 2704354927
+add_test(NAME sim.known_bug_deaf_standby_ends_a_call COMMAND hitless-sim --class cuts --settings varied --seed 2704354927
          --known-bug "ended by timeout, which nobody asked for")
-add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --seed 2707097556
+add_test(NAME sim.known_bug_power_cut_in_a_storm COMMAND hitless-sim --class storms --settings varied --seed 2707097556
          --known-bug "ended by timeout, which nobody asked for")
-add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --seed 2704242039
+add_test(NAME sim.known_bug_lone_primary_withholds COMMAND hitless-sim --class bare --settings varied --seed 2704242039
          --known-bug "the last machine does not serve")
-add_test(NAME sim.known_bug_spare_waits_for_a_side COMMAND hitless-sim --class spares --seed 2704227911
+add_test(NAME sim.known_bug_spare_waits_for_a_side COMMAND hitless-sim --class spares --settings varied --seed 2704227911
          --known-bug "the pair has not regained its redundancy")
-add_test(NAME sim.known_bug_half_open_association COMMAND hitless-sim --class churn --seed 4924
+add_test(NAME sim.known_bug_half_open_association COMMAND hitless-sim --class churn --settings varied --seed 4924
          --known-bug "says that it is protected, 2 s into the fault")
 
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)

@@ -4,8 +4,15 @@
 
 namespace hitless::sim {
 
+enum class Settings : uint8_t {
+  kMostlyShipped,  // The seed chooses between the next two.
+  kShipped,        // those that `hitless init` writes
+  kVaried,         // any mode, as the seed draws it
+};
+
 struct Options {
   std::optional<Class> kind;  // otherwise the seed chooses
+  Settings settings = Settings::kMostlyShipped;
   Defect defect = Defect::kNone;
   bool trace = false;
   bool shards = false;

@@ -62,6 +62,9 @@ struct Storm {
 // All that a seed decides before its run begins.
 struct Plan {
   static Plan Draw(Dice& dice, std::optional<Class> kind);
+  // Gives the pair the settings that `hitless init` writes, unless the run is about a single gateway, about other
+  // timers, or about a site whose addresses cannot move. Sizes stay as drawn, since the load is scaled down too.
+  void TakeShippedSettings();
   std::string ToString() const;
   // A disk takes one window of the log at a time, so with a narrow one it falls behind though no fault has struck it.
   bool has_narrow_disks() const { return config.wal_window < correspondence.largest; }
@@ -71,6 +74,7 @@ struct Plan {
   std::optional<pair::Config> pair_of_b;  // if that machine's file differs
   node::Config config;                    // of machine A
   Signaling signaling = Signaling::kOne;
+  bool is_as_shipped = false;
   bool fenced = true;
   bool has_firewalls = false;
   std::array<LocalClock, 2> clocks;

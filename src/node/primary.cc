@@ -259,7 +259,8 @@ Primary::HandedOver Primary::HandOver() {
 
 pair::Progress Primary::progress() const {
   pair::Progress progress;
-  if (mate_) progress.follower = mate_->progress(released_, ingress_->PacketsWait());
+  // The note of what was revealed follows the log's frontier, so a standby is admitted by that one too.
+  if (mate_) progress.follower = mate_->progress(log_.released(), ingress_->PacketsWait());
   if (mate_) progress.follower->is_starved = MateAloneIsStarved();
   durability_.Describe(progress);
   progress.linked = progress.follower && progress.follower->linked;

@@ -13,6 +13,7 @@
 // - If that is not above the known epochs, or is absurd, the step is random. A founder that has heard nothing of its
 //   mate's epochs draws it from a far wider range, since only chance then keeps it from a name that both have
 //   forgotten.
+// - If even that chance fails, the two lineages still differ in their random ids: see base/names.h.
 namespace hitless::pair {
 
 inline constexpr uint32_t kMostEpochsSkipped = 1000;

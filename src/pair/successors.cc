@@ -30,6 +30,7 @@ Record Successors::Next(const Member& self, Reason reason, const std::optional<L
   const uint64_t position = !founds && next.wal.is_waived() ? WalMark::kWaived : 0;
   next.wal = {context_.random.Next(), position};
   if (founds) NameLineage(next, follows_end);
+  if (founds) next.lineage.id = {self.incarnation.value, next.wal.id};  // Both are random.
   return next;
 }
 

@@ -33,7 +33,9 @@ struct SegmentHeader {
   WalName name;
   Position after;          // the position before the segment's first batch
   bool is_proved = false;  // Otherwise, if it begins an epoch, the associations before it are on probation.
-  static void Fields(auto& self, auto&& visit) { visit(self.version, self.name, self.after, Appended(self.is_proved)); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.version, self.name, self.after, Appended(self.is_proved), Appended(self.name.lineage.id));
+  }
 };
 
 // How far the other machine's disk was known to reach.

@@ -98,6 +98,7 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
             Appended(frame.release_pieces), Appended(head.is_partial));
     Head::LaterFields(head, decoder);
   }
+  decoder(Appended(frame.label.lineage.id));
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -175,13 +176,13 @@ std::vector<Bytes> FramesOf(const Label& label, const Head& head) {
     std::vector<mailbox::ReleasedNames> some;
     for (size_t size = 0; next != head.releases.end() && size < kMiB; ++next) size += some.emplace_back(*next).bytes();
     AppendChecked(frames.emplace_back(), label.id, label, Kind::kHead, head.summary, label.wal_synced, head.branch,
-                  some, pieces, head.is_partial, RestOfHead{head});
+                  some, pieces, head.is_partial, RestOfHead{head}, label.lineage.id);
   } while (next != head.releases.end());
   return frames;
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
-  AppendChecked(out, label.id, label, Kind::kBlock, block, label.wal_synced);
+  AppendChecked(out, label.id, label, Kind::kBlock, block, label.wal_synced, label.lineage.id);
 }
 
 Index ReadIndex(Folder& folder, SpoolId id) {

@@ -30,7 +30,7 @@ struct Label {
   uint16_t version = kVersion;
   SpoolId id;
   std::string application;  // empty if no frame could be read
-  Lineage lineage;
+  Lineage lineage;          // Each frame has its id at its end.
   Epoch epoch;
   uint32_t blocks = 0;
   bool provisional = false;  // see Copy

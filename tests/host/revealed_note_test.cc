@@ -50,6 +50,13 @@ TEST_P(NoteOfWhatWasRevealed, IsNotSharedWithACopyOfTheFolder) {
   EXPECT_EQ(Recall(), kNoted);
 }
 
+TEST_P(NoteOfWhatWasRevealed, OfVersionTwoIsRead) {
+  // The layout, the count of writes, and the current slot.
+  const std::array<uint64_t, 10> page{2, 0, uint64_t{3} << 32 | 7, 0, 0, 5, 6, 4, 99, 0};
+  std::fstream(folder_ / "run" / "revealed").write(reinterpret_cast<const char*>(page.data()), sizeof page);
+  EXPECT_EQ(Recall(), kNoted);
+}
+
 TEST_P(NoteOfWhatWasRevealed, InAnotherLayoutSaysNothing) {
   std::fstream(folder_ / "run" / "revealed").put(1);
   EXPECT_EQ(Recall(), pair::Revealed{});

@@ -606,12 +606,12 @@ TEST_F(Pair, KnownBugGoesOnWithoutItsStandbyIfTheArbiterDiesOverASwitchover) {
 
 class FounderThatHasForgottenToo : public Pair {
  protected:
-  // Each founder draws the same random numbers, as one in a million does in effect.
+  // Each founder draws the same step for its epoch, as one in a million does, but is another incarnation.
   Lineage Found(Duration clock_origin) {
     a_->running = false;
     earlier_.now = world_.now;
-    world_ = earlier_;
     b_ = std::make_unique<Machine>(world_, Side::kB);
+    world_ = earlier_;
     b_->membership.SetClockOrigin(clock_origin);
     Run(17s);
     EXPECT_EQ(RoleOf(b_), Role::kPrimary);
@@ -626,10 +626,10 @@ TEST_F(FounderThatHasForgottenToo, GivesALaterLineageALaterName) {
   EXPECT_GT(Found(1'800'000'000s).first_epoch, first.first_epoch);
 }
 
-// Fails with: the name is used again
-TEST_F(FounderThatHasForgottenToo, KnownBugUsesNoNameTwiceThoughItsClockWasReset) {
-  const Lineage first = Found(0s);
-  EXPECT_NE(Found(0s), first) << "the name is used again";
+TEST_F(FounderThatHasForgottenToo, BeginsAnotherLineageThoughItsClockWasReset) {
+  const Lineage first = Found(0s), second = Found(0s);
+  ASSERT_EQ(second.number(), first.number());
+  EXPECT_NE(second, first);
 }
 
 TEST(LoneFoundersWithResetClocks, DrawDifferentNamesAndNeverUseUpTheEpochs) {

@@ -38,6 +38,8 @@ add_test(NAME sim.compares_a_way_that_only_probes_have_tested COMMAND hitless-si
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")
+add_test(NAME sim.admits_a_standby_by_the_frontier_of_the_note COMMAND hitless-sim --class rejoin --shards
+         --settings varied --seed 2707092214)
 add_test(NAME sim.serves_peers_without_quick_failover COMMAND hitless-sim --class bare --seeds 150 --reach
          "peer: resent without quick failover")
 add_test(NAME sim.serves_through_nats_and_firewalls COMMAND hitless-sim --class walls --seeds 200 --reach
@@ -121,8 +123,6 @@ add_test(NAME sim.takes_the_address_of_a_mute_holder COMMAND hitless-sim --stall
 add_test(NAME sim.known_bug_deaf_standby COMMAND hitless-sim --class cuts --settings varied --seed 2703302763 --known-bug " stalled for ")
 add_test(NAME sim.known_bug_spool_waits_with_spares COMMAND hitless-sim --class spares --settings varied --seed 2703160224
          --known-bug "a spool has not been released")
-add_test(NAME sim.known_bug_admitted_standby_lacks_facts COMMAND hitless-sim --class rejoin --shards --settings varied --seed 2707092214
-         --known-bug "a primary serves a copy that lacks what was revealed")
 add_test(NAME sim.known_bug_sound_pair_unprotected COMMAND hitless-sim --class unasked --shards --settings varied --seed 2707081292
          --known-bug "a sound pair says that")
 add_test(NAME sim.known_bug_late_rejection COMMAND hitless-sim --class walls --shards --settings varied --seed 2704017398

@@ -33,8 +33,15 @@ pair::Reason ReasonFromJson(const Json& json) {
   return found == kReasons.end() ? pair::Reason::kTakeover : static_cast<pair::Reason>(found - kReasons.begin());
 }
 
-Lineage LineageFromJson(uint64_t lineage) {
-  return {static_cast<uint32_t>(lineage >> 32), {static_cast<uint32_t>(lineage)}};
+Lineage LineageFromJson(const Json& parent) {
+  const uint64_t number = parent.at("lineage");
+  const auto [high, low] = parent.value("lineage_id", std::array<uint64_t, 2>{});
+  return {static_cast<uint32_t>(number >> 32), {static_cast<uint32_t>(number)}, {high, low}};
+}
+
+void PutLineage(Json& parent, const Lineage& lineage) {
+  parent["lineage"] = lineage.number();
+  if (lineage.id.is_known()) parent["lineage_id"] = {lineage.id.high, lineage.id.low};
 }
 
 // The record keeps the key "journal" for it, so that a rolling upgrade can begin before 1.0.0.
@@ -54,7 +61,7 @@ NamedRecord Decode(const Json& json) {
   record.sequence = json.at("sequence");
   record.arbiter = json.at("arbiter");
   record.epoch = {json.at("epoch")};
-  record.lineage = LineageFromJson(json.at("lineage"));
+  record.lineage = LineageFromJson(json);
   record.primary = MemberFromJson(json.at("primary"), named.machines);
   if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
   record.wal = WalFromJson(json.at("journal"));
@@ -70,7 +77,7 @@ NamedRecord Decode(const Json& json) {
   for (const Json& end : json.value("epoch_ends", Json::array()))
     record.epoch_ends.stamps.push_back({Epoch{end.at(0).get<uint32_t>()}, end.at(1).get<uint64_t>()});
   if (json.contains("former")) {
-    record.former = {LineageFromJson(json["former"].at("lineage")), WalFromJson(json["former"].at("journal"))};
+    record.former = {LineageFromJson(json["former"]), WalFromJson(json["former"].at("journal"))};
   }
   return named;
 }
@@ -85,13 +92,13 @@ std::string ToJson(const NamedRecord& named) {
       {"sequence", record.sequence},
       {"arbiter", record.arbiter},
       {"epoch", record.epoch.value},
-      {"lineage", record.lineage.number()},
       {"primary", MemberToJson(record.primary, machines)},
       {"standby", record.standby ? MemberToJson(*record.standby, machines) : Json()},
       {"journal", WalToJson(record.wal)},
       {"reason", NameOf(record.reason)},
       {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
   };
+  PutLineage(json, record.lineage);
   for (const Machine& machine : machines) json["nodes"].push_back({{"name", machine.name}, {"admin", machine.admin}});
   for (const Side side : kSides) {
     if (!record.holders.of(side).empty()) json["held_by"][machines[Index(side)].name] = record.holders.of(side);
@@ -105,7 +112,8 @@ std::string ToJson(const NamedRecord& named) {
   for (const pair::LogStamp& end : record.epoch_ends.stamps)
     json["epoch_ends"].push_back(Json::array({end.epoch.value, end.index}));
   if (const auto& former = record.former) {
-    json["former"] = {{"lineage", former->lineage.number()}, {"journal", WalToJson(former->wal)}};
+    json["former"] = {{"journal", WalToJson(former->wal)}};
+    PutLineage(json["former"], former->lineage);
   }
   json["checksum"] = Crc32c(AsBytes(json.dump()));
   return json.dump();

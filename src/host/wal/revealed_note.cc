@@ -8,10 +8,9 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
-#include <cstring>
 
+#include "base/codec.h"
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host {
@@ -22,12 +21,19 @@ struct RevealedNote::Page {
 
   uint64_t layout;
   std::atomic<uint64_t> writes;
-  std::array<std::array<uint8_t, offsetof(pair::Revealed, in_touch_at)>, 2> slots;
+  std::array<std::array<uint8_t, 64>, 2> slots;
   // 2.0.0 knows only the slots. What it leaves here is too early, which can only flag some messages in vain.
   Instant in_touch_at;
 };
 
 namespace {
+
+// A process of the version before or after this one reads the same slots, so their layout is fixed.
+void VisitSlot(auto& note, auto&& visit) {
+  uint32_t padding = 0;
+  visit(note.lineage, note.epoch, padding, note.home, note.self, note.mate, note.stamp.epoch, padding, note.stamp.index,
+        note.last_turn);
+}
 
 bool IsInMemory(const std::filesystem::path& path) {
   struct statfs system {};
@@ -74,15 +80,14 @@ absl::StatusOr<pair::Revealed> RevealedNote::Open(const std::filesystem::path& r
   if (page_->layout != Page::kLayout) Write({});
   page_->layout = Page::kLayout;
   pair::Revealed revealed{.in_touch_at = page_->in_touch_at};
-  std::ranges::copy(page_->slots[page_->writes % 2], reinterpret_cast<uint8_t*>(&revealed));
+  VisitSlot(revealed, Decoder(page_->slots[page_->writes % 2]));
   return revealed;
 }
 
 void RevealedNote::Write(const pair::Revealed& revealed) {
   if (!page_) return;
   const uint64_t writes = page_->writes.load(std::memory_order_relaxed) + 1;
-  auto& slot = page_->slots[writes % 2];
-  std::memcpy(slot.data(), &revealed, slot.size());
+  VisitSlot(revealed, [&](const auto&... fields) { EncodeAt(page_->slots[writes % 2].data(), fields...); });
   page_->in_touch_at = revealed.in_touch_at;
   page_->writes.store(writes, std::memory_order_release);
 }

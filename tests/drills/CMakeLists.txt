@@ -7,28 +7,37 @@ function(add_drill name workload)
   set_tests_properties(drills/${name} PROPERTIES LABELS "drills;waits" PROCESSORS 3 TIMEOUT 180)
 endfunction()
 
-# hitless_drill(NAME WORKLOAD [OPTION...]) runs with memory alone, where the WAL must stand in at a fault, and as
-# NAME-on-disk with the default settings.
+# What `hitless init` writes, and a workload has only if it asks.
+set(as_shipped --set steering.adoption=true --set link.fallback=true)
+
+# hitless_drill(NAME WORKLOAD [OPTION...]) runs with the shipped settings. NAME-in-memory has only what the workload
+# asks for, and memory alone, where the WAL must stand in at a fault.
 function(hitless_drill name workload)
-  add_drill(${name} ${workload} ${ARGN} --set wal.always=false)
-  add_drill(${name}-on-disk ${workload} ${ARGN})
+  add_drill(${name} ${workload} ${as_shipped} ${ARGN})
+  add_drill(${name}-in-memory ${workload} ${ARGN} --set wal.always=false)
 endfunction()
 
 file(GLOB workloads CONFIGURE_DEPENDS *.toml)
-list(FILTER workloads EXCLUDE REGEX "middleboxes|both-processes|twins-apart|stale-twin|rogue|spares")
+list(FILTER workloads EXCLUDE REGEX "middleboxes|both-processes|twins-apart|stale-twin|rogue|spares|two-networks")
 foreach(path ${workloads})
   cmake_path(GET path STEM name)
   hitless_drill(${name} ${name})
 endforeach()
 
-add_drill(both-processes both-processes)  # With memory alone there is nothing to resume.
+# These are about a pair without adoption, or without a fallback, so they run without those on disk too.
+foreach(name two-networks factory-timers cut-link link-and-primary)
+  add_drill(${name}-plain ${name})
+endforeach()
+add_drill(two-networks-in-memory two-networks --set wal.always=false)
+
+add_drill(both-processes both-processes ${as_shipped})  # With memory alone there is nothing to resume.
 foreach(kind nat firewall one-address black-hole cloud host-firewall)
   add_drill(${kind} middleboxes --middlebox ${kind})
   add_drill(${kind}-linux middleboxes-linux --middlebox ${kind})
 endforeach()
 add_drill(random-nat middleboxes-udp --middlebox random-nat)
 add_drill(reopening-linux middleboxes-reopening --middlebox one-address)
-add_drill(exec kill --exec)
+add_drill(exec kill ${as_shipped} --exec)
 hitless_drill(lean pause --lean 1)
 hitless_drill(single bad-network --single)
 hitless_drill(etcd power-off --arbiter etcd)
@@ -47,6 +56,6 @@ execute_process(COMMAND id -u OUTPUT_VARIABLE user OUTPUT_STRIP_TRAILING_WHITESP
 if(NOT user EQUAL 0)
   set_tests_properties(drills/reopening-linux PROPERTIES DISABLED ON)
   foreach(name shadowing ipv6-shadowing two-networks-shadowing)
-    set_tests_properties(drills/${name} drills/${name}-on-disk PROPERTIES DISABLED ON)
+    set_tests_properties(drills/${name} drills/${name}-in-memory PROPERTIES DISABLED ON)
   endforeach()
 endif()

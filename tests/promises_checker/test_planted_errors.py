@@ -14,13 +14,15 @@ from pathlib import Path
 import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "promises"))
+import ledger  # noqa: E402
 from rig import FROM_SPOOL, RECEIVE, RECORD, UP  # noqa: E402
 
 # These are as in tests/promises/common.h.
 Record = collections.namedtuple("Record", "time id aux conn len hash stream flags type name", defaults=[0] * 10)
 SEND, DIAL, DOWN, SEND_FAILED, ACCEPTED, RESUMED, DEPOSED, LOST, COMMIT, WIRE_DATA = 1, 3, 5, 6, 7, 8, 9, 10, 11, 13
 OPENING, RULE_BROKEN, SPOOL_RELEASED, EXITED_IN_ORDER, COMMIT_SEEN, WRITE_SEEN = 21, 24, 25, 26, 27, 28
-MAYBE_SEEN, LATE, NEVER_SENT = 1, 2, 4
+WIRE_ACK = 14
+MAYBE_SEEN, LATE, NEVER_SENT, FRESH = 1, 2, 4, 32
 WHOLE_MESSAGE, FROM_GATEWAY = 3, 64
 CRASHED, STOPPED = 1, 2
 UP_TWICE = 1
@@ -72,12 +74,20 @@ class Run:
         self.add(log, RESUMED, aux=ending)
         self.add(log, OPENING)
 
+    def write(self, folder):
+        for name, records in self.logs.items():
+            packed = (RECORD.pack(*each) for each in [Record(id=len(records)), *records])
+            Path(folder, f"{name}.rec").write_bytes(b"".join(packed))
+
+    def findings_of_the_ledger(self):
+        with tempfile.TemporaryDirectory() as folder:
+            self.write(folder)
+            return set(ledger.account(folder, self.mode)["found"])
+
     def findings(self):
         checker = Path(os.environ["HITLESS_BIN"]).parent / "test-bin/promises-check"
         with tempfile.TemporaryDirectory() as folder:
-            for name, records in self.logs.items():
-                packed = (RECORD.pack(*each) for each in [Record(id=len(records)), *records])
-                Path(folder, f"{name}.rec").write_bytes(b"".join(packed))
+            self.write(folder)
             lines = (f"{PROTOCOL} {struct.pack('2Q', number, 0).hex()}\n" for number in self.aside)
             Path(folder, "aside.txt").write_text("".join(lines))
             output = subprocess.check_output([checker, folder, f"mode={self.mode}", "relays=1"], text=True)
@@ -300,3 +310,70 @@ def test_a_relayed_send_comes_back_to_its_sender_too_only_at_a_loss(sender, hold
         run.add(sender, LOST)
     run.add(holder, LOST)
     assert run.findings() - {"association_failed", "application_told_lost"} == {finding} - {None}
+
+
+def die_with_the_lineage(run, successor_reads):
+    """A worker's commit is accepted, and it dies with its lineage. Nobody can then show that commit's checkpoint."""
+    run.mode = "worker"
+    run.resume("worker1", hash=1)
+    run.deliver("worker1", 1)
+    run.add("worker1", COMMIT, aux=1)
+    run.add("worker1", ACCEPTED, id=1)
+    run.message("peer", SEND, 2)
+    run.message("wire", WIRE_DATA, 2, aux=1002, flags=WHOLE_MESSAGE)
+    run.add("wire", WIRE_ACK, aux=1002, flags=FROM_GATEWAY)
+    run.add("peer", DOWN, aux=1)
+    run.resume("worker2", hash=1, flags=FRESH)
+    for number in successor_reads:
+        run.message("worker2", RECEIVE, number, flags=FROM_SPOOL | MAYBE_SEEN)
+
+
+@pytest.mark.parametrize("reads, lost", [([2], False), ([], True)])
+def test_a_commit_stands_though_its_worker_died_with_the_lineage(reads, lost):
+    run = Run()
+    die_with_the_lineage(run, reads)
+    findings = run.findings()
+    assert "accepted_commit_undone" not in findings
+    assert any(each.startswith("in_sacked_lost") for each in findings) == lost
+
+
+def test_a_commit_that_a_successor_shows_to_be_undone_is_found():
+    run = Run()
+    run.mode = "twin"
+    run.resume("twin1")
+    for commit in 1, 2:
+        run.deliver("twin1", commit)
+        run.add("twin1", COMMIT, aux=commit)
+        run.add("twin1", ACCEPTED, id=commit)
+    run.resume("twin2", id=1, aux=1)
+    run.message("twin2", RECEIVE, 2)
+    run.add("twin2", COMMIT, aux=1)
+    run.add("twin2", ACCEPTED, id=1)
+    assert "accepted_commit_undone" in run.findings()
+    assert "commit_undone" in run.findings_of_the_ledger()
+
+
+@pytest.mark.parametrize(
+    "reads, finding",
+    [([2], None), ([], "in_sacked_never_seen"), ([1, 2], "in_repeat_after_confirmed_commit"), ([2, 3], "in_phantom")],
+)
+def test_the_ledger_lets_a_spool_give_just_what_was_not_committed(reads, finding):
+    run = Run()
+    die_with_the_lineage(run, reads)
+    assert run.findings_of_the_ledger() == {finding} - {None}
+
+
+@pytest.mark.parametrize(
+    "name, finding",
+    [
+        ("in_duplicate_after_release", "in_repeat_after_release"),
+        ("in_reordered_by_late_spool", "in_overtaken"),
+        ("out_never_sent_was_sent", "out_never_sent_was_sent"),
+    ],
+)
+def test_the_ledger_finds_the_error_too(name, finding):
+    (history,) = (each for each in HISTORIES if each.__name__ == name)
+    sound, spoilt = Run(), Run()
+    history(sound, planted=False)
+    history(spoilt, planted=True)
+    assert (sound.findings_of_the_ledger(), spoilt.findings_of_the_ledger()) == (set(), {finding})

@@ -42,7 +42,9 @@ void Fence::OnCall(const seccomp_notif& call) {
   may_have_sent_kill_ |= SendsKill(call);
   const std::string_view escape = effects_.EscapeOf(call);
   if (!escape.empty()) work_.FenceEverySend(escape);
-  const bool is_free = work_.IsAllSafe() && !commons_.holds_output();
+  const bool is_guarded =
+      commons_.guards_log(static_cast<int>(call.data.args[0])) && effects_.ReachOf(call) == Reach::kLog;
+  const bool is_free = work_.IsAllSafe() && !commons_.holds_output() && !is_guarded;
   const Reach reach = is_free ? Reach::kInside : escape.empty() ? effects_.ReachOf(call) : Reach::kOutside;
   if (reach == Reach::kInside || (reach == Reach::kInput && !work_.HasOpenSends())) {
     filter_.Continue(call.id);
@@ -99,7 +101,7 @@ Instant Fence::Turn() {
       }
       continue;
     }
-    if (commons_.output_passed < waiter.output) return Now() + kLookForOutput;
+    if (commons_.output_passed < waiter.output && !commons_.output_is_journal) return Now() + kLookForOutput;
     filter_.Continue(waiter.call);
   }
   return kNever;

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
-#include <thread>
 
 #include "fence/open_work.h"
 #include "own_call.h"
@@ -14,7 +11,8 @@ namespace hitless::exec {
 // What the program has written to its standard error, which is also the sidecar's. Each write is passed on, in order,
 // once the work before it is safe. If that work is undone, each of its lines is marked.
 //
-// A thread of its own does the writing, since a slow reader must not hold up the sidecar's signs of life.
+// The output may be data, so a program waits for a slow reader as it would by itself. Only the journal is sure to be a
+// log. No program waits for that, and what it has no room for is dropped.
 class HeldOutput {
  public:
   static constexpr std::string_view kUndone = "hitless exec: undone: ";
@@ -23,36 +21,30 @@ class HeldOutput {
   // Writes what a sidecar that was killed had not passed on. That work may or may not have been committed.
   static void Salvage(const FenceCommons& commons);
 
-  explicit HeldOutput(FenceCommons& commons) : commons_(commons) {}
-  ~HeldOutput() { Finish(); }
+  explicit HeldOutput(FenceCommons& commons);
+  ~HeldOutput();  // It flushes standard error.
 
-  // In bytes. There is none once a write has failed, so that the program meets such a failure itself.
+  // The longest write that it takes now: none once one has failed, so that the program meets such a failure itself.
   size_t room() const;
   void Hold(std::string text, uint64_t mark);
   void Release(const OpenWork& work);
-  // Takes the rest for undone, and returns when all has been written.
+  // Takes the rest for undone, and passes it on.
   void Finish();
 
  private:
   struct Piece {
     std::string text;
     uint64_t mark = 0;
-    bool undone = false;
   };
 
   void PassOldest(bool undone);
-  void WriteAll();
+  void EndMarkedLine();
+  size_t unused() const;
 
   FenceCommons& commons_;
   std::deque<Piece> held_;
-
-  std::mutex mutex_;  // for the next two
-  std::deque<Piece> released_;
-  bool finishing_ = false;
-  std::condition_variable changed_;
-
-  std::thread writer_;           // started by the first release
-  bool in_marked_line_ = false;  // the writer's
+  size_t dropped_ = 0;  // bytes
+  bool in_marked_line_ = false;
   std::atomic<bool> has_failed_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "fence/standard_error.h"
 #include "posix/descriptor.h"
 
 namespace hitless::exec {
@@ -14,11 +15,10 @@ using client::Descriptor;
 
 inline Instant Now() { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
 
-// One line on standard error, which the program shares.
+// One line on standard error, which the program shares. It never waits.
 template <typename... Arguments>
 void Log(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  const std::string line = "hitless exec: " + fmt::format(format, std::forward<Arguments>(arguments)...) + "\n";
-  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, line.data(), line.size());
+  PrintOrDrop("hitless exec: " + fmt::format(format, std::forward<Arguments>(arguments)...) + "\n");
 }
 
 }  // namespace hitless::exec

@@ -15,6 +15,7 @@
 #include <map>
 
 #include "channel.h"
+#include "fence/standard_error.h"
 
 namespace hitless::exec {
 namespace {
@@ -89,7 +90,10 @@ class FenceTest : public ::testing::Test {
     work.fates[work.mark] = Fate::kSafe;
     RunToEnd();
   }
-  std::string Output() const { return TextOf(folder / "output"); }
+  std::string Output() const {
+    FlushStandardError();
+    return TextOf(folder / "output");
+  }
   Descriptor Ledger() const { return Descriptor(open(ledger.c_str(), O_RDWR | O_CREAT, 0600)); }
 
   const fs::path folder = fs::temp_directory_path() / fmt::format("hitless-fence-{}", getpid());
